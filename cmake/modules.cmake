@@ -1,0 +1,24 @@
+# Adds each subdirectory of `parent` that has a CMakeLists.txt.
+function(tgfs_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the current directory's sources as the static library tgfs_<name>, linked to the other arguments.
+function(tgfs_add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(tgfs_${name} STATIC ${sources})
+  target_link_libraries(tgfs_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the current directory's sources as the GoogleTest program <name>_test, linked to the other arguments.
+function(tgfs_add_unit_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+  add_test(NAME ${name}_test COMMAND ${name}_test)
+endfunction()

@@ -1,0 +1,15 @@
+// Escaping of users' text for JSON and terminals.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace tgfs {
+
+// Returns `text` as a JSON string with its quotes. Invalid UTF-8 becomes U+FFFD.
+std::string quote_json(std::string_view text);
+
+// Returns `text` on one line: control characters, newlines included, and invalid UTF-8 become `\xNN`.
+std::string escape_control_characters(std::string_view text);
+
+}  // namespace tgfs

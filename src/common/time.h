@@ -1,0 +1,13 @@
+// Monotonic time. Protocol code gets the current time from its Environment, never from a clock.
+#pragma once
+
+#include <chrono>
+
+namespace tgfs {
+
+using Duration = std::chrono::steady_clock::duration;
+using TimePoint = std::chrono::steady_clock::time_point;
+
+inline constexpr TimePoint kNever = TimePoint::max();
+
+}  // namespace tgfs

@@ -1,0 +1,89 @@
+// The interface of every filter. A node maps its members' bytes to a state, relays merge states, and the
+// front end collects and renders them. The overlay merges each node's state exactly once, so a filter handles
+// no failures; its result must not depend on the order or grouping of merges.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/digest.h"
+#include "common/error.h"
+#include "path/options.h"
+#include "sets/member_table.h"
+
+namespace tgfs {
+
+// Content that a state names by digest. Its node retains it until the read ends, for the front end to fetch.
+struct RetainedContent {
+  Digest digest;
+  Bytes bytes;
+};
+
+enum class ContentState : uint8_t {
+  kMissing,    // Initial state of content that the filter's state does not hold inline.
+  kAvailable,  // `bytes` is set. Initial state of inline content.
+  kOmitted,    // Beyond `max_bytes`.
+};
+
+// One distinct content of a result. The front end sets `state` and `bytes`.
+struct ContentSlot {
+  Digest digest;
+  Bytes bytes;
+  uint32_t size = 0;
+  uint32_t member_count = 0;
+  NodeId holder = kNoNode;  // A node that retains the content.
+  ContentState state = ContentState::kMissing;
+};
+
+// A rendered result: the concatenation of its chunks, so that large parts are not copied.
+using Chunks = std::vector<Bytes>;
+
+// The front end's side of one read. The defaults suit a filter whose states name no content.
+class Collector {
+ public:
+  virtual ~Collector() = default;
+
+  // Adds the state of nodes that no earlier state covers. An error leaves the collector unchanged.
+  virtual Status add_state(std::string_view state) = 0;
+
+  // Returns the distinct contents so far. `add_state` only appends slots, and invalidates the span.
+  virtual std::span<ContentSlot> get_contents() { return {}; }
+  // Sets the holder of each kMissing slot to a node outside `excluded_nodes`, or to kNoNode if none has it.
+  virtual void reassign_holders(const RangeSet& /*excluded_nodes*/) {}
+  // Returns the table indexes of the members whose content is in `state` (kMissing or kOmitted). Called after
+  // the last change to a slot. A filter may omit further members to keep its output within `max_bytes`.
+  virtual RangeSet find_members(ContentState /*state*/) { return {}; }
+
+  // Renders the members that `find_members` does not return. For kJson this is the value of "result".
+  virtual Result<Chunks> render(Format format) = 0;
+};
+
+// Used by one thread. States are opaque bytes; a malformed one gives EBADMSG.
+class Filter {
+ public:
+  virtual ~Filter() = default;
+
+  // Returns the state of `node`. members[index] is the content of MemberId{node, index}, or the error that
+  // kept it from contributing. The filter replaces a content that it cannot use with an error. A returned
+  // error fails every member of the node.
+  virtual Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
+                                          std::vector<RetainedContent>& retained) = 0;
+
+  // Merges one or more states of disjoint node sets. The overlay sorts them by their lowest node, which a
+  // filter may use for speed only. An error fails every member that the states cover.
+  virtual Result<std::string> merge_states(std::span<const std::string_view> states) = 0;
+
+  // `members` and this filter outlive the collector.
+  virtual std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) = 0;
+
+  virtual bool supports_format(Format format) const {
+    return format == Format::kText || format == Format::kJson;
+  }
+};
+
+}  // namespace tgfs

@@ -1,0 +1,45 @@
+// The `key=value` options of a selector.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/codec.h"
+#include "common/file_types.h"
+#include "common/time.h"
+
+namespace tgfs {
+
+enum class Format : uint8_t { kText, kJson, kDot, kFolded };
+
+struct FilterSpec {
+  std::string name = "classes";
+  std::vector<std::pair<std::string, std::string>> options;  // Every option that GroupOptions does not name.
+
+  bool operator==(const FilterSpec&) const = default;
+  TGFS_FIELDS(name, options)
+};
+
+struct Quorum {
+  uint64_t member_count = 1;
+  std::optional<double> percent;  // If set, replaces `member_count`.
+};
+
+struct GroupOptions {
+  FilterSpec filter;
+  Format format = Format::kText;
+  Duration timeout = std::chrono::seconds(5);
+  Quorum quorum;
+  uint64_t max_bytes = uint64_t{64} << 20;
+  ByteRange range;    // `offset`, `length` and `tail`.
+  std::string where;  // Empty selects every member.
+};
+
+// Parses `500ms`, `2s`, `1.5s` or `3m`.
+Result<Duration> parse_duration(std::string_view text);
+
+}  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(sets tgfs_common absl::inlined_vector)
