@@ -13,6 +13,12 @@
 
 namespace tgfs {
 
+// `count` consecutive indexes that have the same label.
+struct LabelRun {
+  uint32_t label = 0;
+  uint32_t count = 0;
+};
+
 // Immutable; copies are cheap. Folded text is printable ASCII without `"` or `\`: other bytes are `%XX`.
 class NameTable {
  public:
@@ -31,6 +37,12 @@ class NameTable {
   std::vector<NameRun> select_runs(const RangeSet& indexes) const;
   // Folds the names at `indexes`.
   std::string format_names(const RangeSet& indexes) const;
+  // Folds a partition in one pass. `labels` gives the label of each index from 0 to before size(). Element
+  // `n` of the result is the folded text of the names with label `n`; labels of `label_count` or more are
+  // skipped.
+  std::vector<std::string> format_partition(std::span<const uint8_t> labels, uint32_t label_count) const;
+  std::vector<std::string> format_partition(std::span<const uint32_t> labels, uint32_t label_count) const;
+  std::vector<std::string> format_partition(std::span<const LabelRun> labels, uint32_t label_count) const;
 
  private:
   struct Data;
