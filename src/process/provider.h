@@ -1,0 +1,18 @@
+// The provider of this machine's real processes (module tgfs_process).
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "tree/entry.h"
+
+namespace tgfs {
+
+// Presents the current user's processes as `proc/PID/` and `jobs/JOB/RANK/`. `node_name` appears in `status`.
+// Does no I/O and starts no thread. Entries may outlive the provider.
+//
+// Reads use ptrace on the calling thread, so no other thread may wait for an unspecified child
+// (`waitpid(-1)`, which libev's default loop calls).
+std::unique_ptr<ProcessProvider> create_real_process_provider(std::string node_name);
+
+}  // namespace tgfs
