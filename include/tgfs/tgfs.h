@@ -1,0 +1,124 @@
+/* The tgfs client library: the file calls of a tgfs mount, without the mount. Link with -ltgfs.
+ *
+ * Paths are relative to the namespace's root: "jobs/sim/@all:format=json/stack".
+ *
+ * A call that fails returns NULL or -1 and sets errno, and tgfs_get_error_message() names the cause. No call
+ * returns EINTR. Every call returns within its path's `timeout`. If the front end itself does not answer, the
+ * call fails with ETIMEDOUT two seconds later and the connection is closed; the outcome of such a write is
+ * unknown.
+ *
+ * Threads may share a session, whose calls then run one at a time. A file is used by one thread at a time. */
+#ifndef TGFS_TGFS_H
+#define TGFS_TGFS_H
+
+#include <fcntl.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/types.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define TGFS_API __attribute__((visibility("default")))
+
+/* The most that one write takes. A longer write fails with EFBIG and has no effect. */
+#define TGFS_MAX_WRITE_BYTES 524288
+
+typedef struct tgfs_session tgfs_session;
+typedef struct tgfs_file tgfs_file;
+
+/* Returns the cause of this thread's latest failure. Valid until this thread's next call. */
+TGFS_API const char* tgfs_get_error_message(void);
+
+/* Sessions */
+
+/* A `session_directory` that is NULL or empty means $TGFS_SESSION, or else the default. Fails with
+ * ECONNREFUSED if no session runs there. */
+TGFS_API tgfs_session* tgfs_connect(const char* session_directory);
+/* Releases the connection's groups, as the death of the process does. Files that are still open fail with
+ * ENOTCONN, and must still be closed. Accepts NULL. */
+TGFS_API void tgfs_disconnect(tgfs_session* session);
+
+/* Files */
+
+/* Opens a file and fixes its membership. `flags` is O_RDONLY, O_WRONLY or O_RDWR, and for exported files any
+ * of O_CREAT, O_TRUNC and O_APPEND. Fails with ENOENT if nothing matches, EINVAL for a bad selector or
+ * option, and EHOSTUNREACH without a quorum. */
+TGFS_API tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags);
+
+/* Returns the number of bytes copied to `buffer`, or 0 at the end. Offset 0 reads every member afresh, and
+ * later offsets continue in the same result. After a write to a group, reads return the write's report from
+ * its start, whatever the offset, until one returns 0. */
+TGFS_API ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t offset);
+
+/* Returns a whole fresh result, or after a write to a group its whole report, and stores its length in `size`
+ * unless that is NULL. The bytes are followed by a NUL, and are valid until the next call on `file`. */
+TGFS_API const char* tgfs_read_all(tgfs_file* file, size_t* size);
+
+/* Applies one command or buffer to every member, at most once. Returns `size` if all applied it. Fails with
+ * EIO if a member of a group did not; the file then refuses writes until the report is read. Control files
+ * ignore `offset`. With O_TRUNC, the first write replaces each file atomically. */
+TGFS_API ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset);
+
+/* Returns false if the latest result or report of `file` is partial. */
+TGFS_API bool tgfs_is_complete(const tgfs_file* file);
+
+/* Frees `file`, even on failure. It fails only if work that awaited the close fails: O_TRUNC without a write,
+ * or a `select` line without a newline. Accepts NULL. */
+TGFS_API int tgfs_close(tgfs_file* file);
+
+/* Directories */
+
+typedef struct tgfs_status {
+  bool is_directory;
+  bool is_writable;
+  int64_t size; /* -1 for generated content. */
+} tgfs_status;
+
+typedef struct tgfs_entry {
+  const char* name; /* A path component: a leading `@` is doubled. */
+  bool is_directory;
+  bool is_writable;
+} tgfs_entry;
+
+typedef struct tgfs_listing {
+  size_t entry_count;
+  const tgfs_entry* entries;
+  const char* missing_nodes; /* The set of nodes that did not answer. Empty if the listing is complete. */
+} tgfs_listing;
+
+TGFS_API int tgfs_stat(tgfs_session* session, const char* path, tgfs_status* status);
+TGFS_API tgfs_listing* tgfs_list(tgfs_session* session, const char* path);
+TGFS_API void tgfs_free_listing(tgfs_listing* listing);
+
+/* Named groups */
+
+/* Create and remove "groups/NAME", which outlives the connection. */
+TGFS_API int tgfs_mkdir(tgfs_session* session, const char* path);
+TGFS_API int tgfs_rmdir(tgfs_session* session, const char* path);
+
+/* Creates a named group of the directories that `selection` matches ("jobs/sim/@all"), which is removed when
+ * the connection ends. Returns its path ("groups/NAME"), which the caller frees with free(). */
+TGFS_API char* tgfs_create_group(tgfs_session* session, const char* selection);
+
+/* Sets */
+
+typedef struct tgfs_names {
+  size_t name_count;
+  const char* const* names;
+  size_t byte_count; /* The names are contiguous: names[0] starts this many bytes, NULs included. */
+} tgfs_names;
+
+/* Expands a set such as "0-15,32" or "cn[001-128],login1". The empty string is the empty set. */
+TGFS_API tgfs_names* tgfs_expand_set(const char* set);
+TGFS_API void tgfs_free_names(tgfs_names* names);
+/* Returns the set of `names`, escaped for use in a selector. The caller frees it with free(). */
+TGFS_API char* tgfs_fold_set(const char* const* names, size_t name_count);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* TGFS_TGFS_H */

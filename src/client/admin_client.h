@@ -1,0 +1,42 @@
+// Administration of a running session through its front end's client socket.
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/daemon_info.h"
+#include "common/error.h"
+#include "common/time.h"
+
+namespace tgfs {
+
+class Connection;
+
+// A call that exceeds its `timeout` returns ETIMEDOUT and closes the connection; later calls return ENOTCONN.
+class AdminClient {
+ public:
+  static constexpr Duration kDefaultTimeout = std::chrono::seconds(5);
+
+  // Returns ECONNREFUSED if no front end runs in `session_directory`.
+  static Result<AdminClient> connect(const std::string& session_directory);
+
+  pid_t get_front_end_pid() const;
+  // Returns the front end, then every daemon of the roster.
+  Result<std::vector<DaemonStatus>> get_topology(Duration timeout = kDefaultTimeout);
+  Result<Counters> get_counters(Duration timeout = kDefaultTimeout);
+  // Takes the daemons of the set `names` off the roster.
+  Status remove_daemons(const std::string& names, Duration timeout = kDefaultTimeout);
+  // Ends the session, and waits until the front end has closed the connection. Returns the folded names of
+  // the nodes that did not confirm.
+  Result<std::string> shut_down(bool should_resume, Duration timeout = std::chrono::seconds(30));
+
+ private:
+  explicit AdminClient(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,71 @@
+// A C++ wrapper of the public client library, for the bundled tools. <tgfs/tgfs.h> documents the calls.
+#pragma once
+
+#include <tgfs/tgfs.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/error.h"
+#include "common/file_types.h"
+
+namespace tgfs::client {
+
+// A whole result of a read, or report of a write.
+struct Content {
+  std::string data;
+  bool is_complete = true;
+};
+
+struct DirectoryListing {
+  std::vector<DirectoryEntry> entries;  // Path components: a leading `@` is doubled.
+  std::string missing_nodes;            // Empty if the listing is complete.
+};
+
+class File {
+ public:
+  explicit File(tgfs_file* file) : file_(file, tgfs_close) {}
+
+  Result<size_t> read(std::span<char> buffer, uint64_t offset);
+  // The view is valid until the next call on this file.
+  Result<std::string_view> read_all();
+  Status write(std::string_view data, uint64_t offset = 0);
+  // Writes to a group and reads the report. A write that some members did not apply is a partial report, not
+  // an error.
+  Result<Content> write_and_read_report(std::string_view data, uint64_t offset = 0);
+  bool is_complete() const { return tgfs_is_complete(file_.get()); }
+  // The destructor closes too, but discards the error.
+  Status close();
+
+ private:
+  std::unique_ptr<tgfs_file, decltype(&tgfs_close)> file_;
+};
+
+class Session {
+ public:
+  // An empty `session_directory` means $TGFS_SESSION, or else the default.
+  static Result<Session> connect(const std::string& session_directory);
+
+  Result<File> open_file(const std::string& path, int flags = O_RDONLY);
+  // Opens `path`, reads all of it and closes it.
+  Result<Content> read_file(const std::string& path);
+  Result<tgfs_status> stat_path(const std::string& path);
+  Result<DirectoryListing> list_directory(const std::string& path);
+  Status make_directory(const std::string& path);
+  Status remove_directory(const std::string& path);
+  // Returns the path of a new named group, which is removed when this connection ends.
+  Result<std::string> create_group(const std::string& selection);
+
+ private:
+  explicit Session(tgfs_session* session) : session_(session, tgfs_disconnect) {}
+
+  std::unique_ptr<tgfs_session, decltype(&tgfs_disconnect)> session_;
+};
+
+Result<std::vector<std::string>> expand_set(const std::string& set);
+Result<std::string> fold_set(std::span<const std::string> names);
+
+}  // namespace tgfs::client

@@ -1,0 +1,27 @@
+// The FUSE mount of the namespace, served on the front end's event loop.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "namespace/file_system.h"
+#include "transport/event_loop.h"
+
+namespace tgfs {
+
+// Destroying the mount detaches it, even while it is in use.
+class FuseMount {
+ public:
+  virtual ~FuseMount() = default;
+};
+
+// Mounts on the existing directory `mount_point`, replacing the dead mount of a crashed front end. An error
+// names the remedy if FUSE is unavailable. The references outlive the mount. The loop's thread must never
+// access a path under `mount_point`.
+Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
+                                                     const std::string& mount_point);
+
+// Detaches the mount at `mount_point` if its front end is dead. Does nothing otherwise.
+Status remove_dead_mount(const std::string& mount_point);
+
+}  // namespace tgfs

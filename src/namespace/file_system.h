@@ -1,0 +1,41 @@
+// The file operations of the whole namespace. The FUSE mount and the client socket are adapters of this
+// class.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "group/group_service.h"
+#include "namespace/open_file.h"
+
+namespace tgfs {
+
+class Subtree;
+class NamedGroups;
+class ResultStore;
+
+// Single-threaded, with callbacks as in GroupService. Paths are relative to the root. The front end destroys
+// its parts in this order, after its event loop has stopped: FuseMount, ClientServer, FileSystem,
+// GroupService.
+class FileSystem {
+ public:
+  explicit FileSystem(GroupService& service);
+  ~FileSystem();
+
+  void stat_path(std::string_view path, Callback<FileStatus> on_done);
+  // The names are path components: a leading `@` is doubled.
+  void list_directory(std::string_view path, Callback<Listing> on_done);
+  // `flags` are those of open(2).
+  void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done);
+  Status make_directory(std::string_view path);
+  Status remove_directory(std::string_view path);
+
+ private:
+  Result<Subtree*> find_subtree(const Path& path);
+
+  std::unique_ptr<ResultStore> results_;
+  std::unique_ptr<Subtree> distributed_;
+  std::unique_ptr<NamedGroups> groups_;
+};
+
+}  // namespace tgfs
