@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -39,7 +40,14 @@ struct GroupOptions {
   std::string where;  // Empty selects every member.
 };
 
-// Parses `500ms`, `2s`, `1.5s` or `3m`.
+inline constexpr Duration kMinTimeout = std::chrono::milliseconds(1);
+inline constexpr Duration kMaxTimeout = std::chrono::hours(1);
+
+// Parses `key=value` items with `%XX` escapes. Returns EINVAL for a bad value, and for options that are
+// repeated or in conflict.
+Result<GroupOptions> parse_options(std::span<const std::string_view> items);
+
+// Parses `500ms`, `2s`, `1.5s`, `3m` or `1h`.
 Result<Duration> parse_duration(std::string_view text);
 
 }  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(path tgfs_sets)
