@@ -1,6 +1,34 @@
+# Each target installs the Debian packages that it needs (packages/), as root or through sudo.
 BUILD_DIRECTORY ?= build
+CMAKE_OPTIONS ?=
+PYTEST_OPTIONS ?=
+PYTHON ?= /usr/bin/python3
+export BUILD_DIRECTORY
 
-.PHONY: all
+configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+
+.PHONY: all configure-tests test lint clean
+.NOTPARALLEL:
+
+# Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
 all:
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja
+	scripts/install-packages build
+	$(configure)
 	cmake --build $(BUILD_DIRECTORY)
+
+configure-tests:
+	scripts/install-packages build test
+	$(configure) -DBUILD_TESTING=ON
+
+# Runs the unit tests and the end-to-end tests.
+test: configure-tests
+	cmake --build $(BUILD_DIRECTORY)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
+	$(PYTHON) -m pytest --numprocesses=logical --maxprocesses=12 $(PYTEST_OPTIONS)
+
+lint: configure-tests
+	scripts/install-packages lint
+	scripts/lint
+
+clean:
+	rm -rf $(BUILD_DIRECTORY) dist
