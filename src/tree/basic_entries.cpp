@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <climits>
 #include <utility>
 
 namespace tgfs {
@@ -73,6 +74,26 @@ std::optional<uint32_t> parse_numeric_name(std::string_view name) {
   const auto [end, error] = std::from_chars(name.begin(), name.end(), number);
   if (error != std::errc() || end != name.end() || (name.size() > 1 && name[0] == '0')) return std::nullopt;
   return number;
+}
+
+Status check_entry_name(std::string_view name) {
+  const bool has_separator = name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos;
+  if (!name.empty() && name.size() <= NAME_MAX && name != "." && name != ".." && !has_separator) return {};
+  return make_error(EINVAL,
+                    "{:?} is not a file name: expected 1 to {} bytes without '/', other than '.' and '..'",
+                    name.substr(0, NAME_MAX), NAME_MAX);
+}
+
+std::string expand_placeholder(std::string_view text, std::string_view placeholder, std::string_view value) {
+  std::string expanded;
+  expanded.reserve(text.size() + value.size());
+  for (size_t index = text.find(placeholder); index != std::string_view::npos;
+       index = text.find(placeholder)) {
+    expanded.append(text.substr(0, index)).append(value);
+    text.remove_prefix(index + placeholder.size());
+  }
+  expanded.append(text);
+  return expanded;
 }
 
 void sort_listing(std::vector<DirectoryEntry>& entries) {

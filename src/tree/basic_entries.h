@@ -37,6 +37,12 @@ tl::unexpected<Error> make_would_block_error();
 // Parses a rank or PID as a directory lists it: decimal, without a sign or leading zeros.
 std::optional<uint32_t> parse_numeric_name(std::string_view name);
 
+// Checks that the user's `name` for a job, export or view can be one component of a path.
+Status check_entry_name(std::string_view name);
+
+// Returns `text` with each `placeholder` replaced by `value`.
+std::string expand_placeholder(std::string_view text, std::string_view placeholder, std::string_view value);
+
 // Sorts into the order of Entry::list_children: numeric names by value, then the others. The sort is stable.
 void sort_listing(std::vector<DirectoryEntry>& entries);
 
