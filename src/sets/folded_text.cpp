@@ -5,11 +5,13 @@
 #include "sets/number_range.h"
 
 namespace tgfs {
-namespace {
 
-bool needs_brackets(const NamePattern& pattern) { return !pattern.prefix.empty() || !pattern.suffix.empty(); }
-
-}  // namespace
+void FoldedText::append_range_list(const NamePattern& pattern, std::string_view ranges) {
+  if (&pattern != pattern_) start_term(pattern);
+  text_.resize(size_);
+  size_ = text_.append(ranges).size();
+  next_value_ = kNoValue;
+}
 
 std::string FoldedText::take_text() {
   if (pattern_ != nullptr) finish_term();
@@ -24,19 +26,20 @@ void FoldedText::start_term(const NamePattern& pattern) {
   pattern_ = &pattern;
   term_begin_ = text_.size();
   append_escaped(text_, pattern.prefix);
-  if (needs_brackets(pattern)) text_ += '[';
+  next_value_ = kNoValue;
   size_ = list_begin_ = text_.size();
 }
 
 void FoldedText::finish_term() {
   text_.resize(size_);
-  if (!needs_brackets(*pattern_)) return;
-  const bool is_single_name = size_ - list_begin_ == width_;
-  if (is_single_name) {
-    text_.erase(list_begin_ - 1, 1);
+  const bool is_range_list = pattern_->prefix.empty() && pattern_->suffix.empty();
+  if (is_range_list || std::ranges::all_of(std::string_view(text_).substr(list_begin_ + 1), is_digit)) {
+    text_.erase(list_begin_, 1);
   } else {
+    text_[list_begin_] = '[';
     text_ += ']';
   }
+  if (is_range_list) return;
   append_escaped(text_, pattern_->suffix);
   const std::string_view term = std::string_view(text_).substr(term_begin_);
   if (term == "all") {

@@ -10,23 +10,48 @@
 
 namespace tgfs {
 
+constexpr bool fits_one_word(uint8_t digit_count) {
+  return digit_count > 0 && digit_count <= sizeof(uint64_t) && std::endian::native == std::endian::little;
+}
+
+// Returns the ASCII digits of `value` from the lowest byte up. Requires `fits_one_word(digit_count)`.
+constexpr uint64_t encode_digits(uint64_t value, uint8_t digit_count) {
+  // Divides all lanes of one word at once: two lanes of 4 digits, four of 2 digits, then eight of 1 digit.
+  const uint64_t quads = (value / 10000) | ((value % 10000) << 32);
+  const uint64_t hundreds = ((quads * 10486) >> 20) & 0x0000007F0000007F;
+  const uint64_t pairs = hundreds | ((quads - hundreds * 100) << 16);
+  const uint64_t tens = ((pairs * 103) >> 10) & 0x000F000F000F000F;
+  return (tens | ((pairs - tens * 10) << 8) | 0x3030303030303030) >> (64 - 8 * digit_count);
+}
+
+// Writes exactly `digit_count` digits, and may overwrite up to 8 bytes at `output`. Returns their end.
+inline char* write_number(char* output, uint64_t value, uint8_t digit_count) {
+  if (fits_one_word(digit_count)) {
+    const uint64_t digits = encode_digits(value, digit_count);
+    std::memcpy(output, &digits, sizeof digits);
+  } else {
+    for (size_t index = digit_count; index-- > 0; value /= 10) {
+      output[index] = static_cast<char>('0' + value % 10);
+    }
+  }
+  return output + digit_count;
+}
+
 class FoldedText {
  public:
   void reserve(size_t size) { text_.reserve(size); }
 
   // Appends the `count` names from number `first`, in sorted order. A duplicate name is printed again.
   void append_range(const NamePattern& pattern, uint8_t digit_count, uint64_t first, uint32_t count) {
-    const bool is_first_range = &pattern != pattern_ || digit_count == 0;
-    if (is_first_range) start_term(pattern);
+    if (&pattern != pattern_ || digit_count == 0) start_term(pattern);
     if (text_.size() - size_ < kMaxRangeBytes) grow_text();
     char* const text = text_.data();
     char* output = text + size_;
-    const bool is_continuation =
-        first == next_value_ && !is_first_range && count_digits(first, width_) == digit_count;
+    const bool is_continuation = first == next_value_ && count_digits(first, width_) == digit_count;
     if (is_continuation) {
       output = text + first_bound_end_;
     } else {
-      if (!is_first_range) *output++ = ',';
+      *output++ = ',';
       output = write_number(output, first, digit_count);
       first_bound_end_ = static_cast<size_t>(output - text);
       width_ = digit_count;
@@ -39,28 +64,14 @@ class FoldedText {
     next_value_ = first + count;
   }
 
+  // Appends the text of complete ranges, each with a comma before it.
+  void append_range_list(const NamePattern& pattern, std::string_view ranges);
+
   std::string take_text();
 
  private:
+  static constexpr uint64_t kNoValue = UINT64_MAX;
   static constexpr size_t kMaxRangeBytes = 2 * (kMaxDigitCount + 1);
-
-  // Writes exactly `digit_count` digits, and may overwrite up to 8 bytes at `output`. Returns their end.
-  static char* write_number(char* output, uint64_t value, uint8_t digit_count) {
-    if (digit_count == 0 || digit_count > 8 || std::endian::native != std::endian::little) {
-      for (size_t index = digit_count; index-- > 0; value /= 10)
-        output[index] = static_cast<char>('0' + value % 10);
-      return output + digit_count;
-    }
-    // Divides all lanes of one word at once: two lanes of 4 digits, four of 2 digits, then eight of 1 digit.
-    const uint64_t quads = (value / 10000) | ((value % 10000) << 32);
-    const uint64_t hundreds = ((quads * 10486) >> 20) & 0x0000007F0000007F;
-    const uint64_t pairs = hundreds | ((quads - hundreds * 100) << 16);
-    const uint64_t tens = ((pairs * 103) >> 10) & 0x000F000F000F000F;
-    const uint64_t digits =
-        (tens | ((pairs - tens * 10) << 8) | 0x3030303030303030) >> (64 - 8 * digit_count);
-    std::memcpy(output, &digits, sizeof digits);
-    return output + digit_count;
-  }
 
   void start_term(const NamePattern& pattern);
   void finish_term();
@@ -70,7 +81,7 @@ class FoldedText {
   size_t size_ = 0;
   const NamePattern* pattern_ = nullptr;  // Of the current term.
   size_t term_begin_ = 0;
-  size_t list_begin_ = 0;       // The offset of the current term's first number.
+  size_t list_begin_ = 0;       // The offset of the comma before the term's first number.
   size_t first_bound_end_ = 0;  // The offset after the first number of the last range.
   uint64_t next_value_ = 0;     // The number that continues the last range.
   uint8_t width_ = 0;           // The digit count of the first number of the last range.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sets/folded_text.h"
+#include "sets/partition.h"
 #include "sets/sorted_names.h"
 
 namespace tgfs {
@@ -56,56 +56,6 @@ NameRun make_run(const NamePattern& pattern, Range keys) {
           .width = get_width(first, digit_count),
           .first = first,
           .count = static_cast<uint32_t>(keys.end - keys.begin)};
-}
-
-// `find_run(span, offset)` returns the label at `offset` of `span`, and how many names from there share it.
-template <typename RunFinder>
-std::vector<std::string> fold_spans(const SortedNames& names, std::vector<FoldedText> texts,
-                                    RunFinder find_run) {
-  const std::span<FoldedText> outputs = texts;
-  for (const NameSpan span : names.spans) {
-    const NamePattern& pattern = names.patterns[span.pattern];
-    for (uint32_t offset = 0; offset < span.count;) {
-      const LabelRun run = find_run(span, offset);
-      if (run.label < outputs.size()) {
-        outputs[run.label].append_range(pattern, span.digit_count, span.first + offset, run.count);
-      }
-      offset += run.count;
-    }
-  }
-  std::vector<std::string> results;
-  results.reserve(texts.size());
-  for (FoldedText& text : texts) results.push_back(text.take_text());
-  return results;
-}
-
-// Estimates the size of each text from a sample of the label changes, so that a long text is allocated once.
-template <typename Label>
-void reserve_texts(std::span<const Label> labels, std::span<FoldedText> texts) {
-  constexpr size_t kSampleInterval = 61;
-  constexpr size_t kBytesPerRange = 10;
-  constexpr uint32_t kMinSampleCount = 8;
-  std::vector<uint32_t> sample_counts(texts.size());
-  for (size_t index = 1; index < labels.size(); index += kSampleInterval) {
-    if (labels[index] < texts.size() && labels[index] != labels[index - 1]) ++sample_counts[labels[index]];
-  }
-  for (size_t label = 0; label < texts.size(); ++label) {
-    if (sample_counts[label] < kMinSampleCount) continue;
-    texts[label].reserve(sample_counts[label] * kSampleInterval * kBytesPerRange);
-  }
-}
-
-template <typename Label>
-std::vector<std::string> fold_labels(const SortedNames& names, std::span<const Label> labels,
-                                     uint32_t label_count) {
-  std::vector<FoldedText> texts(label_count);
-  reserve_texts(labels, texts);
-  return fold_spans(names, std::move(texts), [labels](const NameSpan& span, uint32_t offset) {
-    const Label label = labels[span.get_index(offset)];
-    uint32_t end = offset + 1;
-    while (end < span.count && labels[span.get_index(end)] == label) ++end;
-    return LabelRun{label, end - offset};
-  });
 }
 
 }  // namespace
@@ -221,24 +171,7 @@ std::vector<std::string> NameTable::format_partition(std::span<const uint32_t> l
 
 std::vector<std::string> NameTable::format_partition(std::span<const LabelRun> labels,
                                                      uint32_t label_count) const {
-  // Expanding short runs costs less than searching them.
-  constexpr size_t kMinMeanRunLength = 16;
-  if (labels.size() > size() / kMinMeanRunLength) {
-    std::vector<uint32_t> dense_labels(size());
-    auto output = dense_labels.begin();
-    for (const LabelRun& run : labels) output = std::fill_n(output, run.count, run.label);
-    return format_partition(dense_labels, label_count);
-  }
-  std::vector<uint32_t> ends;
-  ends.reserve(labels.size());
-  for (const LabelRun& run : labels) ends.push_back((ends.empty() ? 0 : ends.back()) + run.count);
-  const auto find_run = [&](const NameSpan& span, uint32_t offset) {
-    const auto index = static_cast<uint32_t>(span.get_index(offset));
-    const auto end = std::ranges::upper_bound(ends, index);
-    const uint32_t count = (*end - index - 1) / span.index_stride + 1;
-    return LabelRun{labels[end - ends.begin()].label, std::min(count, span.count - offset)};
-  };
-  return fold_spans(data_->sorted, std::vector<FoldedText>(label_count), find_run);
+  return fold_label_runs(data_->sorted, labels, label_count);
 }
 
 }  // namespace tgfs

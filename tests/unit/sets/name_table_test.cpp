@@ -5,6 +5,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 namespace tgfs {
@@ -143,6 +144,19 @@ TEST(NameTableTest, FoldsCyclicPlacementInAnyNodeOrder) {
     EXPECT_EQ(expand_runs(table.find_missing(std::vector{NameRun{.count = 3 * kNodeCount}})),
               (Names{"0", "1000", "2000"}));
   }
+}
+
+RC_GTEST_PROP(NameTableTest, JoinsRangesAcrossBatches, (uint32_t seed)) {
+  constexpr uint32_t kRankCount = 20'000;
+  std::mt19937 random(seed);
+  std::vector<uint8_t> labels(kRankCount);
+  std::vector<RangeSet> ranks(2);
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) {
+    labels[rank] = random() % 2;
+    ranks[labels[rank]].insert(rank);
+  }
+  const Names expected = {format_range_list(ranks[0]), format_range_list(ranks[1])};
+  RC_ASSERT(NameTable({NameRun{.count = kRankCount}}).format_partition(labels, 2) == expected);
 }
 
 TEST(NameTableTest, PrintsNumbersOfEveryLength) {
