@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/error.h"
+#include "common/file_descriptor.h"
 
 namespace tgfs {
 
@@ -33,8 +34,9 @@ class SessionLock {
 
 class SessionDirectory {
  public:
-  // Both take the value of `--session`, and return EACCES for a directory that another user owns or can write
-  // to. `open` returns ENOENT for a missing directory; `create` makes it and its parents, and sets mode 0700.
+  // Both take the value of `--session`, and return EACCES for a directory that another user owns or that is
+  // world-writable. `open` returns ENOENT for a missing directory; `create` makes it and its parents, and
+  // sets mode 0700.
   static Result<SessionDirectory> open(const std::string& option);
   static Result<SessionDirectory> create(const std::string& option);
 
@@ -60,14 +62,14 @@ class SessionDirectory {
   // end calls this after SessionService::shut_down.
   void clear_state() const;
 
-  // Whether the directory was removed or replaced since it was opened.
+  // Whether the directory was removed since it was opened, even if another has its path now.
   bool is_deleted() const;
 
  private:
-  SessionDirectory(std::string path, ino_t inode) : path_(std::move(path)), inode_(inode) {}
+  explicit SessionDirectory(std::string path);
 
   std::string path_;
-  ino_t inode_;
+  std::shared_ptr<const FileDescriptor> handle_;
 };
 
 }  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(session tgfs_common)

@@ -1,0 +1,18 @@
+// Non-blocking TCP sockets with TCP_NODELAY and keepalive.
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "transport/socket_address.h"
+
+namespace tgfs {
+
+// Port 0 chooses a free port. A connection is not offered to `accept` until it has sent data.
+Result<FileDescriptor> create_listening_socket(const SocketAddress& address);
+
+// Starts to connect; the first read or write reports a failure. If both addresses are loopback, the host of
+// `own_address` is the source, so that each loopback address has its own range of ephemeral ports.
+Result<FileDescriptor> start_connection(const SocketAddress& destination, const SocketAddress& own_address);
+
+SocketAddress get_local_address(int socket);
+
+}  // namespace tgfs

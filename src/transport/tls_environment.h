@@ -1,0 +1,39 @@
+// The daemons' Environment: links over TLS, the monotonic clock and worker threads.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/environment.h"
+#include "transport/link.h"
+#include "transport/socket_address.h"
+
+namespace tgfs {
+
+struct TransportConfig {
+  SocketAddress listen_address;
+  LinkLimits link_limits;
+  // The limits on accepted connections in their handshake, before and after a valid hello. Each is reduced to
+  // a quarter of the descriptor limit. Beyond a limit, the oldest connection of that stage is closed.
+  size_t max_anonymous_connection_count = 256;
+  size_t max_verified_handshake_count = 4096;
+  // How long request_exit waits for the peers to take the remaining messages.
+  Duration exit_timeout = std::chrono::seconds(1);
+  // Optional. Called when the handshake of a link from open_link completes or fails.
+  std::function<void(const Status&)> on_connect_result;
+};
+
+class TlsEnvironment : public Environment {
+ public:
+  // Has the port that the kernel chose for port 0.
+  virtual SocketAddress get_listen_address() const = 0;
+  // Starts to drive `machine` from the event loop. `on_exit` gets the status of the first request_exit, after
+  // which `machine` gets no more calls.
+  virtual void start(StateMachine& machine, std::function<void(Status)> on_exit) = 0;
+};
+
+// Starts to listen, and makes the process ignore SIGPIPE. `loop` and `tls_context` outlive the environment.
+Result<std::unique_ptr<TlsEnvironment>> create_tls_environment(EventLoop& loop, const TlsContext& tls_context,
+                                                               TransportConfig config);
+
+}  // namespace tgfs
