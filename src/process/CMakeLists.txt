@@ -1,0 +1,1 @@
+tgfs_add_module(process tgfs_tree tgfs_unwind)

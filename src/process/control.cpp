@@ -1,0 +1,105 @@
+#include "process/control.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/control_command.h"
+#include "process/polling.h"
+#include "process/thread_state.h"
+
+namespace tgfs::process {
+namespace {
+
+// Below the default deadline, so that the report names the cause and a following `resume` is not refused.
+constexpr auto kStopTimeout = std::chrono::seconds(2);
+
+Result<int> get_signal_number(const ControlCommand& command) {
+  switch (command.kind) {
+    case ControlCommand::Kind::kStop:
+      return SIGSTOP;
+    case ControlCommand::Kind::kResume:
+      return SIGCONT;
+    case ControlCommand::Kind::kKill:
+      return SIGKILL;
+    case ControlCommand::Kind::kSignal:
+      return command.signal_number;
+    default:
+      return make_error(EINVAL, "only simulated processes take the command '{}'", command.line);
+  }
+}
+
+// A ptrace stop does not count: the tracer decides when it ends.
+Result<bool> is_stopped(const Process& process) {
+  const auto thread_ids = process.list_threads();
+  if (!thread_ids) return forward_error(thread_ids);
+  bool has_live_thread = false;
+  for (const pid_t thread_id : *thread_ids) {
+    const auto status = read_thread_status(process, thread_id);
+    if (!status && status.error().code != ESRCH) return forward_error(status);
+    if (!status || status->has_exited()) continue;
+    if (status->state != 'T') return false;
+    has_live_thread = true;
+  }
+  if (!has_live_thread) return make_exited_error();
+  return true;
+}
+
+Status wait_until_stopped(const Process& process) {
+  Result<bool> stopped = false;
+  const bool is_decided = wait_until(kStopTimeout, [&] {
+    stopped = is_stopped(process);
+    return stopped ? *stopped : stopped.error().code == ESRCH;
+  });
+  if (is_decided) return stopped ? Status() : forward_error(stopped);
+  return make_error(EINPROGRESS,
+                    "SIGSTOP was sent, but a thread has not stopped after {} s: it is in an uninterruptible "
+                    "sleep or has a tracer",
+                    kStopTimeout.count());
+}
+
+}  // namespace
+
+Status ProcessController::apply_command(const ProcessPointer& process, std::string_view text) {
+  const auto signal_number = parse_control_command(text).and_then(get_signal_number);
+  if (!signal_number) return forward_error(signal_number);
+  const auto stat = process->read_stat();
+  if (!stat) return forward_error(stat);
+  if (stat->is_zombie()) return make_exited_error();  // The kernel accepts signals for a zombie.
+  if (*signal_number != SIGCONT && process->is_tgfs_daemon()) {
+    return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
+  }
+  return *signal_number == SIGSTOP ? stop_process(process) : send_signal(process, *signal_number);
+}
+
+Status ProcessController::stop_process(const ProcessPointer& process) {
+  // A process that another program stopped is not recorded, so it stays stopped after the session.
+  if (is_stopped(*process).value_or(false)) return {};
+  for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
+    if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));
+        !status) {
+      return status;
+    }
+  }
+  return send_signal(process, SIGSTOP).and_then([&] { return wait_until_stopped(*process); });
+}
+
+Status ProcessController::send_signal(const ProcessPointer& process, int signal_number) {
+  const std::lock_guard lock(mutex_);
+  if (Status status = process->send_signal(signal_number); !status) return status;
+  if (signal_number == SIGSTOP) {
+    // Releases the descriptors of processes that were killed while stopped.
+    std::erase_if(stopped_processes_, [](const auto& entry) { return !entry.second->send_signal(0); });
+    stopped_processes_[process->get_key()] = process;
+  } else if (signal_number == SIGCONT || signal_number == SIGKILL) {
+    stopped_processes_.erase(process->get_key());
+  }
+  return {};
+}
+
+void ProcessController::resume_stopped_processes() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, process] : stopped_processes_) std::ignore = process->send_signal(SIGCONT);
+  stopped_processes_.clear();
+}
+
+}  // namespace tgfs::process
