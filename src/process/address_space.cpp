@@ -79,8 +79,9 @@ ModuleCache::ModulePointer AddressSpace::find_file_module(const Mapping& mapping
   // A cached module keeps its file open, so no other file can get its inode number.
   return modules_.find_or_load(fmt::format("{}:{}", mapping.device, mapping.inode), [&] {
     // `exe` and `map_files` reach deleted files; `map_files` needs privileges.
-    for (const std::string& name : {fmt::format("task/{}/root{}", thread_id_, mapping.path), fmt::format("task/{}/exe", thread_id_),
-                                    fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end)}) {
+    for (const std::string& name :
+         {fmt::format("task/{}/root{}", thread_id_, mapping.path), fmt::format("task/{}/exe", thread_id_),
+          fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end)}) {
       auto file = unwind::ElfFile::open_path(process_.get_pinned_path(name));
       // overlayfs may store a layer's number in the high bits of an inode number.
       if (file && static_cast<uint32_t>(file->get_inode()) == static_cast<uint32_t>(mapping.inode)) {

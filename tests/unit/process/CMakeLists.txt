@@ -1,0 +1,16 @@
+# The programs that the tests examine. Sanitizers would add frames to their stacks.
+add_library(stack_target_library SHARED targets/library.c)
+add_executable(stack_target targets/stack_target.cpp)
+target_link_libraries(stack_target PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
+foreach(target stack_target stack_target_library)
+  target_compile_options(${target} PRIVATE -g -O2 -fomit-frame-pointer -fno-optimize-sibling-calls
+                                           -fno-lto -fno-sanitize=all)
+  target_link_options(${target} PRIVATE -fno-sanitize=all)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin
+                                             LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+endforeach()
+
+tgfs_add_unit_test(process tgfs_process)
+add_dependencies(process_test stack_target stack_target_library)
+target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:stack_target>"
+                                                TARGET_LIBRARY="$<TARGET_FILE:stack_target_library>")

@@ -1,0 +1,95 @@
+#include "fixture.h"
+
+namespace tgfs::process {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+using ControlTest = ProviderTest;
+
+TEST_F(ControlTest, ReportsStopOnlyOnceProcessHasStopped) {
+  const Target target = start_target("thread");
+  for (int iteration = 0; iteration < 20; ++iteration) {
+    ASSERT_EQ(write_path(target.get_path("ctl"), "stop\n"), "ok");
+    ASSERT_EQ(target.get_state(), 'T');
+    ASSERT_EQ(find_field(read_path(target.get_path("status")), "state"), "stopped");
+    ASSERT_EQ(write_path(target.get_path("ctl"), "resume\n"), "ok");
+    ASSERT_EQ(find_field(read_path(target.get_path("status")), "state"), "running");
+  }
+}
+
+TEST_F(ControlTest, ReportsStopInUninterruptibleSleepAsInProgress) {
+  const Target target = start_target("vfork");
+  ASSERT_TRUE(target.wait_for_state('D'));
+  EXPECT_THAT(write_path(target.get_path("ctl"), "stop"), StartsWith("EINPROGRESS"));
+}
+
+TEST_F(ControlTest, ResumesOnlyProcessesThatItStopped) {
+  const Target stopped_by_provider = start_target("sleep");
+  const Target stopped_by_user = start_target("sleep");
+  kill(stopped_by_user.get_pid(), SIGSTOP);
+  ASSERT_TRUE(stopped_by_user.wait_for_state('T'));
+  ASSERT_EQ(write_path(stopped_by_provider.get_path("ctl"), "stop"), "ok");
+  ASSERT_EQ(write_path(stopped_by_user.get_path("ctl"), "stop"), "ok");
+  provider_->resume_stopped_processes();
+  EXPECT_NE(stopped_by_provider.get_state(), 'T');
+  EXPECT_EQ(stopped_by_user.get_state(), 'T');
+}
+
+TEST_F(ControlTest, RefusesCommandsToZombie) {
+  const Target target = start_target("sleep");
+  ASSERT_EQ(write_path(target.get_path("ctl"), "signal TERM"), "ok");
+  ASSERT_TRUE(target.wait_for_state('Z'));
+  EXPECT_EQ(find_field(read_path(target.get_path("status")), "state"), "zombie");
+  EXPECT_THAT(read_path(target.get_path("stack")), StartsWith("ESRCH"));
+  EXPECT_EQ(write_path(target.get_path("ctl"), "kill"), "ESRCH: process exited");
+}
+
+TEST_F(ControlTest, FailsPinnedEntryAfterExit) {
+  Target target = start_target("sleep");
+  const EntryPointer directory = open_path(target.get_path("")).value();
+  target.kill_and_reap();
+  for (const char* name : {"cmdline", "registers", "stack", "status", "thread_stacks"}) {
+    const auto content =
+        directory->find_child(name, Blocking::kAllowed).value()->read({}, Blocking::kAllowed);
+    ASSERT_FALSE(content) << name;
+    EXPECT_EQ(content.error().code, ESRCH) << name;
+  }
+}
+
+TEST_F(ControlTest, NeverSignalsDaemon) {
+  const Target target = start_copy("mv program tgfsd && exec ./tgfsd sleep");
+  for (const char* command : {"stop", "kill", "signal TERM", "signal STOP"}) {
+    EXPECT_THAT(write_path(target.get_path("ctl"), command), StartsWith("EPERM"));
+  }
+  EXPECT_TRUE(target.wait_for_state('S'));
+}
+
+TEST_F(ControlTest, RefusesInvalidCommands) {
+  const Target target = start_target("sleep");
+  for (const char* command : {"step", "mark a", "halt", "signal NONE"}) {
+    EXPECT_THAT(write_path(target.get_path("ctl"), command), StartsWith("EINVAL"));
+  }
+  EXPECT_THAT(write_path(target.get_path("stack"), "stop"), StartsWith("EACCES"));
+}
+
+TEST_F(ControlTest, KeepsCommandNameOnOneLine) {
+  const Target target = start_copy("mv program 'a) \nrank: 9' && exec './a) \nrank: 9' sleep");
+  const std::string status = read_path(target.get_path("status"));
+  EXPECT_THAT(status, HasSubstr("command: a) \\x0arank: 9\n"));
+  EXPECT_EQ(find_field(status, "parent_pid"), std::to_string(getpid()));
+  EXPECT_EQ(read_path(target.get_path("cmdline")), "./a) \\x0arank: 9 sleep\n");
+}
+
+TEST_F(ControlTest, MeasuresRecentCpuUsage) {
+  const Target target = start_target("spin");
+  const auto is_idle = [&] {
+    return find_field(read_path(target.get_path("status")), "cpu_percent") == "0.0";
+  };
+  EXPECT_TRUE(wait_until(kTestTimeout, std::not_fn(is_idle)));
+  ASSERT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
+  EXPECT_TRUE(wait_until(kTestTimeout, is_idle));
+}
+
+}  // namespace
+}  // namespace tgfs::process
