@@ -11,8 +11,8 @@
 namespace tgfs {
 
 class Subtree;
-class NamedGroups;
-class ResultStore;
+class GroupsSubtree;
+struct FileContext;
 
 // Single-threaded, with callbacks as in GroupService. Paths are relative to the root. The front end destroys
 // its parts in this order, after its event loop has stopped: FuseMount, ClientServer, FileSystem,
@@ -22,6 +22,9 @@ class FileSystem {
   explicit FileSystem(GroupService& service);
   ~FileSystem();
 
+  // Returns the attributes that `path` has if it exists, where the layout of the namespace implies them. It asks
+  // no node.
+  std::optional<Attributes> predict_attributes(std::string_view path);
   void stat_path(std::string_view path, Callback<FileStatus> on_done);
   // The names are path components: a leading `@` is doubled.
   void list_directory(std::string_view path, Callback<Listing> on_done);
@@ -31,11 +34,13 @@ class FileSystem {
   Status remove_directory(std::string_view path);
 
  private:
-  Result<Subtree*> find_subtree(const Path& path);
+  struct Route;
+  Result<Route> route_path(std::string_view text);
 
-  std::unique_ptr<ResultStore> results_;
+  std::shared_ptr<FileContext> context_;
+  std::unique_ptr<Subtree> root_;
   std::unique_ptr<Subtree> distributed_;
-  std::unique_ptr<NamedGroups> groups_;
+  std::unique_ptr<GroupsSubtree> groups_;
 };
 
 }  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(client tgfs_client_protocol tgfs_path tgfs_session)

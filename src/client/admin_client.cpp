@@ -1,0 +1,38 @@
+#include "client/admin_client.h"
+
+#include "client/connection.h"
+
+namespace tgfs {
+
+Result<AdminClient> AdminClient::connect(const std::string& session_directory) {
+  const auto connection = Connection::open(session_directory);
+  if (!connection) return forward_error(connection);
+  return AdminClient(*connection);
+}
+
+pid_t AdminClient::get_front_end_pid() const { return connection_->get_front_end_pid(); }
+
+Result<std::vector<DaemonStatus>> AdminClient::get_topology(Duration timeout) {
+  return connection_->send_request(client_protocol::TopologyRequest{}, timeout);
+}
+
+Result<Counters> AdminClient::get_counters(Duration timeout) {
+  return connection_->send_request(client_protocol::CountersRequest{}, timeout);
+}
+
+Status AdminClient::remove_daemons(const std::string& names, Duration timeout) {
+  const auto reply = connection_->send_request(client_protocol::RemoveDaemonsRequest{names}, timeout);
+  if (!reply) return forward_error(reply);
+  return {};
+}
+
+Result<std::string> AdminClient::shut_down(bool should_resume, Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  Result<std::string> unconfirmed_nodes = connection_->send_request(client_protocol::ShutDownRequest{should_resume}, timeout);
+  if (!unconfirmed_nodes) return unconfirmed_nodes;
+  const Status status = connection_->wait_until_closed(deadline - std::chrono::steady_clock::now());
+  if (!status) return forward_error(status);
+  return unconfirmed_nodes;
+}
+
+}  // namespace tgfs

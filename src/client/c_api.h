@@ -1,0 +1,47 @@
+// What the implementation files of <tgfs/tgfs.h> share.
+#pragma once
+
+#include <tgfs/tgfs.h>
+
+#include "client/connection.h"
+
+struct tgfs_session {
+  std::shared_ptr<tgfs::Connection> connection;
+};
+
+namespace tgfs {
+
+// Sets errno and this thread's error message.
+void set_last_error(const Error& error);
+// Returns the error of the C call that has just failed.
+inline tl::unexpected<Error> get_last_error() { return tl::unexpected(Error{errno, tgfs_get_error_message()}); }
+
+// The boundary of a C function. Returns the value of `function`, or `failure` with the last error set if it
+// returns an error, throws, or one of the `required` pointers is null.
+template <typename Value, typename Function>
+Value run_api_call(Value failure, std::initializer_list<const void*> required, Function function) {
+  try {
+    const bool has_null = std::find(required.begin(), required.end(), nullptr) != required.end();
+    const Result<Value> result = has_null ? make_error(EINVAL, "a required pointer argument is NULL") : Result<Value>(function());
+    if (result) return *result;
+    set_last_error(result.error());
+  } catch (const std::bad_alloc&) {
+    set_last_error({ENOMEM, "out of memory"});
+  }
+  return failure;
+}
+
+// Maps success to 0.
+template <typename Value>
+Result<int> make_return_code(const Result<Value>& result) {
+  if (!result) return forward_error(result);
+  return 0;
+}
+
+// Returns a copy that the caller frees with free().
+char* duplicate_string(const std::string& text);
+
+// Returns how long a client awaits the front end's reply for `path`.
+Duration get_reply_timeout(std::string_view path);
+
+}  // namespace tgfs

@@ -1,0 +1,95 @@
+// The C library's calls on files.
+#include "client/c_api.h"
+
+namespace protocol = tgfs::client_protocol;
+using tgfs::forward_error;
+using tgfs::Result;
+using tgfs::run_api_call;
+
+static_assert(TGFS_MAX_WRITE_BYTES == tgfs::kMaxWriteBytes);
+
+struct tgfs_file {
+  std::shared_ptr<tgfs::Connection> connection;
+  protocol::FileId id = 0;
+  tgfs::Duration timeout{};
+  bool is_select_file = false;  // Its timeout is that of the selection written to it.
+  bool is_complete = true;
+  std::string content;  // Of tgfs_read_all.
+};
+
+namespace {
+
+// Returns the number of bytes received.
+Result<size_t> read_range(tgfs_file& file, uint64_t offset, uint64_t size, const tgfs::Connection::PayloadAllocator& allocate) {
+  size_t received_size = 0;
+  const auto reply = file.connection->send_request(protocol::ReadRequest{file.id, offset, size}, file.timeout, [&](size_t payload_size) {
+    received_size = payload_size;
+    return allocate(payload_size);
+  });
+  if (!reply) return forward_error(reply);
+  file.is_complete = reply->is_complete;
+  return received_size;
+}
+
+}  // namespace
+
+tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
+  return run_api_call<tgfs_file*>(nullptr, {session, path}, [&]() -> Result<tgfs_file*> {
+    const std::string_view text = path;
+    const tgfs::Duration timeout = tgfs::get_reply_timeout(text);
+    const auto id = session->connection->send_request(protocol::OpenRequest{text, flags}, timeout);
+    if (!id) return forward_error(id);
+    return new tgfs_file{session->connection, *id, timeout, text.starts_with("groups/") && text.ends_with("/select")};
+  });
+}
+
+ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t offset) {
+  return run_api_call<ssize_t>(-1, {file, buffer}, [&] {
+    return read_range(*file, offset, size, [&](size_t payload_size) {
+      return std::span(static_cast<char*>(buffer), std::min(size, payload_size));
+    });
+  });
+}
+
+const char* tgfs_read_all(tgfs_file* file, size_t* size) {
+  return run_api_call<const char*>(nullptr, {file}, [&]() -> Result<const char*> {
+    std::string& content = file->content;
+    content.clear();
+    const auto extend_content = [&](size_t payload_size) {
+      content.resize(content.size() + payload_size);
+      return std::span(content).last(payload_size);
+    };
+    Result<size_t> received_size;
+    do {
+      received_size = read_range(*file, content.size(), UINT64_MAX, extend_content);
+      if (!received_size) return forward_error(received_size);
+    } while (*received_size > 0);
+    if (size != nullptr) *size = content.size();
+    return content.c_str();
+  });
+}
+
+ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset) {
+  return run_api_call<ssize_t>(-1, {file, size > 0 ? data : ""}, [&]() -> Result<ssize_t> {
+    const std::string_view bytes(static_cast<const char*>(data), size);
+    if (file->is_select_file) file->timeout = std::max(file->timeout, tgfs::get_reply_timeout(bytes));
+    const auto reply = file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes}, file->timeout);
+    if (!reply) return forward_error(reply);
+    file->is_complete = reply->is_complete;
+    if (reply->error) return tl::unexpected(*reply->error);
+    return size;
+  });
+}
+
+bool tgfs_is_complete(const tgfs_file* file) { return file != nullptr && file->is_complete; }
+
+int tgfs_close(tgfs_file* file) {
+  if (file == nullptr) return 0;
+  return run_api_call(-1, {}, [&]() -> Result<int> {
+    const std::unique_ptr<tgfs_file> owner(file);
+    const auto reply = file->connection->send_request(protocol::CloseRequest{file->id}, file->timeout);
+    // The end of a connection has closed its files already.
+    if (!reply && reply.error().code != ENOTCONN) return forward_error(reply);
+    return 0;
+  });
+}

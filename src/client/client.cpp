@@ -1,0 +1,104 @@
+#include "client/client.h"
+
+#include <cstdlib>
+
+#include "client/c_api.h"
+
+namespace tgfs::client {
+namespace {
+
+Status check_return_code(ssize_t code) {
+  if (code < 0) return get_last_error();
+  return {};
+}
+
+// Takes ownership of `text`.
+Result<std::string> take_string(char* text) {
+  const std::unique_ptr<char, decltype(&std::free)> owner(text, std::free);
+  if (!owner) return get_last_error();
+  return text;
+}
+
+}  // namespace
+
+Result<size_t> File::read(std::span<char> buffer, uint64_t offset) {
+  const ssize_t size = tgfs_read(file_.get(), buffer.data(), buffer.size(), offset);
+  if (size < 0) return get_last_error();
+  return size;
+}
+
+Result<std::string_view> File::read_all() {
+  size_t size = 0;
+  const char* data = tgfs_read_all(file_.get(), &size);
+  if (data == nullptr) return get_last_error();
+  return std::string_view(data, size);
+}
+
+Status File::write(std::string_view data, uint64_t offset) {
+  return check_return_code(tgfs_write(file_.get(), data.data(), data.size(), offset));
+}
+
+Result<Content> File::write_and_read_report(std::string_view data, uint64_t offset) {
+  const Status status = write(data, offset);
+  if (!status && (status.error().code != EIO || is_complete())) return forward_error(status);
+  return read_all().map([this](std::string_view report) { return Content{std::string(report), is_complete()}; });
+}
+
+Status File::close() { return check_return_code(tgfs_close(file_.release())); }
+
+Result<Session> Session::connect(const std::string& session_directory) {
+  tgfs_session* session = tgfs_connect(session_directory.c_str());
+  if (session == nullptr) return get_last_error();
+  return Session(session);
+}
+
+Result<File> Session::open_file(const std::string& path, int flags) {
+  tgfs_file* file = tgfs_open(session_.get(), path.c_str(), flags);
+  if (file == nullptr) return get_last_error();
+  return File(file);
+}
+
+Result<Content> Session::read_file(const std::string& path) {
+  Result<File> file = open_file(path);
+  if (!file) return forward_error(file);
+  return file->read_all().map([&](std::string_view data) { return Content{std::string(data), file->is_complete()}; });
+}
+
+Result<tgfs_status> Session::stat_path(const std::string& path) {
+  tgfs_status status{};
+  if (tgfs_stat(session_.get(), path.c_str(), &status) != 0) return get_last_error();
+  return status;
+}
+
+Result<DirectoryListing> Session::list_directory(const std::string& path) {
+  const std::unique_ptr<tgfs_listing, decltype(&tgfs_free_listing)> listing(tgfs_list(session_.get(), path.c_str()), tgfs_free_listing);
+  if (!listing) return get_last_error();
+  DirectoryListing result{.missing_nodes = listing->missing_nodes};
+  result.entries.reserve(listing->entry_count);
+  for (const tgfs_entry& entry : std::span(listing->entries, listing->entry_count)) {
+    result.entries.push_back({entry.name, {entry.is_directory ? FileType::kDirectory : FileType::kFile, entry.is_writable}});
+  }
+  return result;
+}
+
+Status Session::make_directory(const std::string& path) { return check_return_code(tgfs_mkdir(session_.get(), path.c_str())); }
+
+Status Session::remove_directory(const std::string& path) { return check_return_code(tgfs_rmdir(session_.get(), path.c_str())); }
+
+Result<std::string> Session::create_group(const std::string& selection) {
+  return take_string(tgfs_create_group(session_.get(), selection.c_str()));
+}
+
+Result<std::vector<std::string>> expand_set(const std::string& set) {
+  const std::unique_ptr<tgfs_names, decltype(&tgfs_free_names)> names(tgfs_expand_set(set.c_str()), tgfs_free_names);
+  if (!names) return get_last_error();
+  return std::vector<std::string>(names->names, names->names + names->name_count);
+}
+
+Result<std::string> fold_set(std::span<const std::string> names) {
+  std::vector<const char*> pointers;
+  for (const std::string& name : names) pointers.push_back(name.c_str());
+  return take_string(tgfs_fold_set(pointers.data(), pointers.size()));
+}
+
+}  // namespace tgfs::client

@@ -1,0 +1,1 @@
+tgfs_add_module(client_protocol tgfs_common)

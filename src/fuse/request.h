@@ -1,0 +1,67 @@
+// What the handlers of FUSE requests share.
+#pragma once
+
+#include "fuse/inode_table.h"
+#include "namespace/file_system.h"
+
+namespace tgfs::fuse {
+
+struct FileHandle {
+  OpenFilePointer file;
+  // Reading a report advances the kernel's file position too. A write at `position` continues at `write_end`.
+  uint64_t position = 0;
+  uint64_t write_end = 0;
+};
+
+struct MountState : std::enable_shared_from_this<MountState> {
+  explicit MountState(FileSystem& served_file_system) : file_system(served_file_system) {}
+
+  FileSystem& file_system;
+  fuse_session* session = nullptr;
+  InodeTable inodes;
+  absl::flat_hash_map<uint64_t, FileHandle> files;
+  absl::flat_hash_map<uint64_t, std::optional<std::vector<DirectoryEntry>>> directories;
+  uint64_t last_handle = 0;
+};
+
+inline MountState& get_state(fuse_req_t request) { return *static_cast<MountState*>(fuse_req_userdata(request)); }
+
+inline void reply_status(fuse_req_t request, const Status& status) { fuse_reply_err(request, status ? 0 : status.error().code); }
+
+// A request with effects is never interrupted: its caller would repeat it.
+enum class OnInterrupt : uint8_t { kFail, kContinue };
+
+// Returns a callback that answers `request` with an error, or passes the value to `on_value`, which answers it.
+// The callback does nothing once the request has failed with EINTR or the mount is gone.
+template <typename Value, typename Handler>
+Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value) {
+  const auto is_interrupted = std::make_shared<bool>(false);
+  if (on_interrupt == OnInterrupt::kFail) {
+    const auto fail_request = [](fuse_req_t interrupted_request, void* flag) {
+      *static_cast<bool*>(flag) = true;
+      fuse_reply_err(interrupted_request, EINTR);
+    };
+    fuse_req_interrupt_func(request, fail_request, is_interrupted.get());
+  }
+  return [request, is_interrupted, state = get_state(request).weak_from_this(), on_value = std::move(on_value)](Result<Value> result) {
+    if (*is_interrupted || state.expired()) return;
+    if (!result) return reply_status(request, forward_error(result));
+    if constexpr (std::is_void_v<Value>) {
+      on_value();
+    } else {
+      on_value(std::move(*result));
+    }
+  };
+}
+
+// Counts a lookup of `path`, and returns its entry. The kernel does not cache the attributes.
+fuse_entry_param add_entry(MountState& state, std::string path, const FileStatus& status);
+
+// Answers with the attributes that the inode has now.
+void reply_attributes(fuse_req_t request, fuse_ino_t id);
+
+void add_lookup_operations(fuse_lowlevel_ops& operations);
+void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+
+}  // namespace tgfs::fuse

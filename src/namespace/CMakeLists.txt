@@ -1,0 +1,1 @@
+tgfs_add_module(namespace tgfs_path absl::strings)

@@ -1,0 +1,1 @@
+tgfs_add_module(server tgfs_namespace tgfs_client_protocol)
