@@ -54,7 +54,8 @@ Result<std::string> read_standard_input(size_t size) {
 
 Result<ExitStatus> write_to_group(client::File& file, const std::string& data) {
   if (data.size() > kMaxWriteBytes) {
-    return make_error(EFBIG, "a write to a group takes at most {} bytes; use `tgfs cp` for more", kMaxWriteBytes);
+    return make_error(EFBIG, "a write to a group takes at most {} bytes; use `tgfs cp` for more",
+                      kMaxWriteBytes);
   }
   const Result<client::Content> report = file.write_and_read_report(data);
   if (!report) return forward_error(report);
@@ -65,9 +66,11 @@ Result<ExitStatus> write_path(client::Session& session, const Arguments& argumen
   constexpr size_t kBlockBytes = kMaxWriteBytes + 1;
   const Result<Path> path = parse_path(arguments.path);
   if (!path) return forward_error(path);
-  Result<std::string> data = arguments.words.empty() ? read_standard_input(kBlockBytes) : fmt::format("{}\n", fmt::join(arguments.words, " "));
+  Result<std::string> data = arguments.words.empty() ? read_standard_input(kBlockBytes)
+                                                     : fmt::format("{}\n", fmt::join(arguments.words, " "));
   if (!data) return forward_error(data);
-  Result<client::File> file = session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : O_TRUNC));
+  Result<client::File> file =
+      session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : O_TRUNC));
   if (!file) return forward_error(file);
   if (path->get_selector_count() > 0) return write_to_group(*file, *data);
   uint64_t offset = 0;
@@ -92,18 +95,26 @@ Result<ExitStatus> remove_directory(client::Session& session, const Arguments& a
 
 void add_file_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
-  const auto add_command = [&](const std::string& name, const std::string& description, auto* run) -> CLI::App& {
-    CLI::App& command = command_line.add_command(name, description, [arguments, run](const CommandContext& context) {
-      return client::Session::connect(context.session_directory).and_then([&](client::Session session) { return run(session, *arguments); });
-    });
-    command.add_option("PATH", arguments->path, "A path relative to the namespace's root.")->required(name != "ls");
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto* run) -> CLI::App& {
+    CLI::App& command =
+        command_line.add_command(name, description, [arguments, run](const CommandContext& context) {
+          return client::Session::connect(context.session_directory).and_then([&](client::Session session) {
+            return run(session, *arguments);
+          });
+        });
+    command.add_option("PATH", arguments->path, "A path relative to the namespace's root.")
+        ->required(name != "ls");
     return command;
   };
-  add_command("ls", "Lists a directory.", list_path).add_flag("-l,--long", arguments->is_long_format, "Shows each entry's type and access.");
+  add_command("ls", "Lists a directory.", list_path)
+      .add_flag("-l,--long", arguments->is_long_format, "Shows each entry's type and access.");
   add_command("read", "Prints a file, or the merged result of a group.", read_path);
-  CLI::App& write = add_command("write", "Writes to a file, or to a group and prints the report.", write_path);
+  CLI::App& write =
+      add_command("write", "Writes to a file, or to a group and prints the report.", write_path);
   write.add_option("WORDS", arguments->words, "The line to write (default: standard input).");
-  write.add_flag("-a,--append", arguments->should_append, "Appends to exported files instead of replacing them.");
+  write.add_flag("-a,--append", arguments->should_append,
+                 "Appends to exported files instead of replacing them.");
   add_command("mkdir", "Creates the named group groups/NAME.", make_directory);
   add_command("rmdir", "Removes the named group groups/NAME.", remove_directory);
 }

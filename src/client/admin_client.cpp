@@ -28,7 +28,8 @@ Status AdminClient::remove_daemons(const std::string& names, Duration timeout) {
 
 Result<std::string> AdminClient::shut_down(bool should_resume, Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  Result<std::string> unconfirmed_nodes = connection_->send_request(client_protocol::ShutDownRequest{should_resume}, timeout);
+  Result<std::string> unconfirmed_nodes =
+      connection_->send_request(client_protocol::ShutDownRequest{should_resume}, timeout);
   if (!unconfirmed_nodes) return unconfirmed_nodes;
   const Status status = connection_->wait_until_closed(deadline - std::chrono::steady_clock::now());
   if (!status) return forward_error(status);

@@ -14,7 +14,9 @@ namespace tgfs {
 // Sets errno and this thread's error message.
 void set_last_error(const Error& error);
 // Returns the error of the C call that has just failed.
-inline tl::unexpected<Error> get_last_error() { return tl::unexpected(Error{errno, tgfs_get_error_message()}); }
+inline tl::unexpected<Error> get_last_error() {
+  return tl::unexpected(Error{errno, tgfs_get_error_message()});
+}
 
 // The boundary of a C function. Returns the value of `function`, or `failure` with the last error set if it
 // returns an error, throws, or one of the `required` pointers is null.
@@ -22,7 +24,8 @@ template <typename Value, typename Function>
 Value run_api_call(Value failure, std::initializer_list<const void*> required, Function function) {
   try {
     const bool has_null = std::find(required.begin(), required.end(), nullptr) != required.end();
-    const Result<Value> result = has_null ? make_error(EINVAL, "a required pointer argument is NULL") : Result<Value>(function());
+    const Result<Value> result =
+        has_null ? make_error(EINVAL, "a required pointer argument is NULL") : Result<Value>(function());
     if (result) return *result;
     set_last_error(result.error());
   } catch (const std::bad_alloc&) {

@@ -29,7 +29,8 @@ Result<typename Request::Reply> send_path_request(tgfs_session* session, std::st
 }
 
 tgfs::Status write_selection(tgfs_session* session, const std::string& group, const std::string& line) {
-  const std::unique_ptr<tgfs_file, decltype(&tgfs_close)> file(tgfs_open(session, (group + "/select").c_str(), O_WRONLY), tgfs_close);
+  const std::unique_ptr<tgfs_file, decltype(&tgfs_close)> file(
+      tgfs_open(session, (group + "/select").c_str(), O_WRONLY), tgfs_close);
   if (!file || tgfs_write(file.get(), line.data(), line.size(), 0) < 0) return tgfs::get_last_error();
   return {};
 }
@@ -40,14 +41,17 @@ int tgfs_stat(tgfs_session* session, const char* path, tgfs_status* status) {
   return run_api_call(-1, {session, path, status}, [&]() -> Result<int> {
     const auto reply = send_path_request<protocol::StatRequest>(session, path);
     if (!reply) return forward_error(reply);
-    *status = {reply->attributes.type == tgfs::FileType::kDirectory, reply->attributes.is_writable, reply->size ? static_cast<int64_t>(*reply->size) : -1};
+    *status = {reply->attributes.type == tgfs::FileType::kDirectory, reply->attributes.is_writable,
+               reply->size ? static_cast<int64_t>(*reply->size) : -1};
     return 0;
   });
 }
 
 tgfs_listing* tgfs_list(tgfs_session* session, const char* path) {
   return run_api_call<tgfs_listing*>(nullptr, {session, path}, [&] {
-    return send_path_request<protocol::ListRequest>(session, path).map([](auto reply) { return new OwnedListing(std::move(reply)); });
+    return send_path_request<protocol::ListRequest>(session, path).map([](auto reply) {
+      return new OwnedListing(std::move(reply));
+    });
   });
 }
 
@@ -67,7 +71,8 @@ int tgfs_rmdir(tgfs_session* session, const char* path) {
 
 char* tgfs_create_group(tgfs_session* session, const char* selection) {
   return run_api_call<char*>(nullptr, {session, selection}, [&]() -> Result<char*> {
-    const auto group = session->connection->send_request(protocol::TemporaryGroupRequest{}, tgfs::get_reply_timeout("groups"));
+    const auto group = session->connection->send_request(protocol::TemporaryGroupRequest{},
+                                                         tgfs::get_reply_timeout("groups"));
     if (!group) return forward_error(group);
     const tgfs::Status status = write_selection(session, *group, std::string(selection) + '\n');
     if (status) return tgfs::duplicate_string(*group);

@@ -20,12 +20,14 @@ struct tgfs_file {
 namespace {
 
 // Returns the number of bytes received.
-Result<size_t> read_range(tgfs_file& file, uint64_t offset, uint64_t size, const tgfs::Connection::PayloadAllocator& allocate) {
+Result<size_t> read_range(tgfs_file& file, uint64_t offset, uint64_t size,
+                          const tgfs::Connection::PayloadAllocator& allocate) {
   size_t received_size = 0;
-  const auto reply = file.connection->send_request(protocol::ReadRequest{file.id, offset, size}, file.timeout, [&](size_t payload_size) {
-    received_size = payload_size;
-    return allocate(payload_size);
-  });
+  const auto reply = file.connection->send_request(protocol::ReadRequest{file.id, offset, size}, file.timeout,
+                                                   [&](size_t payload_size) {
+                                                     received_size = payload_size;
+                                                     return allocate(payload_size);
+                                                   });
   if (!reply) return forward_error(reply);
   file.is_complete = reply->is_complete;
   return received_size;
@@ -39,7 +41,8 @@ tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
     const tgfs::Duration timeout = tgfs::get_reply_timeout(text);
     const auto id = session->connection->send_request(protocol::OpenRequest{text, flags}, timeout);
     if (!id) return forward_error(id);
-    return new tgfs_file{session->connection, *id, timeout, text.starts_with("groups/") && text.ends_with("/select")};
+    return new tgfs_file{session->connection, *id, timeout,
+                         text.starts_with("groups/") && text.ends_with("/select")};
   });
 }
 
@@ -73,7 +76,8 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
   return run_api_call<ssize_t>(-1, {file, size > 0 ? data : ""}, [&]() -> Result<ssize_t> {
     const std::string_view bytes(static_cast<const char*>(data), size);
     if (file->is_select_file) file->timeout = std::max(file->timeout, tgfs::get_reply_timeout(bytes));
-    const auto reply = file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes}, file->timeout);
+    const auto reply =
+        file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes}, file->timeout);
     if (!reply) return forward_error(reply);
     file->is_complete = reply->is_complete;
     if (reply->error) return tl::unexpected(*reply->error);

@@ -8,7 +8,8 @@ struct OwnedNames : tgfs_names {
   explicit OwnedNames(const std::vector<std::string>& expanded) : tgfs_names{} {
     for (const std::string& name : expanded) bytes.append(name.c_str(), name.size() + 1);
     const char* position = bytes.data();
-    for (const std::string& name : expanded) pointers.push_back(std::exchange(position, position + name.size() + 1));
+    for (const std::string& name : expanded)
+      pointers.push_back(std::exchange(position, position + name.size() + 1));
     name_count = pointers.size();
     names = pointers.data();
     byte_count = bytes.size();
@@ -23,7 +24,8 @@ struct OwnedNames : tgfs_names {
 tgfs_names* tgfs_expand_set(const char* set) {
   return tgfs::run_api_call<tgfs_names*>(nullptr, {set}, [&]() -> tgfs::Result<tgfs_names*> {
     if (*set == '\0') return new OwnedNames(std::vector<std::string>());
-    return tgfs::NameSet::parse(set).map([](const tgfs::NameSet& names) { return new OwnedNames(names.expand()); });
+    return tgfs::NameSet::parse(set).map(
+        [](const tgfs::NameSet& names) { return new OwnedNames(names.expand()); });
   });
 }
 

@@ -41,7 +41,9 @@ Status File::write(std::string_view data, uint64_t offset) {
 Result<Content> File::write_and_read_report(std::string_view data, uint64_t offset) {
   const Status status = write(data, offset);
   if (!status && (status.error().code != EIO || is_complete())) return forward_error(status);
-  return read_all().map([this](std::string_view report) { return Content{std::string(report), is_complete()}; });
+  return read_all().map([this](std::string_view report) {
+    return Content{std::string(report), is_complete()};
+  });
 }
 
 Status File::close() { return check_return_code(tgfs_close(file_.release())); }
@@ -61,7 +63,9 @@ Result<File> Session::open_file(const std::string& path, int flags) {
 Result<Content> Session::read_file(const std::string& path) {
   Result<File> file = open_file(path);
   if (!file) return forward_error(file);
-  return file->read_all().map([&](std::string_view data) { return Content{std::string(data), file->is_complete()}; });
+  return file->read_all().map([&](std::string_view data) {
+    return Content{std::string(data), file->is_complete()};
+  });
 }
 
 Result<tgfs_status> Session::stat_path(const std::string& path) {
@@ -71,26 +75,33 @@ Result<tgfs_status> Session::stat_path(const std::string& path) {
 }
 
 Result<DirectoryListing> Session::list_directory(const std::string& path) {
-  const std::unique_ptr<tgfs_listing, decltype(&tgfs_free_listing)> listing(tgfs_list(session_.get(), path.c_str()), tgfs_free_listing);
+  const std::unique_ptr<tgfs_listing, decltype(&tgfs_free_listing)> listing(
+      tgfs_list(session_.get(), path.c_str()), tgfs_free_listing);
   if (!listing) return get_last_error();
   DirectoryListing result{.missing_nodes = listing->missing_nodes};
   result.entries.reserve(listing->entry_count);
   for (const tgfs_entry& entry : std::span(listing->entries, listing->entry_count)) {
-    result.entries.push_back({entry.name, {entry.is_directory ? FileType::kDirectory : FileType::kFile, entry.is_writable}});
+    result.entries.push_back(
+        {entry.name, {entry.is_directory ? FileType::kDirectory : FileType::kFile, entry.is_writable}});
   }
   return result;
 }
 
-Status Session::make_directory(const std::string& path) { return check_return_code(tgfs_mkdir(session_.get(), path.c_str())); }
+Status Session::make_directory(const std::string& path) {
+  return check_return_code(tgfs_mkdir(session_.get(), path.c_str()));
+}
 
-Status Session::remove_directory(const std::string& path) { return check_return_code(tgfs_rmdir(session_.get(), path.c_str())); }
+Status Session::remove_directory(const std::string& path) {
+  return check_return_code(tgfs_rmdir(session_.get(), path.c_str()));
+}
 
 Result<std::string> Session::create_group(const std::string& selection) {
   return take_string(tgfs_create_group(session_.get(), selection.c_str()));
 }
 
 Result<std::vector<std::string>> expand_set(const std::string& set) {
-  const std::unique_ptr<tgfs_names, decltype(&tgfs_free_names)> names(tgfs_expand_set(set.c_str()), tgfs_free_names);
+  const std::unique_ptr<tgfs_names, decltype(&tgfs_free_names)> names(tgfs_expand_set(set.c_str()),
+                                                                      tgfs_free_names);
   if (!names) return get_last_error();
   return std::vector<std::string>(names->names, names->names + names->name_count);
 }

@@ -8,11 +8,13 @@
 namespace tgfs {
 
 Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_directory) {
-  Result<FileDescriptor> socket = SessionDirectory::open(session_directory).and_then([](const auto& directory) {
-    return client_protocol::connect_to_socket(directory.get_socket_path());
-  });
+  Result<FileDescriptor> socket =
+      SessionDirectory::open(session_directory).and_then([](const auto& directory) {
+        return client_protocol::connect_to_socket(directory.get_socket_path());
+      });
   if (!socket && (socket.error().code == ENOENT || socket.error().code == ECONNREFUSED)) {
-    return make_error(ECONNREFUSED, "no session is running in {}; start one with `tgfs up`", resolve_session_path(session_directory));
+    return make_error(ECONNREFUSED, "no session is running in {}; start one with `tgfs up`",
+                      resolve_session_path(session_directory));
   }
   if (!socket) return forward_error(socket);
   const Result<ucred> peer = client_protocol::get_peer_credentials(socket->get());
@@ -31,9 +33,11 @@ void Connection::close() {
   socket_.reset();
 }
 
-Result<std::string> Connection::exchange_frames(std::string_view frame, Duration timeout, const PayloadAllocator& allocate_payload) {
+Result<std::string> Connection::exchange_frames(std::string_view frame, Duration timeout,
+                                                const PayloadAllocator& allocate_payload) {
   if (frame.size() > client_protocol::kMaxRequestBytes) {
-    return make_error(EFBIG, "a request takes at most {} bytes, got {}", client_protocol::kMaxRequestBytes, frame.size());
+    return make_error(EFBIG, "a request takes at most {} bytes, got {}", client_protocol::kMaxRequestBytes,
+                      frame.size());
   }
   const std::scoped_lock lock(mutex_);
   if (!socket_) return make_error(ENOTCONN, "the connection to the front end is closed");
@@ -45,14 +49,20 @@ Result<std::string> Connection::exchange_frames(std::string_view frame, Duration
 
 Result<std::string> Connection::receive_frame(const PayloadAllocator& allocate_payload) {
   client_protocol::FrameHeader header;
-  if (auto status = receive_bytes({reinterpret_cast<char*>(&header), sizeof header}); !status) return forward_error(status);
+  if (auto status = receive_bytes({reinterpret_cast<char*>(&header), sizeof header}); !status)
+    return forward_error(status);
   if (header.version != client_protocol::kVersion) {
-    return make_error(EPROTONOSUPPORT, "the front end has client protocol version {} and this client has {}; use one release of tgfs for both", header.version, client_protocol::kVersion);
+    return make_error(EPROTONOSUPPORT,
+                      "the front end has client protocol version {} and this client has {}; use one release "
+                      "of tgfs for both",
+                      header.version, client_protocol::kVersion);
   }
   std::string body(header.body_size, '\0');
   if (auto status = receive_bytes(body); !status) return forward_error(status);
-  const std::span<char> payload = allocate_payload ? allocate_payload(header.payload_size) : std::span<char>();
-  if (payload.size() != header.payload_size) return make_error(EBADMSG, "unexpected payload of {} bytes from the front end", header.payload_size);
+  const std::span<char> payload =
+      allocate_payload ? allocate_payload(header.payload_size) : std::span<char>();
+  if (payload.size() != header.payload_size)
+    return make_error(EBADMSG, "unexpected payload of {} bytes from the front end", header.payload_size);
   if (auto status = receive_bytes(payload); !status) return forward_error(status);
   return body;
 }
@@ -88,7 +98,8 @@ Status Connection::receive_bytes(std::span<char> buffer) {
 
 Status Connection::wait_for_event(short event) {
   while (true) {
-    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - std::chrono::steady_clock::now());
+    const auto remaining =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline_ - std::chrono::steady_clock::now());
     // The minimum lets a client that was itself paused past its deadline finish receiving a large reply.
     const int timeout_ms = static_cast<int>(std::max<int64_t>(remaining.count(), 100));
     pollfd request{.fd = socket_.get(), .events = event};
@@ -96,7 +107,8 @@ Status Connection::wait_for_event(short event) {
     if (ready_count > 0) return {};
     if (ready_count < 0 && errno != EINTR) return make_system_error("poll");
     if (ready_count == 0 || remaining.count() < 0) {
-      return make_error(ETIMEDOUT, "the front end (PID {}) did not answer before the deadline", front_end_pid_);
+      return make_error(ETIMEDOUT, "the front end (PID {}) did not answer before the deadline",
+                        front_end_pid_);
     }
   }
 }

@@ -12,7 +12,8 @@
 
 namespace tgfs {
 
-// Thread-safe; calls run one at a time. A failure to send or receive, a timeout included, closes the connection.
+// Thread-safe; calls run one at a time. A failure to send or receive, a timeout included, closes the
+// connection.
 class Connection {
  public:
   // Returns the memory into which a payload of `size` bytes is received.
@@ -20,13 +21,16 @@ class Connection {
 
   // Takes the value of `--session`. Returns ECONNREFUSED if no front end runs there.
   static Result<std::shared_ptr<Connection>> open(const std::string& session_directory);
-  Connection(FileDescriptor socket, pid_t front_end_pid) : socket_(std::move(socket)), front_end_pid_(front_end_pid) {}
+  Connection(FileDescriptor socket, pid_t front_end_pid)
+      : socket_(std::move(socket)), front_end_pid_(front_end_pid) {}
 
   pid_t get_front_end_pid() const { return front_end_pid_; }
 
   template <typename Request>
-  Result<typename Request::Reply> send_request(const Request& request, Duration timeout, const PayloadAllocator& allocate_payload = {}) {
-    const Result<std::string> bytes = exchange_frames(client_protocol::encode_frame(client_protocol::Request(request)), timeout, allocate_payload);
+  Result<typename Request::Reply> send_request(const Request& request, Duration timeout,
+                                               const PayloadAllocator& allocate_payload = {}) {
+    const Result<std::string> bytes = exchange_frames(
+        client_protocol::encode_frame(client_protocol::Request(request)), timeout, allocate_payload);
     if (!bytes) return forward_error(bytes);
     auto body = decode_value<client_protocol::ReplyBody<typename Request::Reply>>(*bytes);
     if (!body) return forward_error(body);
@@ -39,7 +43,8 @@ class Connection {
   void close();
 
  private:
-  Result<std::string> exchange_frames(std::string_view frame, Duration timeout, const PayloadAllocator& allocate_payload);
+  Result<std::string> exchange_frames(std::string_view frame, Duration timeout,
+                                      const PayloadAllocator& allocate_payload);
   Result<std::string> receive_frame(const PayloadAllocator& allocate_payload);
   Status send_bytes(std::string_view bytes);
   Status receive_bytes(std::span<char> buffer);

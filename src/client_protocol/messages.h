@@ -122,8 +122,10 @@ struct ShutDownRequest {
   using Reply = std::string;
 };
 
-using Request = std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest, CloseRequest,
-    MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest, TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest>;
+using Request =
+    std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest, CloseRequest,
+                 MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest, TopologyRequest,
+                 CountersRequest, RemoveDaemonsRequest, ShutDownRequest>;
 
 // The body of a reply's frame.
 template <typename Reply>

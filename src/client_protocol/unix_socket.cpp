@@ -7,13 +7,15 @@
 namespace tgfs::client_protocol {
 namespace {
 
-// Applies `attach`, which is bind or connect, to a new socket. `sun_path` holds only 107 bytes, so the address
-// names the directory by its descriptor.
-Result<FileDescriptor> create_socket(const std::filesystem::path& path, int (*attach)(int, const sockaddr*, socklen_t)) {
+// Applies `attach`, which is bind or connect, to a new socket. `sun_path` holds only 107 bytes, so the
+// address names the directory by its descriptor.
+Result<FileDescriptor> create_socket(const std::filesystem::path& path,
+                                     int (*attach)(int, const sockaddr*, socklen_t)) {
   const FileDescriptor directory(::open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!directory) return make_system_error(path.native());
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}", directory.get(), path.filename().native());
+  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}", directory.get(),
+                   path.filename().native());
   FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket || attach(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     return make_system_error(path.native());
@@ -35,7 +37,8 @@ Result<FileDescriptor> connect_to_socket(const std::string& path) { return creat
 Result<ucred> get_peer_credentials(int descriptor) {
   ucred credentials{};
   socklen_t size = sizeof credentials;
-  if (::getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return make_system_error("SO_PEERCRED");
+  if (::getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0)
+    return make_system_error("SO_PEERCRED");
   return credentials;
 }
 

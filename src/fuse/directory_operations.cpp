@@ -16,7 +16,8 @@ struct ListRequest {
 };
 
 // Appends the entry if it fits into `buffer`, and returns its size in either case.
-size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t next_offset, std::span<char> buffer) {
+size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t next_offset,
+                    std::span<char> buffer) {
   MountState& state = get_state(list.request);
   const char* name = entry.name.c_str();
   const FileStatus status{entry.attributes};
@@ -24,7 +25,8 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   fuse_entry_param parameters{};
   parameters.attr.st_ino = get_serial_number(path);
   parameters.attr.st_mode = is_directory(status) ? S_IFDIR : S_IFREG;
-  if (!list.has_attributes) return fuse_add_direntry(list.request, buffer.data(), buffer.size(), name, &parameters.attr, next_offset);
+  if (!list.has_attributes)
+    return fuse_add_direntry(list.request, buffer.data(), buffer.size(), name, &parameters.attr, next_offset);
 
   const size_t entry_size = fuse_add_direntry_plus(list.request, nullptr, 0, name, nullptr, 0);
   if (entry_size > buffer.size()) return entry_size;
@@ -40,7 +42,8 @@ void reply_entries(const ListRequest& list, const std::vector<DirectoryEntry>& e
   std::vector<char> buffer(list.size);
   size_t used_size = 0;
   for (size_t index = list.offset; index < entries.size(); ++index) {
-    const size_t entry_size = append_entry(list, entries[index], static_cast<off_t>(index + 1), std::span(buffer).subspan(used_size));
+    const size_t entry_size = append_entry(list, entries[index], static_cast<off_t>(index + 1),
+                                           std::span(buffer).subspan(used_size));
     if (used_size + entry_size > buffer.size()) break;
     used_size += entry_size;
   }
@@ -54,19 +57,23 @@ void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
     const fuse_file_info opened{.flags = flags, .fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) == 0) state.directories[opened.fh] = std::nullopt;
   };
-  state.file_system.stat_path(state.inodes.get_inode(id).path, make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
+  state.file_system.stat_path(state.inodes.get_inode(id).path,
+                              make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
 }
 
 template <bool kHasAttributes>
 void read_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
   const ListRequest list{request, id, size, static_cast<size_t>(offset), kHasAttributes};
-  if (const auto& entries = state.directories.at(info->fh); entries && offset != 0) return reply_entries(list, *entries);
+  if (const auto& entries = state.directories.at(info->fh); entries && offset != 0)
+    return reply_entries(list, *entries);
   const auto reply = [&state, list, handle = info->fh](Listing listing) {
-    listing.entries.insert(listing.entries.begin(), {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
+    listing.entries.insert(listing.entries.begin(),
+                           {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
     reply_entries(list, state.directories.at(handle).emplace(std::move(listing.entries)));
   };
-  state.file_system.list_directory(state.inodes.get_inode(id).path, make_callback<Listing>(request, OnInterrupt::kFail, reply));
+  state.file_system.list_directory(state.inodes.get_inode(id).path,
+                                   make_callback<Listing>(request, OnInterrupt::kFail, reply));
 }
 
 void release_directory(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {

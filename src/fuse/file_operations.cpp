@@ -35,10 +35,12 @@ void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
     const fuse_file_info opened = add_file(state, id, flags, std::move(file));
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, id, opened.fh);
   };
-  state.file_system.open_file(state.inodes.get_inode(id).path, flags, make_callback<OpenFilePointer>(request, OnInterrupt::kFail, reply));
+  state.file_system.open_file(state.inodes.get_inode(id).path, flags,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, reply));
 }
 
-void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/, fuse_file_info* info) {
+void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
+                 fuse_file_info* info) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
   const int flags = info->flags & ~O_EXCL;  // The kernel's lookup has just checked it.
@@ -49,7 +51,8 @@ void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t
     remove_file(state, entry.ino, opened.fh);
     state.inodes.forget_lookups(entry.ino, 1);
   };
-  state.file_system.open_file(path, flags, make_callback<OpenFilePointer>(request, OnInterrupt::kFail, reply));
+  state.file_system.open_file(path, flags,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, reply));
 }
 
 void reply_chunks(fuse_req_t request, const Chunks& chunks) {
@@ -73,7 +76,8 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
     return;
   }
   const OpenFilePointer file = state.files.at(info->fh).file;
-  const auto reply = [&state, request, offset, key = info->fh, is_report = file->has_pending_report()](const Chunks& chunks) {
+  const auto reply = [&state, request, offset, key = info->fh,
+                      is_report = file->has_pending_report()](const Chunks& chunks) {
     uint64_t& position = state.files.at(key).position;
     if (is_report && position == static_cast<uint64_t>(offset)) position += count_bytes(chunks);
     reply_chunks(request, chunks);
@@ -81,7 +85,8 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
   file->read(offset, size, make_callback<Chunks>(request, OnInterrupt::kFail, reply));
 }
 
-void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset, fuse_file_info* info) {
+void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
+                fuse_file_info* info) {
   MountState& state = get_state(request);
   const FileHandle handle = state.files.at(info->fh);
   const uint64_t position = offset;
@@ -95,7 +100,8 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
 }
 
 void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
-  get_state(request).files.at(info->fh).file->flush(make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); }));
+  get_state(request).files.at(info->fh).file->flush(
+      make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); }));
 }
 
 // close has returned already, so only `results/` reports a failure here.
@@ -107,19 +113,23 @@ void release_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
 }
 
 // Supports truncation to size 0, and ignores times.
-void set_attributes(fuse_req_t request, fuse_ino_t id, struct stat* attributes, int fields, fuse_file_info* info) {
+void set_attributes(fuse_req_t request, fuse_ino_t id, struct stat* attributes, int fields,
+                    fuse_file_info* info) {
   MountState& state = get_state(request);
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
-  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0 || (has_size && attributes->st_size != 0)) {
+  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0 ||
+      (has_size && attributes->st_size != 0)) {
     fuse_reply_err(request, EOPNOTSUPP);
     return;
   }
   if (!has_size) return reply_attributes(request, id);
   const auto truncate = [request, id](const OpenFilePointer& file) {
-    file->truncate(make_callback<void>(request, OnInterrupt::kContinue, [request, id] { reply_attributes(request, id); }));
+    file->truncate(make_callback<void>(request, OnInterrupt::kContinue,
+                                       [request, id] { reply_attributes(request, id); }));
   };
   if (info != nullptr) return truncate(state.files.at(info->fh).file);
-  state.file_system.open_file(state.inodes.get_inode(id).path, O_WRONLY, make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, truncate));
+  state.file_system.open_file(state.inodes.get_inode(id).path, O_WRONLY,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, truncate));
 }
 
 }  // namespace

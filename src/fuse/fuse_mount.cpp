@@ -20,13 +20,16 @@ static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
 
 void negotiate_features(void* /*state*/, fuse_conn_info* connection) {
   connection->max_write = kMaxTransferBytes;
-  connection->want = connection->capable & (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
+  connection->want =
+      connection->capable & (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
+                             FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
 }
 
 // libfuse prints the cause of a failed mount instead of returning it.
 std::string diagnose_mount_failure(const std::string& mount_point) {
   if (!FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC))) {
-    return make_system_error("FUSE is unavailable: /dev/fuse").value().message + " (load the module `fuse` and allow access to the device)";
+    return make_system_error("FUSE is unavailable: /dev/fuse").value().message +
+           " (load the module `fuse` and allow access to the device)";
   }
   if (::access(mount_point.c_str(), W_OK) != 0) return "the directory is not writable";
   return "FUSE is unavailable: fusermount3 is missing or refused the mount (install the package `fuse3`)";
@@ -56,11 +59,13 @@ class SessionMount final : public FuseMount {
     state_->session = fuse_session_new(&arguments, &operations, sizeof operations, state_.get());
     fuse_opt_free_args(&arguments);
     if (state_->session == nullptr || fuse_session_mount(state_->session, mount_point.c_str()) != 0) {
-      return make_error(ENODEV, "cannot mount on {}: {}; without --mount, use `tgfs ls|read|write`", mount_point, diagnose_mount_failure(mount_point));
+      return make_error(ENODEV, "cannot mount on {}: {}; without --mount, use `tgfs ls|read|write`",
+                        mount_point, diagnose_mount_failure(mount_point));
     }
     // No other process may inherit the descriptor: the mount fails at once only when its last copy is closed.
     const int descriptor = fuse_session_fd(state_->session);
-    if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return make_system_error("/dev/fuse");
+    if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0)
+      return make_system_error("/dev/fuse");
     watch_ = loop.watch_descriptor(descriptor, [this](bool, bool) { process_request(); });
     return {};
   }
@@ -80,7 +85,8 @@ class SessionMount final : public FuseMount {
 
 }  // namespace
 
-Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system, const std::string& mount_point) {
+Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
+                                                     const std::string& mount_point) {
   if (const Status status = remove_dead_mount(mount_point); !status) return forward_error(status);
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
@@ -96,7 +102,8 @@ Status remove_dead_mount(const std::string& mount_point) {
   if (::umount2(mount_point.c_str(), MNT_DETACH) == 0) return {};
   const std::array<const char*, 5> arguments{"fusermount3", "-uz", "--", mount_point.c_str(), nullptr};
   pid_t child = 0;
-  if (::posix_spawnp(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ) == 0) {
+  if (::posix_spawnp(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ) ==
+      0) {
     ::waitpid(child, nullptr, 0);
   }
   if (::statfs(mount_point.c_str(), &status) == 0) return {};

@@ -37,7 +37,8 @@ struct stat make_stat(const Inode& inode) {
   static const gid_t group = ::getgid();
   struct stat result {};
   result.st_ino = get_serial_number(inode.path);
-  result.st_mode = (is_directory(inode.status) ? S_IFDIR | S_IXUSR : S_IFREG) | S_IRUSR | (inode.status.attributes.is_writable ? S_IWUSR : 0);
+  result.st_mode = (is_directory(inode.status) ? S_IFDIR | S_IXUSR : S_IFREG) | S_IRUSR |
+                   (inode.status.attributes.is_writable ? S_IWUSR : 0);
   result.st_nlink = 1;  // For a directory, tells find that the number of subdirectories is unknown.
   result.st_uid = user;
   result.st_gid = group;

@@ -16,8 +16,8 @@ struct Inode {
   uint32_t open_count = 0;
 };
 
-// A directory keeps its inode. A file gets a new one at each lookup, because the kernel serializes the writes on
-// an inode, and one tool's slow write must not block another's.
+// A directory keeps its inode. A file gets a new one at each lookup, because the kernel serializes the writes
+// on an inode, and one tool's slow write must not block another's.
 class InodeTable {
  public:
   InodeTable();

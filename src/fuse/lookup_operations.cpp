@@ -1,8 +1,8 @@
 // Lookups and attributes.
 //
-// Where the layout implies an entry's type, a lookup succeeds without asking a node. An open thus costs one trip
-// through the tree, and has its own error and deadline. stat and access, which the kernel passes on, check that
-// the entry exists.
+// Where the layout implies an entry's type, a lookup succeeds without asking a node. An open thus costs one
+// trip through the tree, and has its own error and deadline. stat and access, which the kernel passes on,
+// check that the entry exists.
 #include <unistd.h>
 
 #include "fuse/request.h"
@@ -12,8 +12,9 @@ namespace {
 
 constexpr double kDirectoryEntryTimeoutSeconds = 1.0;
 
-// sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of a
-// generated file has this size, which makes such a read arrive here and fail; the caller then falls back to read.
+// sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of
+// a generated file has this size, which makes such a read arrive here and fail; the caller then falls back to
+// read.
 constexpr off_t kGeneratedInodeSize = 4096;
 
 void reply_entry(fuse_req_t request, const std::string& path, const FileStatus& status) {
@@ -25,7 +26,8 @@ void reply_entry(fuse_req_t request, const std::string& path, const FileStatus& 
 void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
-  if (const auto attributes = state.file_system.predict_attributes(path)) return reply_entry(request, path, {*attributes});
+  if (const auto attributes = state.file_system.predict_attributes(path))
+    return reply_entry(request, path, {*attributes});
   const auto reply = [request, path](const FileStatus& status) { reply_entry(request, path, status); };
   state.file_system.stat_path(path, make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
 }
@@ -46,15 +48,18 @@ void get_attributes(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
     fuse_reply_attr(request, &attributes, 0);
     return;
   }
-  const auto reply = make_callback<FileStatus>(request, OnInterrupt::kFail, [request, id, &inode](const FileStatus& status) {
-    if (status.attributes.type != inode.status.attributes.type) return reply_status(request, make_error(ESTALE, ""));
-    inode.status = status;
-    reply_attributes(request, id);
-  });
+  const auto reply =
+      make_callback<FileStatus>(request, OnInterrupt::kFail, [request, id, &inode](const FileStatus& status) {
+        if (status.attributes.type != inode.status.attributes.type)
+          return reply_status(request, make_error(ESTALE, ""));
+        inode.status = status;
+        reply_attributes(request, id);
+      });
   // An open file may have been unlinked, or await its creation by the first write.
-  state.file_system.stat_path(inode.path, [reply, is_open, last_status = inode.status](const Result<FileStatus>& status) {
-    reply(status || !is_open ? status : last_status);
-  });
+  state.file_system.stat_path(inode.path,
+                              [reply, is_open, last_status = inode.status](const Result<FileStatus>& status) {
+                                reply(status || !is_open ? status : last_status);
+                              });
 }
 
 void check_access(fuse_req_t request, fuse_ino_t id, int mask) {
@@ -63,7 +68,8 @@ void check_access(fuse_req_t request, fuse_ino_t id, int mask) {
     const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_directory(status) ? X_OK : 0);
     fuse_reply_err(request, (mask & ~allowed) == 0 ? 0 : EACCES);
   };
-  state.file_system.stat_path(state.inodes.get_inode(id).path, make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
+  state.file_system.stat_path(state.inodes.get_inode(id).path,
+                              make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
 }
 
 void make_directory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/) {

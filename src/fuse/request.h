@@ -24,15 +24,19 @@ struct MountState : std::enable_shared_from_this<MountState> {
   uint64_t last_handle = 0;
 };
 
-inline MountState& get_state(fuse_req_t request) { return *static_cast<MountState*>(fuse_req_userdata(request)); }
+inline MountState& get_state(fuse_req_t request) {
+  return *static_cast<MountState*>(fuse_req_userdata(request));
+}
 
-inline void reply_status(fuse_req_t request, const Status& status) { fuse_reply_err(request, status ? 0 : status.error().code); }
+inline void reply_status(fuse_req_t request, const Status& status) {
+  fuse_reply_err(request, status ? 0 : status.error().code);
+}
 
 // A request with effects is never interrupted: its caller would repeat it.
 enum class OnInterrupt : uint8_t { kFail, kContinue };
 
-// Returns a callback that answers `request` with an error, or passes the value to `on_value`, which answers it.
-// The callback does nothing once the request has failed with EINTR or the mount is gone.
+// Returns a callback that answers `request` with an error, or passes the value to `on_value`, which answers
+// it. The callback does nothing once the request has failed with EINTR or the mount is gone.
 template <typename Value, typename Handler>
 Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value) {
   const auto is_interrupted = std::make_shared<bool>(false);
@@ -43,7 +47,8 @@ Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Hand
     };
     fuse_req_interrupt_func(request, fail_request, is_interrupted.get());
   }
-  return [request, is_interrupted, state = get_state(request).weak_from_this(), on_value = std::move(on_value)](Result<Value> result) {
+  return [request, is_interrupted, state = get_state(request).weak_from_this(),
+          on_value = std::move(on_value)](Result<Value> result) {
     if (*is_interrupted || state.expired()) return;
     if (!result) return reply_status(request, forward_error(result));
     if constexpr (std::is_void_v<Value>) {

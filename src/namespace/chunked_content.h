@@ -12,7 +12,9 @@ namespace tgfs {
 uint64_t count_bytes(const Chunks& chunks);
 
 // For output only.
-inline iovec make_iovec(const Bytes& bytes) { return {const_cast<char*>(bytes.view.data()), bytes.view.size()}; }
+inline iovec make_iovec(const Bytes& bytes) {
+  return {const_cast<char*>(bytes.view.data()), bytes.view.size()};
+}
 
 class ChunkedContent {
  public:

@@ -13,7 +13,8 @@ OpenMode get_open_mode(const MemberFileTraits& traits) {
 
 class DistributedSubtree final : public Subtree {
  public:
-  explicit DistributedSubtree(const std::shared_ptr<FileContext>& context) : context_(context), service_(context->service) {}
+  explicit DistributedSubtree(const std::shared_ptr<FileContext>& context)
+      : context_(context), service_(context->service) {}
 
   std::optional<Attributes> predict_attributes(const Path& path) override {
     return get_implied_attributes(classify_path(path));
@@ -31,18 +32,20 @@ class DistributedSubtree final : public Subtree {
   void open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) override {
     if (path.components.size() == 1) return on_done(make_path_error(EISDIR, path));
     resolve_file_traits(service_, path, flags, path.get_selector_count() > 0,
-        [this, path, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
-          if (!traits) return on_done(forward_error(traits));
-          open_members(path, *traits, on_done);
-        });
+                        [this, path, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
+                          if (!traits) return on_done(forward_error(traits));
+                          open_members(path, *traits, on_done);
+                        });
   }
 
  private:
-  void open_members(const Path& path, const MemberFileTraits& traits, const Callback<OpenFilePointer>& on_done) {
-    service_.open_group(path, get_open_mode(traits), [context = context_, traits, on_done](const Result<GroupHandle>& handle) {
-      if (!handle) return on_done(forward_error(handle));
-      on_done(create_member_file({context, *handle}, traits));
-    });
+  void open_members(const Path& path, const MemberFileTraits& traits,
+                    const Callback<OpenFilePointer>& on_done) {
+    service_.open_group(path, get_open_mode(traits),
+                        [context = context_, traits, on_done](const Result<GroupHandle>& handle) {
+                          if (!handle) return on_done(forward_error(handle));
+                          on_done(create_member_file({context, *handle}, traits));
+                        });
   }
 
   std::weak_ptr<FileContext> context_;

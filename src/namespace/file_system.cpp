@@ -9,7 +9,9 @@ namespace {
 
 class RootDirectory final : public Subtree {
  public:
-  void stat_path(const Path& /*path*/, Callback<FileStatus> on_done) override { on_done(FileStatus{kDirectoryAttributes}); }
+  void stat_path(const Path& /*path*/, Callback<FileStatus> on_done) override {
+    on_done(FileStatus{kDirectoryAttributes});
+  }
 
   void list_directory(const Path& /*path*/, Callback<Listing> on_done) override {
     Listing listing;
@@ -26,7 +28,8 @@ class RootDirectory final : public Subtree {
 
 Result<Path> parse_group_directory(std::string_view text) {
   Result<Path> path = parse_path(text);
-  if (path && (path->components.size() != 2 || path->get_selector_count() != 0 || path->components[0].text != "groups")) {
+  if (path && (path->components.size() != 2 || path->get_selector_count() != 0 ||
+               path->components[0].text != "groups")) {
     return make_error(EPERM, "only a directory groups/NAME can be created or removed, got '{}'", text);
   }
   return path;
@@ -91,11 +94,13 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
 }
 
 Status FileSystem::make_directory(std::string_view path) {
-  return parse_group_directory(path).and_then([this](const Path& group) { return groups_->add_group(group); });
+  return parse_group_directory(path).and_then(
+      [this](const Path& group) { return groups_->add_group(group); });
 }
 
 Status FileSystem::remove_directory(std::string_view path) {
-  return parse_group_directory(path).and_then([this](const Path& group) { return groups_->remove_group(group); });
+  return parse_group_directory(path).and_then(
+      [this](const Path& group) { return groups_->remove_group(group); });
 }
 
 }  // namespace tgfs

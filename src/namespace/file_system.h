@@ -22,8 +22,8 @@ class FileSystem {
   explicit FileSystem(GroupService& service);
   ~FileSystem();
 
-  // Returns the attributes that `path` has if it exists, where the layout of the namespace implies them. It asks
-  // no node.
+  // Returns the attributes that `path` has if it exists, where the layout of the namespace implies them. It
+  // asks no node.
   std::optional<Attributes> predict_attributes(std::string_view path);
   void stat_path(std::string_view path, Callback<FileStatus> on_done);
   // The names are path components: a leading `@` is doubled.

@@ -18,10 +18,11 @@ class FunctionFile final : public GeneratedFile {
 void GeneratedFile::read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) {
   if (offset != 0 && content_) return on_done(content_->get_slice(offset, size));
   content_.reset();
-  generate_content([this, self = shared_from_this(), offset, size, on_done = std::move(on_done)](Result<Chunks> chunks) {
-    if (!chunks) return on_done(forward_error(chunks));
-    on_done(content_.emplace(std::move(*chunks)).get_slice(offset, size));
-  });
+  generate_content(
+      [this, self = shared_from_this(), offset, size, on_done = std::move(on_done)](Result<Chunks> chunks) {
+        if (!chunks) return on_done(forward_error(chunks));
+        on_done(content_.emplace(std::move(*chunks)).get_slice(offset, size));
+      });
 }
 
 OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate) {

@@ -20,12 +20,14 @@ Attributes get_attributes(TargetKind kind) {
 }
 
 Result<Listing> list_group(NamedGroup& group) {
-  Listing listing{{{"members", get_attributes(TargetKind::kMembersFile)}, {"select", get_attributes(TargetKind::kSelectFile)}}};
+  Listing listing{{{"members", get_attributes(TargetKind::kMembersFile)},
+                   {"select", get_attributes(TargetKind::kSelectFile)}}};
   if (!group.is_selected()) return listing;
   const Result<NameSet> members = group.get_members();
   if (!members) return forward_error(members);
   for (const std::string& name : members->expand()) {
-    listing.entries.push_back({absl::StrReplaceAll(name, {{"%", "%25"}, {"/", "%2F"}}), kDirectoryAttributes});
+    listing.entries.push_back(
+        {absl::StrReplaceAll(name, {{"%", "%25"}, {"/", "%2F"}}), kDirectoryAttributes});
   }
   return listing;
 }
@@ -55,13 +57,15 @@ Result<GroupsSubtree::Target> GroupsSubtree::resolve_path(const Path& path) cons
     if (first.text == "members") return Target{TargetKind::kMembersFile, group};
   }
   if (!group->is_selected()) {
-    return make_error(ENOENT, "group '{0}' has no members: write a selection to groups/{0}/select", found->first);
+    return make_error(ENOENT, "group '{0}' has no members: write a selection to groups/{0}/select",
+                      found->first);
   }
   if (!first.is_selector) {
     first.text = absl::StrReplaceAll(first.text, {{"%25", "%"}, {"%2F", "/"}});
     const Result<NameSet> members = group->get_members();
     if (!members) return forward_error(members);
-    if (!members->contains(first.text)) return make_error(ENOENT, "group '{}' has no member '{}'", found->first, first.text);
+    if (!members->contains(first.text))
+      return make_error(ENOENT, "group '{}' has no member '{}'", found->first, first.text);
   }
   return Target{TargetKind::kMemberPath, group, std::move(member_path)};
 }
@@ -70,7 +74,8 @@ Status GroupsSubtree::add_group(const Path& path) {
   const std::string& name = path.components[1].text;
   if (name.size() > NAME_MAX) return make_path_error(ENAMETOOLONG, path);
   if (groups_.contains(name)) return make_path_error(EEXIST, path);
-  if (groups_.size() >= kMaxGroupCount) return make_error(ENOSPC, "a session has at most {} named groups", kMaxGroupCount);
+  if (groups_.size() >= kMaxGroupCount)
+    return make_error(ENOSPC, "a session has at most {} named groups", kMaxGroupCount);
   groups_.emplace(name, std::make_shared<NamedGroup>(context_));
   return {};
 }
@@ -98,11 +103,13 @@ void GroupsSubtree::stat_path(const Path& path, Callback<FileStatus> on_done) {
 void GroupsSubtree::list_directory(const Path& path, Callback<Listing> on_done) {
   const Result<Target> target = resolve_path(path);
   if (!target) return on_done(forward_error(target));
-  if (target->kind == TargetKind::kMemberPath) return service_.list_directory(target->get_source_path(), std::move(on_done));
+  if (target->kind == TargetKind::kMemberPath)
+    return service_.list_directory(target->get_source_path(), std::move(on_done));
   if (target->kind == TargetKind::kGroup) return on_done(list_group(*target->group));
   if (target->kind != TargetKind::kRoot) return on_done(make_path_error(ENOTDIR, path));
   Listing listing;
-  for (const auto& [name, group] : groups_) listing.entries.push_back({name, get_attributes(TargetKind::kGroup)});
+  for (const auto& [name, group] : groups_)
+    listing.entries.push_back({name, get_attributes(TargetKind::kGroup)});
   on_done(std::move(listing));
 }
 
@@ -112,16 +119,17 @@ void GroupsSubtree::open_file(const Path& path, int flags, Callback<OpenFilePoin
   if (target->kind == TargetKind::kSelectFile) return on_done(create_select_file(target->group));
   if (target->kind == TargetKind::kMembersFile) {
     if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
-    return on_done(create_generated_file([group = target->group] { return make_line_content(group->format_members()); }));
+    return on_done(create_generated_file(
+        [group = target->group] { return make_line_content(group->format_members()); }));
   }
   if (target->member_path.components.size() < 2) return on_done(make_path_error(EISDIR, path));
   resolve_file_traits(service_, target->get_source_path(), flags, path.get_selector_count() > 0,
-      [target, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
-        if (!traits) return on_done(forward_error(traits));
-        Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
-        if (!subgroup) return on_done(forward_error(subgroup));
-        on_done(create_member_file(std::move(*subgroup), *traits));
-      });
+                      [target, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
+                        if (!traits) return on_done(forward_error(traits));
+                        Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
+                        if (!subgroup) return on_done(forward_error(subgroup));
+                        on_done(create_member_file(std::move(*subgroup), *traits));
+                      });
 }
 
 }  // namespace tgfs

@@ -11,7 +11,8 @@ class GroupsSubtree final : public Subtree {
  public:
   static constexpr size_t kMaxGroupCount = 256;
 
-  explicit GroupsSubtree(const std::shared_ptr<FileContext>& context) : context_(context), service_(context->service) {}
+  explicit GroupsSubtree(const std::shared_ptr<FileContext>& context)
+      : context_(context), service_(context->service) {}
 
   // `path` is `groups/NAME`.
   Status add_group(const Path& path);

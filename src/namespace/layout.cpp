@@ -4,7 +4,8 @@ namespace tgfs {
 namespace {
 
 bool has_literal(const Path& path, size_t index, std::string_view name) {
-  return index < path.components.size() && !path.components[index].is_selector && path.components[index].text == name;
+  return index < path.components.size() && !path.components[index].is_selector &&
+         path.components[index].text == name;
 }
 
 // Classifies a path in a tree that has only directories above `file_depth`, and only files there.
@@ -31,7 +32,8 @@ PathKind classify_path(const Path& path) {
 
 std::optional<Attributes> get_implied_attributes(PathKind kind) {
   if (kind == PathKind::kUnknown || kind == PathKind::kExported) return std::nullopt;
-  return Attributes{kind == PathKind::kDirectory ? FileType::kDirectory : FileType::kFile, kind == PathKind::kControlFile};
+  return Attributes{kind == PathKind::kDirectory ? FileType::kDirectory : FileType::kFile,
+                    kind == PathKind::kControlFile};
 }
 
 bool is_distributed_path(const Path& path) {

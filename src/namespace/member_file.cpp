@@ -29,11 +29,14 @@ class MemberFile final : public GeneratedFile {
     // A refused write must not leave the files truncated.
     needs_write_at_close_ = false;
     if (failure_ && !report_->has_been_read) {
-      return on_done(make_error(failure_->code, "write refused until the report of the failed write is read from results/{}", report_->operation));
+      return on_done(make_error(failure_->code,
+                                "write refused until the report of the failed write is read from results/{}",
+                                report_->operation));
     }
     is_complete_ = true;
     if (data.size() > kMaxWriteBytes && !is_single_real_file()) {
-      return on_done(make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, data.size()));
+      return on_done(
+          make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, data.size()));
     }
     write_parts(offset, make_bytes(std::string(data)), std::move(on_done));
   }
@@ -68,17 +71,19 @@ class MemberFile final : public GeneratedFile {
 
   void generate_content(Callback<Chunks> on_done) override {
     if (!traits_.is_group) return read_range({}, std::move(on_done));
-    group_.get_service().read_group(group_.get_handle(), [this, on_done = std::move(on_done)](Result<Report> report) {
-      if (!report) return on_done(forward_error(report));
-      is_complete_ = report->is_complete;
-      on_done(std::move(report->chunks));
-    });
+    group_.get_service().read_group(group_.get_handle(),
+                                    [this, on_done = std::move(on_done)](Result<Report> report) {
+                                      if (!report) return on_done(forward_error(report));
+                                      is_complete_ = report->is_complete;
+                                      on_done(std::move(report->chunks));
+                                    });
   }
 
   void read_range(const ByteRange& range, Callback<Chunks> on_done) {
-    group_.get_service().read_file(group_.get_handle(), range, [on_done = std::move(on_done)](const Result<Bytes>& content) {
-      on_done(content.map([](const Bytes& bytes) { return Chunks{bytes}; }));
-    });
+    group_.get_service().read_file(group_.get_handle(), range,
+                                   [on_done = std::move(on_done)](const Result<Bytes>& content) {
+                                     on_done(content.map([](const Bytes& bytes) { return Chunks{bytes}; }));
+                                   });
   }
 
   Chunks read_report(uint64_t size) {
@@ -101,7 +106,8 @@ class MemberFile final : public GeneratedFile {
     }
     offset += request.data.size();
     data.view.remove_prefix(request.data.size());
-    group_.get_service().write_group(group_.get_handle(), std::move(request),
+    group_.get_service().write_group(
+        group_.get_handle(), std::move(request),
         [this, self = shared_from_this(), offset, data, on_done = std::move(on_done)](Result<Report> report) {
           const Status status = report ? record_report(std::move(*report)) : forward_error(report);
           if (!status || data.view.empty()) return on_done(status);
@@ -122,7 +128,8 @@ class MemberFile final : public GeneratedFile {
       return {};
     }
     if (traits_.is_group || failure_->code == EINTR) {
-      failure_ = Error{EIO, fmt::format("not every member applied the write ({}); see results/{}", failure_->message, report.operation)};
+      failure_ = Error{EIO, fmt::format("not every member applied the write ({}); see results/{}",
+                                        failure_->message, report.operation)};
     }
     return tl::unexpected(*failure_);
   }
@@ -139,13 +146,15 @@ class MemberFile final : public GeneratedFile {
 
 }  // namespace
 
-void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group, Callback<MemberFileTraits> on_done) {
+void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
+                         Callback<MemberFileTraits> on_done) {
   const PathKind kind = classify_path(path);
   if (is_group || kind != PathKind::kUnknown) return on_done(MemberFileTraits{flags, is_group, kind});
   service.stat_path(path, [flags, on_done = std::move(on_done)](const Result<FileStatus>& status) {
     const bool is_new = !status && status.error().code == ENOENT && (flags & O_CREAT) != 0;
     if (!status && !is_new) return on_done(forward_error(status));
-    on_done(MemberFileTraits{flags, false, is_new || status->size ? PathKind::kExported : PathKind::kGeneratedFile});
+    on_done(MemberFileTraits{flags, false,
+                             is_new || status->size ? PathKind::kExported : PathKind::kGeneratedFile});
   });
 }
 

@@ -12,9 +12,10 @@ struct MemberFileTraits {
   PathKind kind = PathKind::kUnknown;
 };
 
-// Returns the traits of the file at the distributed path `path`. Only for a single file of a view does it ask a
-// node, which knows whether the file is real.
-void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group, Callback<MemberFileTraits> on_done);
+// Returns the traits of the file at the distributed path `path`. Only for a single file of a view does it ask
+// a node, which knows whether the file is real.
+void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
+                         Callback<MemberFileTraits> on_done);
 
 OpenFilePointer create_member_file(ScopedGroup group, const MemberFileTraits& traits);
 

@@ -13,18 +13,20 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
   const Result<Path> selection = parse_path(line);
   if (!selection) return on_done(forward_error(selection));
   if (!is_distributed_path(*selection) || selection->get_selector_count() == 0) {
-    return on_done(make_error(EINVAL, "a selection is a path with a selector in nodes/, jobs/ or views/, got '{:.200}'", line));
+    return on_done(make_error(
+        EINVAL, "a selection is a path with a selector in nodes/, jobs/ or views/, got '{:.200}'", line));
   }
   is_selecting_ = true;
   context_.lock()->service.open_group(*selection, OpenMode::kDirectory,
-      [this, self = shared_from_this(), line = std::string(line), selection, on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
-        is_selecting_ = false;
-        if (!handle) return on_done(forward_error(handle));
-        group_.emplace(context_, *handle);
-        line_ = line;
-        selection_ = *selection;
-        on_done({});
-      });
+                                      [this, self = shared_from_this(), line = std::string(line), selection,
+                                       on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
+                                        is_selecting_ = false;
+                                        if (!handle) return on_done(forward_error(handle));
+                                        group_.emplace(context_, *handle);
+                                        line_ = line;
+                                        selection_ = *selection;
+                                        on_done({});
+                                      });
 }
 
 std::string NamedGroup::format_members() const {
@@ -47,7 +49,8 @@ Path NamedGroup::get_source_path(const Path& member_path) const {
       matches.pop_back();
     }
   }
-  path.components.insert(path.components.end(), member_path.components.begin() + 1, member_path.components.end());
+  path.components.insert(path.components.end(), member_path.components.begin() + 1,
+                         member_path.components.end());
   return path;
 }
 

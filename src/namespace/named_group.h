@@ -16,8 +16,8 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   const std::string& get_selection_line() const { return line_; }
   std::string format_members() const;
 
-  // The calls below require a fixed membership. A `member_path` is relative to the group's directory: its first
-  // component is a selector or a member's name.
+  // The calls below require a fixed membership. A `member_path` is relative to the group's directory: its
+  // first component is a selector or a member's name.
   Result<NameSet> get_members();
   // Returns the distributed path that `member_path` stands for. A selector stands for the whole selection.
   Path get_source_path(const Path& member_path) const;

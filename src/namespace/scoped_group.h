@@ -19,7 +19,8 @@ struct FileContext {
 // callbacks of pending operations, and with them their files.
 class ScopedGroup {
  public:
-  ScopedGroup(std::weak_ptr<FileContext> context, GroupHandle handle) : context_(std::move(context)), handle_(handle) {}
+  ScopedGroup(std::weak_ptr<FileContext> context, GroupHandle handle)
+      : context_(std::move(context)), handle_(handle) {}
   ScopedGroup(ScopedGroup&&) noexcept = default;
   ScopedGroup& operator=(ScopedGroup&&) = delete;
   ~ScopedGroup() {

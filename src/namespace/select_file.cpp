@@ -26,12 +26,15 @@ class SelectFile final : public GeneratedFile {
     const std::string input = std::exchange(input_, {});
     const std::string line(absl::StripAsciiWhitespace(absl::StripPrefix(input, "\xEF\xBB\xBF")));
     if (line.empty()) return on_done({});
-    if (line.find('\n') != std::string::npos) return on_done(make_error(EINVAL, "a selection is one line, got several"));
+    if (line.find('\n') != std::string::npos)
+      return on_done(make_error(EINVAL, "a selection is one line, got several"));
     group_->select_members(line, std::move(on_done));
   }
 
  private:
-  void generate_content(Callback<Chunks> on_done) override { on_done(make_line_content(group_->get_selection_line())); }
+  void generate_content(Callback<Chunks> on_done) override {
+    on_done(make_line_content(group_->get_selection_line()));
+  }
 
   std::shared_ptr<NamedGroup> group_;
   std::string input_;
@@ -39,8 +42,12 @@ class SelectFile final : public GeneratedFile {
 
 }  // namespace
 
-OpenFilePointer create_select_file(std::shared_ptr<NamedGroup> group) { return std::make_shared<SelectFile>(std::move(group)); }
+OpenFilePointer create_select_file(std::shared_ptr<NamedGroup> group) {
+  return std::make_shared<SelectFile>(std::move(group));
+}
 
-Chunks make_line_content(const std::string& line) { return line.empty() ? Chunks{} : Chunks{make_bytes(line + '\n')}; }
+Chunks make_line_content(const std::string& line) {
+  return line.empty() ? Chunks{} : Chunks{make_bytes(line + '\n')};
+}
 
 }  // namespace tgfs

@@ -7,9 +7,12 @@ namespace tgfs {
 
 namespace protocol = client_protocol;
 
-ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket, std::function<void()> on_closed)
+ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket,
+                                   std::function<void()> on_closed)
     : context_(context),
-      stream_(context.loop, std::move(socket), [this](std::string_view body) { dispatch_request(body); }, std::move(on_closed)) {}
+      stream_(
+          context.loop, std::move(socket), [this](std::string_view body) { dispatch_request(body); },
+          std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
   // Another client may have removed a group already.
@@ -18,7 +21,8 @@ ClientConnection::~ClientConnection() {
 
 template <typename Reply>
 void ClientConnection::send_reply(Reply reply, const Chunks& payload) {
-  stream_.send_reply(protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), count_bytes(payload)), payload);
+  stream_.send_reply(
+      protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), count_bytes(payload)), payload);
 }
 
 void ClientConnection::send_status(const Status& status) {
@@ -52,14 +56,15 @@ void ClientConnection::dispatch_request(std::string_view body) {
 
 void ClientConnection::handle_request(const protocol::StatRequest& request) {
   context_.file_system.stat_path(request.path, make_callback<FileStatus>([this](const FileStatus& status) {
-    send_reply(protocol::StatRequest::Reply{status.attributes, status.size});
-  }));
+                                   send_reply(protocol::StatRequest::Reply{status.attributes, status.size});
+                                 }));
 }
 
 void ClientConnection::handle_request(const protocol::ListRequest& request) {
   context_.file_system.list_directory(request.path, make_callback<Listing>([this](Listing listing) {
-    send_reply(protocol::ListRequest::Reply{std::move(listing.entries), std::move(listing.missing_nodes)});
-  }));
+                                        send_reply(protocol::ListRequest::Reply{
+                                            std::move(listing.entries), std::move(listing.missing_nodes)});
+                                      }));
 }
 
 void ClientConnection::handle_request(const protocol::OpenRequest& request) {
@@ -75,14 +80,16 @@ void ClientConnection::handle_request(const protocol::OpenRequest& request) {
 
 void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {
   file->read(request.offset, request.size, make_callback<Chunks>([this, file](const Chunks& chunks) {
-    send_reply(protocol::ReadRequest::Reply{file->is_complete()}, chunks);
-  }));
+               send_reply(protocol::ReadRequest::Reply{file->is_complete()}, chunks);
+             }));
 }
 
-void ClientConnection::handle_request(const protocol::WriteFileRequest& request, const OpenFilePointer& file) {
+void ClientConnection::handle_request(const protocol::WriteFileRequest& request,
+                                      const OpenFilePointer& file) {
   file->write(request.offset, request.data, [this, self = weak_from_this(), file](const Status& status) {
     if (self.expired()) return;
-    send_reply(protocol::WriteFileRequest::Reply{status ? std::nullopt : std::optional(status.error()), file->is_complete()});
+    send_reply(protocol::WriteFileRequest::Reply{status ? std::nullopt : std::optional(status.error()),
+                                                 file->is_complete()});
   });
 }
 
@@ -114,9 +121,13 @@ void ClientConnection::handle_request(const protocol::TemporaryGroupRequest& /*r
   send_reply(path);
 }
 
-void ClientConnection::handle_request(const protocol::TopologyRequest& /*request*/) { send_reply(context_.session.get_topology()); }
+void ClientConnection::handle_request(const protocol::TopologyRequest& /*request*/) {
+  send_reply(context_.session.get_topology());
+}
 
-void ClientConnection::handle_request(const protocol::CountersRequest& /*request*/) { send_reply(context_.session.get_counters()); }
+void ClientConnection::handle_request(const protocol::CountersRequest& /*request*/) {
+  send_reply(context_.session.get_counters());
+}
 
 void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& request) {
   const Result<NameSet> names = NameSet::parse(request.names);
@@ -125,7 +136,8 @@ void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& requ
 
 void ClientConnection::handle_request(const protocol::ShutDownRequest& request) {
   const auto reply = make_callback<std::string>([this](std::string nodes) { send_reply(std::move(nodes)); });
-  context_.session.shut_down(request.should_resume, [reply, on_shut_down = context_.on_shut_down](const Result<std::string>& unconfirmed_nodes) {
+  context_.session.shut_down(request.should_resume, [reply, on_shut_down = context_.on_shut_down](
+                                                        const Result<std::string>& unconfirmed_nodes) {
     reply(unconfirmed_nodes);
     if (unconfirmed_nodes) on_shut_down();
   });

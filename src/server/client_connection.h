@@ -44,7 +44,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   template <typename Reply>
   void send_reply(Reply reply, const Chunks& payload = {});
   void send_status(const Status& status);
-  // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has ended.
+  // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has
+  // ended.
   template <typename Value, typename Handler>
   Callback<Value> make_callback(Handler on_value);
 

@@ -31,7 +31,8 @@ class SocketServer final : public ClientServer {
     const int descriptor = socket.get();
     const Result<ucred> peer = client_protocol::get_peer_credentials(descriptor);
     if (!peer || (peer->uid != ::geteuid() && peer->uid != 0)) return;
-    connections_[descriptor] = std::make_shared<ClientConnection>(context_, std::move(socket), [this, descriptor] { connections_.erase(descriptor); });
+    connections_[descriptor] = std::make_shared<ClientConnection>(
+        context_, std::move(socket), [this, descriptor] { connections_.erase(descriptor); });
   }
 
   ServerContext context_;
@@ -44,10 +45,14 @@ class SocketServer final : public ClientServer {
 
 }  // namespace
 
-Result<std::unique_ptr<ClientServer>> create_client_server(EventLoop& loop, FileSystem& file_system, SessionService& session, const std::string& socket_path, std::function<void()> on_shut_down) {
+Result<std::unique_ptr<ClientServer>> create_client_server(EventLoop& loop, FileSystem& file_system,
+                                                           SessionService& session,
+                                                           const std::string& socket_path,
+                                                           std::function<void()> on_shut_down) {
   Result<FileDescriptor> listener = client_protocol::listen_on_socket(socket_path);
   if (!listener) return forward_error(listener);
-  return std::make_unique<SocketServer>(ServerContext{loop, file_system, session, std::move(on_shut_down)}, socket_path, std::move(*listener));
+  return std::make_unique<SocketServer>(ServerContext{loop, file_system, session, std::move(on_shut_down)},
+                                        socket_path, std::move(*listener));
 }
 
 }  // namespace tgfs

@@ -12,15 +12,17 @@ namespace tgfs {
 
 using client_protocol::FrameHeader;
 
-FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::function<void(std::string_view)> on_request, std::function<void()> on_closed)
+FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket,
+                         std::function<void(std::string_view)> on_request, std::function<void()> on_closed)
     : socket_(std::move(socket)), on_request_(std::move(on_request)) {
   // A large result then takes few turns of the loop. The kernel clamps the size to net.core.wmem_max.
   const int send_buffer_bytes = 4 << 20;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &send_buffer_bytes, sizeof send_buffer_bytes);
-  watch_ = loop.watch_descriptor(socket_.get(), [this, on_closed = std::move(on_closed)](bool is_readable, bool is_writable) {
-    if (is_writable) flush_output();
-    if (is_readable && !(receive_input() && deliver_request())) on_closed();
-  });
+  watch_ = loop.watch_descriptor(
+      socket_.get(), [this, on_closed = std::move(on_closed)](bool is_readable, bool is_writable) {
+        if (is_writable) flush_output();
+        if (is_readable && !(receive_input() && deliver_request())) on_closed();
+      });
 }
 
 // Reads until the socket is empty, so that the request of a client that has already timed out and closed its

@@ -11,11 +11,13 @@ namespace tgfs {
 
 class FrameStream {
  public:
-  // `on_request` gets a request's body, and must not destroy the stream. `on_closed` must destroy it. A client
-  // that sends a request before it has the previous reply is disconnected.
-  FrameStream(EventLoop& loop, FileDescriptor socket, std::function<void(std::string_view)> on_request, std::function<void()> on_closed);
+  // `on_request` gets a request's body, and must not destroy the stream. `on_closed` must destroy it. A
+  // client that sends a request before it has the previous reply is disconnected.
+  FrameStream(EventLoop& loop, FileDescriptor socket, std::function<void(std::string_view)> on_request,
+              std::function<void()> on_closed);
 
-  // Sends the reply to the pending request: the output of `encode_frame`, then the payload, which is not copied.
+  // Sends the reply to the pending request: the output of `encode_frame`, then the payload, which is not
+  // copied.
   void send_reply(std::string frame, const Chunks& payload = {});
 
  private:
