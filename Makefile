@@ -7,7 +7,7 @@ export BUILD_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: all configure-tests test lint clean
+.PHONY: all demo configure-tests build-tests test bench lint clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
@@ -16,15 +16,25 @@ all:
 	$(configure)
 	cmake --build $(BUILD_DIRECTORY)
 
+# Shows a hung job on a simulated cluster of NODES node servers (default: sized to the machine).
+demo: all
+	scripts/demo $(NODES)
+
 configure-tests:
 	scripts/install-packages build test
 	$(configure) -DBUILD_TESTING=ON
 
-# Runs the unit tests and the end-to-end tests.
-test: configure-tests
+build-tests: configure-tests
 	cmake --build $(BUILD_DIRECTORY)
+
+# Runs the unit tests and the end-to-end tests.
+test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses=logical --maxprocesses=12 $(PYTEST_OPTIONS)
+
+# Runs the main benchmark. See docs/benchmarks.md for the others.
+bench: build-tests
+	bench/run main --floor $(if $(NODES),--nodes $(NODES))
 
 lint: configure-tests
 	scripts/install-packages lint

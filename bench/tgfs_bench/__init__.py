@@ -1,0 +1,1 @@
+"""Benchmarks that drive tgfs through its mount and check every answer."""
