@@ -11,7 +11,7 @@ namespace tgfs {
 
 struct Predicate {
   std::string file_name;  // `status` or `stack`: beside a member that is a file, or inside a directory.
-  std::function<bool(std::string_view content)> matches;
+  std::function<bool(std::string_view content)> matches;  // Not for concurrent calls.
 };
 
 // Returns EINVAL with the cause for a bad expression.

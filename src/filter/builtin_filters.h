@@ -1,0 +1,20 @@
+// The built-in filters, which docs/filters.md specifies. A function reports a bad option through `options`,
+// and the caller then discards the filter.
+#pragma once
+
+#include <memory>
+
+#include "filter/filter.h"
+#include "filter/filter_options.h"
+
+namespace tgfs {
+
+std::shared_ptr<Filter> create_classes_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_grep_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_tree_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_sum_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_stats_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_min_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_max_filter(FilterOptions& options);
+
+}  // namespace tgfs

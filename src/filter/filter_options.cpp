@@ -1,0 +1,64 @@
+#include "filter/filter_options.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace tgfs {
+
+std::optional<std::string_view> FilterOptions::get_text(std::string_view key) {
+  known_keys_.push_back(key);
+  for (const auto& [name, value] : spec_.options) {
+    if (name != key) continue;
+    if (!value.empty()) return value;
+    report_error(fmt::format("{} must not be empty", key));
+  }
+  return std::nullopt;
+}
+
+uint32_t FilterOptions::get_count(std::string_view key, uint32_t default_value, uint32_t max_value) {
+  const auto text = get_text(key);
+  if (!text) return default_value;
+  uint32_t value = 0;
+  const char* end = std::from_chars(text->begin(), text->end(), value).ptr;
+  if (end == text->end() && value >= 1 && value <= max_value) return value;
+  report_error(fmt::format("{} must be an integer from 1 to {}, got '{}'", key, max_value, *text));
+  return default_value;
+}
+
+bool FilterOptions::get_flag(std::string_view key) {
+  const std::string_view text = get_text(key).value_or("false");
+  if (text == "true" || text == "1") return true;
+  if (text != "false" && text != "0")
+    report_error(fmt::format("{} must be true or false, got '{}'", key, text));
+  return false;
+}
+
+std::optional<LinePattern> FilterOptions::get_pattern(std::string_view key, bool ignores_case) {
+  const auto text = get_text(key);
+  if (!text) return std::nullopt;
+  auto pattern = LinePattern::compile(*text, ignores_case);
+  if (pattern) return std::move(*pattern);
+  report_error(fmt::format("{}: {}", key, pattern.error().message));
+  return std::nullopt;
+}
+
+void FilterOptions::report_error(std::string_view message) {
+  if (status_) status_ = make_error(EINVAL, "filter '{}': {}", spec_.name, message);
+}
+
+FilterSpec FilterOptions::get_unused_options() const {
+  FilterSpec unused{spec_.name, {}};
+  for (const auto& option : spec_.options) {
+    if (std::ranges::find(known_keys_, option.first) == known_keys_.end()) unused.options.push_back(option);
+  }
+  return unused;
+}
+
+void FilterOptions::reject_unused_options() {
+  const FilterSpec unused = get_unused_options();
+  if (unused.options.empty()) return;
+  report_error(fmt::format("unknown option '{}' (the filter's options are {})", unused.options[0].first,
+                           fmt::join(known_keys_, ", ")));
+}
+
+}  // namespace tgfs

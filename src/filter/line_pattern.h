@@ -1,0 +1,45 @@
+// A regular expression in RE2 syntax that is matched against each line of a content.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/error.h"
+#include "filter/digest_index.h"
+#include "sets/range_set.h"
+
+namespace re2 {
+class RE2;
+}
+
+namespace tgfs {
+
+class LinePattern {
+ public:
+  // Returns EINVAL with the cause for a bad `expression`.
+  static Result<LinePattern> compile(std::string_view expression, bool ignores_case = false);
+
+  // Returns the offsets of the first matching line, with its newline, from the line that starts at `offset`.
+  std::optional<Range> find_line(std::string_view content, size_t offset) const;
+  // As find_line at offset 0, but caches the answer by the digest of `content`: most members repeat a few
+  // contents, and a digest is far cheaper than a search.
+  std::optional<Range> find_first_line(std::string_view content);
+
+ private:
+  struct CacheEntry {
+    Digest digest;
+    std::optional<Range> line;
+  };
+
+  size_t find_match(std::string_view content, size_t offset) const;
+
+  std::string literal_;                    // An expression without operators, which needs no automaton.
+  std::shared_ptr<const re2::RE2> regex_;  // Null for a literal.
+  std::vector<CacheEntry> cache_;
+  DigestIndex cache_index_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,62 @@
+// Builds a rendered result.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+#include <string_view>
+
+#include "filter/filter.h"
+
+namespace tgfs {
+
+class Output {
+ public:
+  void append(std::string_view text) { buffer_ += text; }
+
+  template <typename... Arguments>
+  void append_formatted(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    fmt::memory_buffer text;
+    fmt::format_to(fmt::appender(text), format, std::forward<Arguments>(arguments)...);
+    append({text.data(), text.size()});
+  }
+
+  // Appends a long `text` as a chunk of its own, without a copy.
+  void append_owned(std::string text);
+  void append_json_string(std::string_view text);
+  // Appends `text` with its control characters escaped.
+  void append_escaped(std::string_view text);
+  // Appends the JSON member "content", or "content_base64" if `content` is not UTF-8.
+  void append_json_content(std::string_view content);
+  // Appends each line of `content`, indented and escaped.
+  void append_indented_lines(std::string_view content);
+  // Appends a JSON object, or a `name: value` line for each field. The values are in JSON syntax.
+  void append_record(Format format, std::initializer_list<std::pair<std::string_view, std::string>> fields);
+
+  // Appends a JSON array with one line for each of `elements`, which append_element(element) writes.
+  template <typename Elements, typename Function>
+  void append_json_array(Elements&& elements, Function append_element) {
+    append("[");
+    std::string_view separator = "\n    ";
+    for (auto&& element : elements) {
+      append(std::exchange(separator, ",\n    "));
+      append_element(element);
+    }
+    append("]");
+  }
+
+  Chunks take_chunks();
+
+ private:
+  // Starts a new chunk when that is cheaper than growing the buffer for `size` more bytes.
+  void reserve_bytes(size_t size);
+  void flush_buffer();
+
+  Chunks chunks_;
+  std::string buffer_;
+};
+
+// Returns "1 member" or "N members".
+std::string format_member_count(uint64_t count);
+
+}  // namespace tgfs

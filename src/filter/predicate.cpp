@@ -1,0 +1,77 @@
+#include "filter/predicate.h"
+
+#include <algorithm>
+#include <array>
+#include <compare>
+
+#include "filter/line_pattern.h"
+#include "filter/lines.h"
+#include "filter/number.h"
+
+namespace tgfs {
+namespace {
+
+using Matcher = std::function<bool(std::string_view)>;
+
+// An operator precedes those that are its prefix.
+constexpr auto kOperators =
+    std::to_array<std::string_view>({"!~", "~", "!=", "==", "=", "<=", "<", ">=", ">"});
+
+Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view operand) {
+  auto pattern = LinePattern::compile(operand);
+  if (!pattern) return forward_error(pattern);
+  return [pattern = std::move(*pattern), expects_match = symbol == "~"](std::string_view text) mutable {
+    return pattern.find_first_line(text).has_value() == expects_match;
+  };
+}
+
+// `symbol` is an element of kOperators.
+Result<Matcher> create_comparison_matcher(std::string_view symbol, std::string_view operand) {
+  if (symbol.starts_with('=') || symbol == "!=") {
+    // Equality is textual: the job 12.1 is not the job 12.10.
+    return [expected = std::string(operand), expects_equal = symbol != "!="](std::string_view text) {
+      return (text == expected) == expects_equal;
+    };
+  }
+  const Result<Number> bound = parse_number(operand);
+  if (!bound) return make_error(EINVAL, "operator '{}' needs a number, got '{}'", symbol, operand);
+  return [symbol, bound = *bound](std::string_view text) {
+    const Result<Number> value = parse_number(text);
+    if (!value) return false;
+    return *value == bound ? symbol.ends_with('=') : (*value < bound) == symbol.starts_with('<');
+  };
+}
+
+Result<Predicate> create_predicate(std::string_view expression) {
+  const size_t position = std::min(expression.find_first_of("!~=<>"), expression.size());
+  const std::string_view subject = trim_text(expression.substr(0, position));
+  expression.remove_prefix(position);
+  const auto* symbol = std::ranges::find_if(
+      kOperators, [&](std::string_view candidate) { return expression.starts_with(candidate); });
+  if (subject.empty() || symbol == kOperators.end()) {
+    return make_error(EINVAL, "expected stack~REGEX, or a status field, one of {} and a value",
+                      fmt::join(kOperators, " "));
+  }
+  const std::string_view operand = expression.substr(symbol->size());
+  const bool is_pattern = symbol->ends_with('~');
+  if (subject == "stack" && !is_pattern) return make_error(EINVAL, "stack takes only the operators ~ and !~");
+  auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand)
+                            : create_comparison_matcher(*symbol, trim_text(operand));
+  if (!matcher) return forward_error(matcher);
+  if (subject == "stack") return Predicate{"stack", std::move(*matcher)};
+  return Predicate{"status",
+                   [field = std::string(subject), matches = std::move(*matcher)](std::string_view content) {
+                     const auto value = find_field(content, field);
+                     return value && matches(*value);
+                   }};
+}
+
+}  // namespace
+
+Result<Predicate> parse_predicate(std::string_view expression) {
+  auto predicate = create_predicate(expression);
+  if (!predicate) return make_error(EINVAL, "where='{}': {}", expression, predicate.error().message);
+  return predicate;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,112 @@
+#include "filter/transform.h"
+
+#include <algorithm>
+
+#include "filter/lines.h"
+
+namespace tgfs {
+namespace {
+
+class TransformingFilter final : public Filter {
+ public:
+  TransformingFilter(Transform transform, std::shared_ptr<Filter> filter)
+      : transform_(std::move(transform)), filter_(std::move(filter)) {}
+
+  Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
+                                  std::vector<RetainedContent>& retained) override {
+    for (Result<Bytes>& member : members) {
+      if (member) transform_(member);
+    }
+    return filter_->map_members(node, members, retained);
+  }
+
+  Result<std::string> merge_states(std::span<const std::string_view> states) override {
+    return filter_->merge_states(states);
+  }
+
+  std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override {
+    return filter_->create_collector(members, max_bytes);
+  }
+
+  bool supports_format(Format format) const override { return filter_->supports_format(format); }
+
+ private:
+  Transform transform_;
+  std::shared_ptr<Filter> filter_;
+};
+
+struct GrepTransform {
+  LinePattern pattern;
+  bool is_inverted = false;
+  bool has_line_numbers = false;
+  uint32_t max_count = 0;
+
+  void operator()(Result<Bytes>& member) {
+    const std::string_view content = member->view;
+    std::string output;
+    uint32_t selected_count = 0;
+    uint64_t line_number = 0;
+    const auto consume_lines = [&](Range range, bool is_selected) {
+      std::string_view lines = content.substr(range.begin, range.end - range.begin);
+      if (!is_selected && has_line_numbers && range.end < content.size()) {
+        line_number += std::ranges::count(lines, '\n');
+      }
+      for (; is_selected && !lines.empty() && selected_count < max_count; ++selected_count) {
+        if (has_line_numbers) output += fmt::format("{}:", ++line_number);
+        (output += take_line(lines)) += '\n';
+      }
+    };
+    size_t offset = 0;
+    for (auto line = pattern.find_first_line(content); line && selected_count < max_count;
+         line = pattern.find_line(content, offset)) {
+      consume_lines({offset, line->begin}, is_inverted);
+      consume_lines(*line, !is_inverted);
+      offset = line->end;
+    }
+    consume_lines({offset, content.size()}, is_inverted);
+    member = output.empty() ? Bytes{""} : make_bytes(std::move(output));
+  }
+};
+
+}  // namespace
+
+Transform create_cut_transform(FilterOptions& options) {
+  auto pattern = options.get_pattern("cut");
+  if (!pattern) return {};
+  return [pattern = std::move(*pattern)](Result<Bytes>& member) mutable {
+    if (const auto line = pattern.find_first_line(member->view)) {
+      member->view = member->view.substr(0, line->end);
+    }
+  };
+}
+
+Result<std::string_view> get_field(std::string_view content, std::string_view name) {
+  if (const auto value = find_field(content, name)) return *value;
+  return make_error(ENODATA, "content has no field '{}'", name);
+}
+
+Transform create_field_transform(FilterOptions& options) {
+  const auto name = options.get_text("field");
+  if (!name) return {};
+  return [name = std::string(*name)](Result<Bytes>& member) {
+    if (const auto value = get_field(member->view, name)) {
+      member->view = *value;
+    } else {
+      member = forward_error(value);
+    }
+  };
+}
+
+Transform create_grep_transform(FilterOptions& options) {
+  auto pattern = options.get_pattern("pattern", options.get_flag("ignore_case"));
+  if (!pattern) return {};
+  return GrepTransform{std::move(*pattern), options.get_flag("invert"), options.get_flag("line_numbers"),
+                       options.get_count("max_count", UINT32_MAX, UINT32_MAX)};
+}
+
+std::shared_ptr<Filter> prepend_transform(Transform transform, std::shared_ptr<Filter> filter) {
+  if (!transform) return filter;
+  return std::make_shared<TransformingFilter>(std::move(transform), std::move(filter));
+}
+
+}  // namespace tgfs
