@@ -16,5 +16,9 @@ std::shared_ptr<Filter> create_sum_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_stats_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_min_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_max_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_histogram_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_top_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_count_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_concat_filter(FilterOptions& options);
 
 }  // namespace tgfs

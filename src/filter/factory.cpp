@@ -24,6 +24,10 @@ constexpr auto kBuiltinFilters = std::to_array<BuiltinFilter>({
     {"min", create_min_filter},
     {"max", create_max_filter},
     {"stats", create_stats_filter},
+    {"histogram", create_histogram_filter},
+    {"top", create_top_filter, true},
+    {"count", create_count_filter},
+    {"concat", create_concat_filter},
     {"grep", create_grep_filter},
 });
 

@@ -15,13 +15,14 @@ std::optional<std::string_view> FilterOptions::get_text(std::string_view key) {
   return std::nullopt;
 }
 
-uint32_t FilterOptions::get_count(std::string_view key, uint32_t default_value, uint32_t max_value) {
+uint32_t FilterOptions::get_count(std::string_view key, uint32_t default_value, Bounds bounds) {
   const auto text = get_text(key);
   if (!text) return default_value;
   uint32_t value = 0;
   const char* end = std::from_chars(text->begin(), text->end(), value).ptr;
-  if (end == text->end() && value >= 1 && value <= max_value) return value;
-  report_error(fmt::format("{} must be an integer from 1 to {}, got '{}'", key, max_value, *text));
+  if (end == text->end() && value >= bounds.min && value <= bounds.max) return value;
+  report_error(
+      fmt::format("{} must be an integer from {} to {}, got '{}'", key, bounds.min, bounds.max, *text));
   return default_value;
 }
 

@@ -15,13 +15,18 @@ namespace tgfs {
 // After a bad value, a getter returns its default and `get_status` returns the first such error.
 class FilterOptions {
  public:
+  // Inclusive.
+  struct Bounds {
+    uint32_t min = 0;
+    uint32_t max = 0;
+  };
+
   // `spec` outlives this object and the strings that it returns.
   explicit FilterOptions(const FilterSpec& spec) : spec_(spec) {}
 
   // An empty value is an error.
   std::optional<std::string_view> get_text(std::string_view key);
-  // Returns an integer from 1 to `max_value`.
-  uint32_t get_count(std::string_view key, uint32_t default_value, uint32_t max_value);
+  uint32_t get_count(std::string_view key, uint32_t default_value, Bounds bounds);
   // Accepts `true`, `false`, `1` and `0`. The default is false.
   bool get_flag(std::string_view key);
   std::optional<LinePattern> get_pattern(std::string_view key, bool ignores_case = false);

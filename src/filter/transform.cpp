@@ -101,7 +101,7 @@ Transform create_grep_transform(FilterOptions& options) {
   auto pattern = options.get_pattern("pattern", options.get_flag("ignore_case"));
   if (!pattern) return {};
   return GrepTransform{std::move(*pattern), options.get_flag("invert"), options.get_flag("line_numbers"),
-                       options.get_count("max_count", UINT32_MAX, UINT32_MAX)};
+                       options.get_count("max_count", UINT32_MAX, {1, UINT32_MAX})};
 }
 
 std::shared_ptr<Filter> prepend_transform(Transform transform, std::shared_ptr<Filter> filter) {
