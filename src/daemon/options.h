@@ -36,15 +36,16 @@ struct DaemonOptions {
   // --session. The front end creates the directory and its key. Another role uses it only if it has no
   // `join_address`, for the address and the key. A daemon that uses the directory ends when it is deleted.
   std::string session_directory;
-  std::string join_address;  // --join HOST:PORT
-  std::string key_file;      // --key-file. "-" reads one line from standard input.
+  std::string join_address;      // --join HOST:PORT
+  std::string key_file;          // --key-file. "-" reads one line from standard input.
+  std::string preferred_parent;  // --parent
   // --join-timeout. A daemon that has not reached the front end this long after its start fails.
   Duration join_timeout = std::chrono::seconds(60);
 
   // By default the front end listens on 127.0.0.1, and another daemon on the address of its route to the
   // front end. A restarted front end listens where the previous one did.
   std::string listen_address;  // --listen HOST[:PORT]. 0.0.0.0 advertises this host's main address.
-  std::string network;         // --network CIDR: listens on this host's address in that network.
+  std::string network;         // --network CIDR: replaces HOST with this host's address in that network.
 
   uint32_t fan_out = 32;  // --fan-out. For the front end and the simulation.
 

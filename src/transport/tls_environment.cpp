@@ -39,6 +39,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     machine.advance_time();
   }
 
+  bool is_exiting() const override { return exit_status_.has_value(); }
+
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
 
   void set_wakeup(TimePoint time) override {

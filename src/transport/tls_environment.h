@@ -30,6 +30,7 @@ class TlsEnvironment : public Environment {
   // Starts to drive `machine` from the event loop. `on_exit` gets the status of the first request_exit, after
   // which `machine` gets no more calls.
   virtual void start(StateMachine& machine, std::function<void(Status)> on_exit) = 0;
+  virtual bool is_exiting() const = 0;
 };
 
 // Starts to listen, and makes the process ignore SIGPIPE. `loop` and `tls_context` outlive the environment.

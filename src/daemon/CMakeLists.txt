@@ -1,0 +1,2 @@
+add_library(tgfs_daemon_options STATIC options.cpp simulation_plan.cpp)
+target_link_libraries(tgfs_daemon_options PUBLIC tgfs_path tgfs_simulated)
