@@ -1,0 +1,50 @@
+// tgfsd: the front end, a relay, a node server, or a simulated cluster's daemons.
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "daemon/front_end_daemon.h"
+#include "daemon/joining_daemon.h"
+#include "daemon/simulation.h"
+#include "process/provider.h"
+
+namespace tgfs {
+namespace {
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Status run_daemon(const DaemonOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  Startup startup;
+  if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
+  const auto settings = load_settings(options, startup);
+  if (!settings) return forward_error(settings);
+  if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, *settings, startup);
+  if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
+
+  const auto report_readiness = [&startup](const Result<std::string>& address) {
+    address ? startup.report_ready(*address) : print_error(address.error().message);
+  };
+  if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
+  const auto files = load_node_files(options);
+  if (!files) return forward_error(files);
+  run_node_server(*settings, *create_real_process_provider(settings->config.identity.name), *files,
+                  report_readiness);
+}
+
+}  // namespace
+}  // namespace tgfs
+
+int main(int argument_count, char** arguments) {
+  const auto options = tgfs::parse_daemon_arguments(argument_count, arguments);
+  if (!options) return options.error();
+  const tgfs::Status status = tgfs::run_daemon(*options);
+  if (!status) tgfs::print_error(status.error().message);
+  return status ? EXIT_SUCCESS : EXIT_FAILURE;
+}

@@ -1,0 +1,30 @@
+// What every role derives from its options before it starts: the key, the addresses and the log.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "daemon/options.h"
+#include "daemon/process_setup.h"
+#include "roles/roles.h"
+#include "session/session_directory.h"
+#include "transport/socket_address.h"
+#include "transport/tls_context.h"
+
+namespace tgfs {
+
+struct DaemonSettings {
+  DaemonConfig config;  // Its identity has no PID, address or incarnation yet.
+  SocketAddress listen_address;
+  Duration join_timeout{};
+  std::shared_ptr<const TlsContext> tls_context;
+  std::optional<SessionDirectory> session;    // The daemon ends when this is deleted.
+  std::shared_ptr<SessionLock> session_lock;  // Only for the front end.
+};
+
+// How often a daemon checks whether its session directory still exists.
+inline constexpr auto kSessionCheckInterval = std::chrono::seconds(2);
+
+Result<DaemonSettings> load_settings(const DaemonOptions& options, Startup& startup);
+
+}  // namespace tgfs
