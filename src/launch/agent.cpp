@@ -1,0 +1,101 @@
+#include "launch/agent.h"
+
+#include <csignal>
+#include <iostream>
+
+#include "command/command.h"
+#include "launch/daemon_start.h"
+#include "launch/interruption.h"
+#include "launch/session_processes.h"
+#include "launch/ssh_launcher.h"
+
+namespace tgfs {
+namespace {
+
+// The front end's host can also be one of the hosts, so the agents' daemons have their own tags.
+std::string get_host_tag(const AgentRequest& request) { return request.session_tag + "@" + request.host; }
+
+// A failed write means that the launcher is gone, which raises a signal.
+void print_report(const HostReport& report) { std::ignore = write_output(format_report(report)); }
+
+// Without a terminal, sshd sends no signal when the connection ends. Nothing follows the request, so the next
+// event on standard input is its end.
+void raise_hangup_at_end_of_input() {
+  fcntl(STDIN_FILENO, F_SETOWN, getpid());
+  fcntl(STDIN_FILENO, F_SETSIG, SIGHUP);
+  fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
+}
+
+StartingDaemon start_host_daemon(const AgentRequest& request, std::vector<std::string> arguments,
+                                 const std::string& name, TimePoint deadline) {
+  const auto join_timeout = std::chrono::floor<std::chrono::milliseconds>(get_delegate_timeout(deadline));
+  arguments.push_back("--name=" + name);
+  arguments.push_back(fmt::format("--join-timeout={}ms", join_timeout.count()));
+  return {get_host_tag(request), std::move(arguments), request.key_text};
+}
+
+Status start_daemons(const AgentRequest& request) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + request.timeout;
+  std::optional<StartingDaemon> relay;
+  if (std::ranges::count(request.relay_hosts, request.host) != 0) {
+    relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host), deadline);
+  }
+  StartingDaemon node = start_host_daemon(request, request.node_arguments, request.host, deadline);
+  if (Status launched = launch_with_ssh(request, print_report); !launched) return launched;
+
+  const Result<std::string> address = node.wait_until_ready(deadline);
+  if (!address && address.error().code == EINTR) return forward_error(address);
+  print_report({.host = request.host,
+                .error = address ? "" : address.error().message,
+                .was_reached = true,
+                .has_relay = relay && relay->wait_until_ready(deadline),
+                .warning = explain_ptrace_restriction()});
+  return {};
+}
+
+Status stop_daemons(const AgentRequest& request) {
+  const Status ended = end_session_processes(get_host_tag(request));
+  print_report({.host = request.host, .error = ended ? "" : ended.error().message, .was_reached = true});
+  return launch_with_ssh(request, print_report);
+}
+
+}  // namespace
+
+Status run_agent() {
+  if (Status written = write_output(format_greeting()); !written) return written;
+  std::string line;
+  std::getline(std::cin, line);
+  std::optional<AgentRequest> request = parse_request(line);
+  if (!request) return make_error(EBADMSG, "standard input has no launch request of tgfs {}", TGFS_VERSION);
+
+  catch_interruptions();
+  const bool is_slurm_task = request->host.empty();
+  if (is_slurm_task) {
+    const char* node_name = std::getenv("SLURMD_NODENAME");
+    if (node_name == nullptr) return make_error(EINVAL, "SLURMD_NODENAME is not set");
+    request->host = node_name;
+  } else {
+    raise_hangup_at_end_of_input();
+  }
+  if (request->should_stop) return stop_daemons(*request);
+
+  Status started = start_daemons(*request);
+  if (!started) std::ignore = end_session_processes(get_host_tag(*request));
+  // Slurm kills a task's descendants when the task exits.
+  if (is_slurm_task) wait_for_all_children();
+  return started;
+}
+
+std::string get_relay_name(const std::string& host) { return "relay-" + host; }
+
+std::string explain_ptrace_restriction() {
+  const std::string scope = read_file("/proc/sys/kernel/yama/ptrace_scope").value_or("0").substr(0, 1);
+  if (scope == "0" || (scope != "3" && geteuid() == 0)) return "";
+  return fmt::format(
+      "Yama denies reads of stacks and registers (kernel.yama.ptrace_scope is {}); {}ask the administrator "
+      "to set it to 0{}",
+      scope, scope == "1" ? "make the job call prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY), or " : "",
+      scope == "3" ? ", which needs a reboot" : "");
+}
+
+}  // namespace tgfs

@@ -1,0 +1,14 @@
+// Turns termination signals into errors, so that an interrupted launch can undo its work.
+#pragma once
+
+#include "common/error.h"
+
+namespace tgfs {
+
+// Catches SIGINT, SIGTERM, SIGHUP and SIGPIPE, except those that the caller ignores, as under `nohup`.
+void catch_interruptions();
+
+// Returns EINTR, once, after a signal was caught.
+Status check_interruption();
+
+}  // namespace tgfs

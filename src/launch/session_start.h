@@ -1,0 +1,21 @@
+// Starts a session, or continues one whose front end has crashed.
+#pragma once
+
+#include <optional>
+
+#include "command/command.h"
+#include "launch/launch_plan.h"
+#include "session/session_key.h"
+
+namespace tgfs {
+
+struct StartRequest {
+  LaunchPlan plan;
+  std::optional<SessionKey> key;  // Default: a new key.
+  Duration timeout{};             // For the launch on other hosts.
+};
+
+// Prints a summary, and names the daemons that are not up. After an error, nothing that it started remains.
+Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request);
+
+}  // namespace tgfs
