@@ -8,10 +8,13 @@ def test_read_survives_relay_crash(start_cluster):
 """
 
 import contextlib
+import os
 
 import pytest
 
-from tgfs_testing import Session, SimulatedCluster, generate_workload, is_fuse_available
+from tgfs_testing import BUILD_DIRECTORY, Session, SimulatedCluster, generate_workload, is_fuse_available
+
+os.environ["TGFS_LIBRARY"] = str(BUILD_DIRECTORY / "lib/libtgfs.so")  # For `import tgfs`.
 
 
 @pytest.fixture

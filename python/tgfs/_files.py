@@ -1,0 +1,77 @@
+"""Open files and groups."""
+
+import ctypes
+import errno
+
+from tgfs._library import Handle
+from tgfs._results import Result, parse_result
+
+
+class WriteError(OSError):
+    """Not every member applied a write. `report` has the outcome for each."""
+
+    def __init__(self, report: Result) -> None:
+        super().__init__(errno.EIO, f"not every member applied the write ({report})")
+        self.report = report
+
+    def __reduce__(self) -> tuple[type["WriteError"], tuple[Result]]:
+        return WriteError, (self.report,)
+
+
+class File(Handle):
+    """An open file, as bytes. `Session.open_file` returns it. One thread at a time may use it."""
+
+    def __init__(self, pointer: int, path: str) -> None:
+        super().__init__(pointer, "tgfs_close")
+        self.path = path
+
+    def __repr__(self) -> str:
+        return f"<tgfs.{type(self).__name__} {self.path!r:.200}>"
+
+    @property
+    def is_complete(self) -> bool:
+        """False if the latest result or report is partial."""
+        return bool(self._call_function("tgfs_is_complete"))
+
+    def read_bytes(self) -> bytes:
+        """Return the whole content afresh, or after `write_bytes` to a group the write's report."""
+        size = ctypes.c_size_t()
+        address = self._call_function("tgfs_read_all", ctypes.byref(size))
+        return bytes((ctypes.c_char * size.value).from_address(address))
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        """Return at most `size` bytes, and none only at the end. Offset 0 reads afresh."""
+        buffer = ctypes.create_string_buffer(size)
+        return ctypes.string_at(buffer, self._call_function("tgfs_read", buffer, size, _check_offset(offset)))
+
+    def write_bytes(self, data: bytes, offset: int = 0) -> None:
+        data = encode_data(data)
+        self._call_function("tgfs_write", data, len(data), _check_offset(offset))
+
+
+class Group(File):
+    """A group file with a fixed membership, whose results are objects. `Session.open` returns it."""
+
+    def read(self) -> Result:
+        """Read every member afresh. A partial result is returned, not raised."""
+        return parse_result(self.read_bytes())
+
+    def write(self, data: str | bytes, offset: int = 0) -> Result:
+        """Apply `data` to every member at most once. Return the report, or raise WriteError with it."""
+        try:
+            self.write_bytes(encode_data(data), offset)
+        except OSError as error:
+            if error.errno == errno.EIO and not self.is_complete:
+                raise WriteError(self.read()) from None
+            raise
+        return self.read()
+
+
+def _check_offset(offset: int) -> int:
+    if not 0 <= offset < 2**63:
+        raise ValueError(f"offset must be from 0 to 2**63 - 1, got {offset}")
+    return offset
+
+
+def encode_data(data: str | bytes) -> bytes:
+    return data.encode() if isinstance(data, str) else bytes(memoryview(data))

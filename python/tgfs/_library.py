@@ -1,0 +1,140 @@
+"""The ctypes binding of libtgfs. <tgfs/tgfs.h> documents the calls."""
+
+import ctypes
+import functools
+import os
+import shutil
+import weakref
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_uint64, c_void_p
+from pathlib import Path
+from typing import Any, NoReturn, TypeVar
+
+LIBRARY_NAME = "libtgfs.so.0"
+
+
+class CStatus(ctypes.Structure):
+    _fields_ = (("is_directory", c_bool), ("is_writable", c_bool), ("size", c_int64))
+
+
+class CEntry(ctypes.Structure):
+    _fields_ = (("name", c_char_p), ("is_directory", c_bool), ("is_writable", c_bool))
+
+
+class CListing(ctypes.Structure):
+    _fields_ = (("entry_count", c_size_t), ("entries", POINTER(CEntry)), ("missing_nodes", c_char_p))
+
+
+class CNames(ctypes.Structure):
+    _fields_ = (("name_count", c_size_t), ("names", POINTER(c_void_p)), ("byte_count", c_size_t))
+
+
+# The return type of each function, then the types of its parameters.
+_SIGNATURES: dict[str, tuple[Any, ...]] = {
+    "free": (None, c_void_p),
+    "tgfs_get_error_message": (c_char_p,),
+    "tgfs_connect": (c_void_p, c_char_p),
+    "tgfs_disconnect": (None, c_void_p),
+    "tgfs_open": (c_void_p, c_void_p, c_char_p, c_int),
+    "tgfs_read": (c_ssize_t, c_void_p, c_void_p, c_size_t, c_uint64),
+    "tgfs_read_all": (c_void_p, c_void_p, POINTER(c_size_t)),
+    "tgfs_write": (c_ssize_t, c_void_p, c_char_p, c_size_t, c_uint64),
+    "tgfs_is_complete": (c_bool, c_void_p),
+    "tgfs_close": (c_int, c_void_p),
+    "tgfs_stat": (c_int, c_void_p, c_char_p, POINTER(CStatus)),
+    "tgfs_list": (POINTER(CListing), c_void_p, c_char_p),
+    "tgfs_free_listing": (None, POINTER(CListing)),
+    "tgfs_mkdir": (c_int, c_void_p, c_char_p),
+    "tgfs_rmdir": (c_int, c_void_p, c_char_p),
+    "tgfs_create_group": (c_void_p, c_void_p, c_char_p),
+    "tgfs_expand_set": (POINTER(CNames), c_char_p),
+    "tgfs_free_names": (None, POINTER(CNames)),
+    "tgfs_fold_set": (c_void_p, POINTER(c_char_p), c_size_t),
+}
+
+
+def _find_library() -> str:
+    """Return $TGFS_LIBRARY, the library installed with the `tgfs` on PATH, or a name for the loader."""
+    if path := os.environ.get("TGFS_LIBRARY"):
+        return path
+    if program := shutil.which("tgfs"):
+        prefix = Path(program).resolve().parent.parent
+        for pattern in ("lib*", "lib/*-linux-*"):
+            for library in prefix.glob(f"{pattern}/{LIBRARY_NAME}"):
+                return str(library)
+    return LIBRARY_NAME
+
+
+@functools.cache
+def _load_library() -> ctypes.CDLL:
+    try:
+        library = ctypes.CDLL(_find_library(), use_errno=True)
+    except OSError as error:
+        raise OSError(
+            f"{error}; put tgfs on PATH, or set TGFS_LIBRARY to the path of {LIBRARY_NAME}"
+        ) from None
+    for name, (return_type, *parameter_types) in _SIGNATURES.items():
+        function = getattr(library, name)
+        function.restype, function.argtypes = return_type, parameter_types
+    return library
+
+
+def encode_string(text: str) -> bytes:
+    if "\0" in text:
+        raise ValueError(f"embedded null character in {text!r:.200}")
+    return os.fsencode(text)
+
+
+def call_function(name: str, *arguments: object) -> Any:
+    """Call a function of libtgfs, and raise OSError with its errno and message if it fails."""
+    library = _load_library()
+    function = getattr(library, name)
+    value = function(*(encode_string(item) if isinstance(item, str) else item for item in arguments))
+    if function.restype in (None, c_bool):
+        return value
+    has_failed = value < 0 if function.restype in (c_int, c_ssize_t) else not value
+    if has_failed:
+        raise OSError(ctypes.get_errno(), os.fsdecode(library.tgfs_get_error_message()))
+    return value
+
+
+def take_string(address: int) -> str:
+    """Return the C string at `address`, and free it."""
+    text = os.fsdecode(ctypes.string_at(address))
+    call_function("free", address)
+    return text
+
+
+def _release_pointer(function_name: str, pointer: int, owner_pid: int) -> None:
+    # A forked child shares the parent's connection, and must not close the parent's files.
+    if os.getpid() == owner_pid:
+        call_function(function_name, pointer)
+
+
+_HandleType = TypeVar("_HandleType", bound="Handle")
+
+
+class Handle:
+    """Owns a pointer of libtgfs until `close`, the end of a `with` block or garbage collection."""
+
+    def __init__(self, pointer: int, release_function_name: str) -> None:
+        self._pointer = pointer
+        self._finalizer = weakref.finalize(
+            self, _release_pointer, release_function_name, pointer, os.getpid()
+        )
+
+    def _call_function(self, name: str, *arguments: object) -> Any:
+        if not self._finalizer.alive:
+            raise ValueError(f"{self!r} is closed")
+        return call_function(name, self._pointer, *arguments)
+
+    def close(self) -> None:
+        self._finalizer()
+
+    def __enter__(self: _HandleType) -> _HandleType:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(f"cannot pickle or copy {self!r}: it belongs to one connection")

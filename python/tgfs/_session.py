@@ -1,0 +1,104 @@
+"""A connection to a session's front end."""
+
+import contextlib
+import ctypes
+import os
+import re
+from collections.abc import Iterator
+from urllib.parse import quote
+
+from tgfs._files import File, Group, encode_data
+from tgfs._library import CStatus, Handle, call_function, take_string
+from tgfs._results import Entry, Listing, Result, Status
+from tgfs._sets import NameSet
+
+_SELECTOR = re.compile(r"(?:^|/)@(?!@)[^/]*")
+_REPLACE_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC
+
+
+def _add_options(path: str, options: dict[str, object]) -> str:
+    selector = _SELECTOR.search(path)
+    if selector is None:
+        raise ValueError(f"path {path!r} has no selector; use read_bytes or write_bytes for a single file")
+    suffix = "".join(f":{key}={quote(str(value), safe='')}" for key, value in options.items())
+    return path[: selector.end()] + suffix + path[selector.end() :]
+
+
+class Session(Handle):
+    """A connection to the session in `directory`, by default $TGFS_SESSION. Threads may share it.
+
+    Paths are relative to the namespace's root. Keyword `options` are those of a selector, such as
+    `filter="max"` or `timeout="2s"`, and need no escaping. A failure raises OSError with the errno and the cause.
+    """
+
+    def __init__(self, directory: str | os.PathLike[str] | None = None) -> None:
+        super().__init__(call_function("tgfs_connect", os.fspath(directory or "")), "tgfs_disconnect")
+        self.directory = directory
+
+    def __repr__(self) -> str:
+        return f"tgfs.Session({self.directory!r})"
+
+    def open(self, path: str, flags: int = os.O_RDONLY, **options: object) -> Group:
+        """Open a group file and fix its membership. Pass `os.O_RDWR` to write."""
+        if ":format=json" not in path:
+            options["format"] = "json"
+        path = _add_options(path, options)
+        return Group(self._call_function("tgfs_open", path, flags), path)
+
+    def read(self, path: str, **options: object) -> Result:
+        """Open a group file, read it once and close it."""
+        with self.open(path, os.O_RDONLY, **options) as group:
+            return group.read()
+
+    def write(self, path: str, data: str | bytes, **options: object) -> Result:
+        """Send a command to a group, or replace a group of exported files. See `Group.write`."""
+        data = encode_data(data)  # Before the open: closing without a write empties the files.
+        with self.open(path, _REPLACE_FLAGS, **options) as group:
+            return group.write(data)
+
+    def open_file(self, path: str, flags: int = os.O_RDONLY) -> File:
+        """Open any file for access to its bytes."""
+        return File(self._call_function("tgfs_open", path, flags), path)
+
+    def read_bytes(self, path: str) -> bytes:
+        with self.open_file(path) as file:
+            return file.read_bytes()
+
+    def write_bytes(self, path: str, data: bytes) -> None:
+        data = encode_data(data)
+        with self.open_file(path, _REPLACE_FLAGS) as file:
+            file.write_bytes(data)
+
+    def stat(self, path: str) -> Status:
+        status = CStatus()
+        self._call_function("tgfs_stat", path, ctypes.byref(status))
+        return Status(status.is_directory, status.is_writable, status.size if status.size >= 0 else None)
+
+    def list_directory(self, path: str = "") -> Listing:
+        pointer = self._call_function("tgfs_list", path)
+        try:
+            listing = pointer.contents
+            entries = [
+                Entry(os.fsdecode(entry.name), entry.is_directory, entry.is_writable)
+                for entry in listing.entries[: listing.entry_count]
+            ]
+            return Listing(entries, NameSet(os.fsdecode(listing.missing_nodes)))
+        finally:
+            call_function("tgfs_free_listing", pointer)
+
+    def mkdir(self, path: str) -> None:
+        """Create the named group "groups/NAME", which outlives this connection."""
+        self._call_function("tgfs_mkdir", path)
+
+    def rmdir(self, path: str) -> None:
+        self._call_function("tgfs_rmdir", path)
+
+    @contextlib.contextmanager
+    def create_group(self, selection: str, **options: object) -> Iterator[str]:
+        """Yield the path of a temporary named group of the directories that `selection` matches."""
+        path = take_string(self._call_function("tgfs_create_group", _add_options(selection, options)))
+        try:
+            yield path
+        finally:
+            with contextlib.suppress(OSError):  # The end of a connection removes its groups.
+                self.rmdir(path)
