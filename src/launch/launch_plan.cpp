@@ -1,6 +1,7 @@
 #include "launch/launch_plan.h"
 
 #include "common/file_descriptor.h"
+#include "session/private_file.h"
 #include "simulated/workload.h"
 
 namespace tgfs {
@@ -13,23 +14,14 @@ std::string get_workload_path(const SessionDirectory& session) {
 
 }  // namespace
 
-Status write_private_file(const std::string& path, std::string_view content) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file) return make_system_error("cannot create " + path);
-  while (!content.empty()) {
-    const ssize_t size = write(file.get(), content.data(), content.size());
-    if (size < 0) return make_system_error("cannot write " + path);
-    content.remove_prefix(size);
-  }
-  return {};
-}
-
 Status save_plan(const SessionDirectory& session, const LaunchPlan& plan) {
   if (!plan.workload.json_text.empty()) {
-    if (Status saved = write_private_file(get_workload_path(session), plan.workload.json_text); !saved)
+    if (Status saved =
+            write_private_file(get_workload_path(session), plan.workload.json_text, IfExists::kReplace);
+        !saved)
       return saved;
   }
-  return write_private_file(get_plan_path(session), encode_value(plan));
+  return write_private_file(get_plan_path(session), encode_value(plan), IfExists::kReplace);
 }
 
 std::optional<LaunchPlan> load_plan(const SessionDirectory& session) {

@@ -85,7 +85,4 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
 Result<std::vector<PlannedDaemon>> plan_simulated_daemons(const LaunchPlan& plan,
                                                           const DaemonOptions& options);
 
-// Creates or replaces a file that only its owner can read.
-Status write_private_file(const std::string& path, std::string_view content);
-
 }  // namespace tgfs

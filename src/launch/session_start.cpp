@@ -8,6 +8,7 @@
 #include "launch/remote_launch.h"
 #include "launch/session_processes.h"
 #include "launch/session_stop.h"
+#include "session/private_file.h"
 
 namespace tgfs {
 namespace {
@@ -23,12 +24,7 @@ Result<FileDescriptor> acquire_launch_lock(const SessionDirectory& session) {
     if (errno != EWOULDBLOCK) return make_system_error("cannot lock " + path);
     return make_error(EBUSY, "another `tgfs up` is starting the session in {}", session.get_path());
   }
-  if (const std::optional<pid_t> pid = find_live_front_end(session)) {
-    return make_error(EBUSY,
-                      "a session is already running in {} (front end PID {}); end it with `tgfs down`, or "
-                      "choose another with --session",
-                      session.get_path(), *pid);
-  }
+  if (const Status status = check_no_front_end(session); !status) return forward_error(status);
   return file;
 }
 
@@ -63,7 +59,8 @@ Result<MessagesByName> start_local_daemons(const SessionDirectory& session, cons
 Result<MessagesByName> start_daemons(const SessionDirectory& session, const StartRequest& request) {
   const LaunchPlan& plan = request.plan;
   Status saved = save_plan(session, plan);
-  if (saved && request.key) saved = write_private_file(session.get_key_path(), format_key(*request.key));
+  if (saved && request.key)
+    saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
   if (!saved) return forward_error(saved);
   const Result<std::string> address = start_front_end(session, plan);
   if (!address) return forward_error(address);
@@ -131,6 +128,16 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, const Launch
 }
 
 }  // namespace
+
+Status check_no_front_end(const SessionDirectory& session) {
+  if (const std::optional<pid_t> pid = find_live_front_end(session)) {
+    return make_error(EBUSY,
+                      "a session is already running in {} (front end PID {}); end it with `tgfs down`, or "
+                      "choose another with --session",
+                      session.get_path(), *pid);
+  }
+  return {};
+}
 
 Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request) {
   const Result<FileDescriptor> lock = acquire_launch_lock(session);

@@ -15,6 +15,9 @@ struct StartRequest {
   Duration timeout{};             // For the launch on other hosts.
 };
 
+// Returns EBUSY if the session is running.
+Status check_no_front_end(const SessionDirectory& session);
+
 // Prints a summary, and names the daemons that are not up. After an error, nothing that it started remains.
 Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request);
 

@@ -2,11 +2,10 @@
 
 #include <absl/strings/str_split.h>
 
-#include <array>
 #include <set>
 
-#include "launch/interruption.h"
 #include "launch/session_processes.h"
+#include "session/private_file.h"
 
 namespace tgfs {
 namespace {
@@ -45,9 +44,9 @@ class SrunLauncher {
   Status start_step() {
     // srun reads a `--nodelist` that contains a slash as a file, which has no length limit.
     const std::string node_file = session_.get_path() + "/launch_hosts";
-    if (Status written = write_private_file(node_file, fmt::format("{}\n", fmt::join(hosts_, "\n")));
-        !written)
-      return written;
+    Status written =
+        write_private_file(node_file, fmt::format("{}\n", fmt::join(hosts_, "\n")), IfExists::kReplace);
+    if (!written) return written;
     std::vector<std::string> arguments = {"srun",
                                           "--job-name=tgfs",
                                           "--nodelist=" + node_file,

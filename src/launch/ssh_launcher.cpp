@@ -22,7 +22,7 @@ constexpr uint32_t kReassignmentFanOut = 4;
 constexpr size_t kMaxConnectionCount = 256;
 
 std::string quote_for_shell(const std::string& word) {
-  return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+  return fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
 }
 
 std::vector<std::string> build_ssh_arguments(const RemoteSettings& remote, const std::string& host) {

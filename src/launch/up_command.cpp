@@ -95,6 +95,10 @@ Result<StartRequest> resolve_up_options(const UpOptions& options) {
 }
 
 Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& options) {
+  // This comes first, because the check of `--mount` would block on the mount of a paused front end.
+  if (const auto existing_session = SessionDirectory::open(context.session_directory)) {
+    if (const Status status = check_no_front_end(*existing_session); !status) return forward_error(status);
+  }
   const Result<StartRequest> request = resolve_up_options(options);
   if (!request) return forward_error(request);
   const Result<SessionDirectory> session = SessionDirectory::create(context.session_directory);
