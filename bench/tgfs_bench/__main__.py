@@ -4,13 +4,26 @@ import argparse
 import json
 import signal
 import sys
+from pathlib import Path
 
-from tgfs_bench import cluster_options, main_job
+from tgfs_bench import cluster_options, faults, interference, main_job, resources
 
 # Each of these measures one cluster.
 BENCHMARKS = {
     "main": main_job.measure_main_job,
+    "launch": main_job.get_launch_figures,
+    "filters": main_job.measure_filters,
+    "listing": main_job.measure_listing,
+    "busy": interference.measure_busy_cores,
+    "small-read": interference.measure_small_read,
+    "relay-faults": faults.measure_relay_faults,
+    "hung-nodes": faults.measure_hung_nodes,
+    "idle": resources.measure_idle_cost,
+    "overflow": resources.measure_overflow,
+    "leaks": resources.measure_leaks,
 }
+# The others use the daemons' PIDs, which are valid only on the daemons' own machines.
+MULTI_MACHINE_BENCHMARKS = ("main", "filters", "listing", "small-read")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -20,10 +33,25 @@ def parse_arguments() -> argparse.Namespace:
     descriptions["workload"] = "Print the workload that the options describe."
     for name, description in descriptions.items():
         cluster_options.add_options(subparsers.add_parser(name, help=description, description=description))
+    plot_parser = subparsers.add_parser("plot", help="Plot the output of `main` against the node count.")
+    plot_parser.add_argument("input", type=Path, help="the saved output of `main`")
+    plot_parser.add_argument("output", type=Path, help="the image to write, such as latency.svg")
     arguments = parser.parse_args()
-    if bool(arguments.session) != bool(arguments.mount):
+    if "session" in arguments and bool(arguments.session) != bool(arguments.mount):
         parser.error("--session and --mount must be given together")
+    if vars(arguments).get("session") and arguments.benchmark not in MULTI_MACHINE_BENCHMARKS:
+        parser.error(f"--session works only with {', '.join(MULTI_MACHINE_BENCHMARKS)}")
     return arguments
+
+
+def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
+    workload = cluster_options.load_workload(arguments, node_count)
+    figures = {"nodes": workload["node_count"], "ranks": workload["jobs"][0]["rank_count"]}
+    if arguments.floor:
+        figures["floor"] = main_job.measure_floor(arguments, workload)
+    with cluster_options.start_cluster(arguments, workload) as client:
+        figures |= BENCHMARKS[arguments.benchmark](client, arguments)
+    print(json.dumps(figures), flush=True)
 
 
 def main() -> None:
@@ -31,15 +59,13 @@ def main() -> None:
     arguments = parse_arguments()
     if arguments.benchmark == "workload":
         print(json.dumps(cluster_options.load_workload(arguments, arguments.nodes[0])))
-        return
-    for node_count in arguments.nodes:
-        workload = cluster_options.load_workload(arguments, node_count)
-        figures = {"nodes": workload["node_count"], "ranks": workload["jobs"][0]["rank_count"]}
-        if arguments.floor:
-            figures["floor"] = main_job.measure_floor(arguments, workload)
-        with cluster_options.start_cluster(arguments, workload) as client:
-            figures |= BENCHMARKS[arguments.benchmark](client, arguments)
-        print(json.dumps(figures), flush=True)
+    elif arguments.benchmark == "plot":
+        from tgfs_bench.plot import plot_latencies  # Only this command needs Matplotlib.
+
+        plot_latencies(arguments.input, arguments.output)
+    else:
+        for node_count in arguments.nodes:
+            run_benchmark(arguments, node_count)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from tgfs_bench.timed_client import TimedClient
 from tgfs_testing import TGFS_PROGRAM, Json, SimulatedCluster, generate_workload
+from tgfs_testing.filter_cases import FILTER_CASES
 from tgfs_testing.workload import LAYOUTS, PLACEMENTS
 
 
@@ -23,8 +24,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--stacks", type=int, default=40, help="distinct stacks of each job")
     add("--seed", type=int, default=1, help="for the workload and the faults")
     add("--workload", type=Path, help="a workload file, instead of the options above")
-    add("--filter", choices=("classes", "tree", "sum", "min", "max"), default="classes", help="of each read")
-    add("--samples", type=int, default=200, help="operations or faults for each figure")
+    add("--filter", choices=FILTER_CASES, default="classes", help="of each read")
+    add("--samples", type=int, default=200, help="operations for each figure")
+    add("--faults", type=int, default=5, help="faults for each figure")
     add("--fan-out", type=int, help="for `tgfs up`")
     add("--up-arguments", type=shlex.split, default=[], help="further arguments of `tgfs up`")
     add("--floor", action="store_true", help="first measure the lower bound on this machine")
@@ -53,6 +55,8 @@ def start_cluster(arguments: argparse.Namespace, workload: Json) -> Iterator[Tim
     cluster = SimulatedCluster(workload, arguments.tgfs.resolve(), arguments.session, arguments.mount)
     with contextlib.closing(cluster):
         client = TimedClient(cluster, arguments.filter)
+        if arguments.benchmark == "overflow":
+            client.absent_ranks = None
         if arguments.session:
             client.synchronize_model()
         else:

@@ -1,15 +1,19 @@
-"""The main job: read the merged stacks of all ranks, and stop and resume them."""
+"""Operations on all ranks of a healthy cluster."""
 
 import argparse
 import json
 import re
 import statistics
 import subprocess
+import time
 
 import psutil
 
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
 from tgfs_testing import BUILD_DIRECTORY, Json
+from tgfs_testing.filter_cases import FILTER_CASES
+from tgfs_testing.model import check_ranks
+from tgfs_testing.ranges import to_array
 
 
 def measure_floor(arguments: argparse.Namespace, workload: Json) -> Json:
@@ -57,4 +61,31 @@ def measure_main_job(client: TimedClient, arguments: argparse.Namespace) -> Json
     figures["stop"] = summarize_latencies(write_latencies_s[0::2])
     figures["resume"] = summarize_latencies(write_latencies_s[1::2])
     figures["front_end_bytes"] = measure_front_end_bytes(client)
+    return figures
+
+
+def get_launch_figures(client: TimedClient, _: argparse.Namespace) -> Json:
+    """Only the time from launch to the first answer."""
+    return client.launch_figures
+
+
+def measure_filters(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """A read with each built-in filter, and the size of its result."""
+    figures = {}
+    for name in FILTER_CASES:
+        filter_client = TimedClient(client.cluster, name)
+        figures[name] = filter_client.sample_reads(arguments.samples)
+        figures[name]["result_bytes"] = len(filter_client.data_file.read_bytes())
+    return figures
+
+
+def measure_listing(client: TimedClient, _: argparse.Namespace) -> Json:
+    """`ls` and `ls -l` of the job's directory."""
+    figures = {}
+    for key, option, header_line_count in (("ls_s", "-1", 0), ("ls_l_s", "-l", 1)):
+        start = time.perf_counter()
+        output = subprocess.check_output(["ls", option, client.cluster.mount / "jobs" / client.model.name])
+        figures[key] = round(time.perf_counter() - start, 2)
+        ranks = to_array(int(line.split()[-1]) for line in output.splitlines()[header_line_count:])
+        check_ranks(f"ls {option}", ranks, client.model.ranks)
     return figures

@@ -6,6 +6,7 @@ import os
 import time
 
 from tgfs_testing import GroupFile, Json, SimulatedCluster
+from tgfs_testing.filter_cases import FILTER_CASES
 
 
 def summarize_latencies(latencies_s: list[float]) -> Json:
@@ -19,19 +20,15 @@ def summarize_latencies(latencies_s: list[float]) -> Json:
 
 
 class TimedClient:
-    """Each `time_` method returns seconds. `absent_ranks` are the members expected not to contribute."""
+    """Each `time_` method returns seconds. `absent_ranks` is the `absent` of JobModel.check_accounting."""
 
     def __init__(self, cluster: SimulatedCluster, filter_name: str = "classes") -> None:
         self.cluster = cluster
         self.model = cluster.model
-        self.absent_ranks: set[int] = set()
+        self.absent_ranks: set[int] | None = set()
         self.launch_figures: Json = {}
-        self._reads_stacks = filter_name in ("classes", "tree")
-        self.path = (
-            cluster.get_job_path("stack", filter=filter_name)
-            if self._reads_stacks
-            else cluster.get_job_path("status", filter=filter_name, field="rss_kb")
-        )
+        self._case = FILTER_CASES[filter_name]
+        self.path = cluster.get_job_path(self._case.file_name, filter=filter_name, **self._case.options)
 
     @functools.cached_property
     def data_file(self) -> GroupFile:
@@ -58,10 +55,7 @@ class TimedClient:
             self.model.step(ranks, int(step_count))
 
     def check_result(self, data: bytes) -> None:
-        if self._reads_stacks:
-            self.model.check_stacks(json.loads(data), absent=self.absent_ranks)
-        else:
-            self.model.check_number(json.loads(data), absent=self.absent_ranks)
+        self._case.check(self.model, json.loads(data), absent=self.absent_ranks)
 
     def time_read(self) -> float:
         data_file = self.data_file

@@ -1,5 +1,6 @@
 """A reference model that computes the expected results of a job from its workload alone."""
 
+from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
@@ -109,12 +110,16 @@ class JobModel:
         source_rank = (rank + int(self._step_counts[rank])) % self.rank_count
         return self._templates[int(self._template_indexes[source_rank])].replace("{rank}", str(source_rank))
 
-    def get_distinct_stacks(self, ranks: Integers) -> set[str]:
+    def count_stacks(self, ranks: Integers) -> Counter[str]:
         source_ranks = (ranks + self._step_counts[ranks]) % self.rank_count
         indexes = self._template_indexes[source_ranks]
         # Ranks with equal keys have equal stacks.
         keys = np.where(self._has_placeholder[indexes], -1 - source_ranks, indexes)
-        return {self.get_stack(rank) for rank in ranks[np.unique(keys, return_index=True)[1]]}
+        _, first_indexes, key_counts = np.unique(keys, return_index=True, return_counts=True)
+        stack_counts: Counter[str] = Counter()
+        for rank, count in zip(ranks[first_indexes].tolist(), key_counts.tolist(), strict=True):
+            stack_counts[self.get_stack(rank)] += count
+        return stack_counts
 
     def get_field_values(self, field: str, ranks: Integers) -> Integers:
         rule = self._fields[field]
@@ -160,7 +165,7 @@ class JobModel:
         is_tree = report["filter"] == "tree"
         classes = convert_tree_to_classes(report["result"]) if is_tree else report["result"]
         for content, ranks in expand_classes(classes, ok_ranks).items():
-            if self.get_distinct_stacks(ranks) != {content}:
+            if list(self.count_stacks(ranks)) != [content]:
                 raise WrongAnswerError(f"wrong stack for the class of ranks {fold_ranges(ranks):.100}")
 
     def check_number(self, report: Json, field: str = "rss_kb", **accounting: Any) -> None:
