@@ -133,7 +133,7 @@ Result<Workload> create_hung_job_workload(uint32_t node_count, uint32_t ranks_pe
   const JobDescription job{.name = "sim",
                            .rank_count = static_cast<uint32_t>(rank_count),
                            .stacks = create_stacks(rank_count),
-                           .fields = {{"rss_kb", 1800000, 104729, 400009}}};
+                           .fields = {{"rss_kb", 1800000, 104729, 400009}, {"cpu_percent", 90, 7, 11}}};
   return build_workload(node_count, {&job, 1});
 }
 

@@ -20,6 +20,14 @@ void append_steps(std::string& history, uint64_t step_count) {
   for (uint64_t index = 0; index < step_count; ++index) history += "step\n";
 }
 
+Bytes format_only_thread(const Bytes& stack) {
+  std::string text = "thread 0\n";
+  for (std::string_view frames = stack.view; !frames.empty();) {
+    text.append("  ").append(take_line(frames)).push_back('\n');
+  }
+  return make_bytes(std::move(text));
+}
+
 }  // namespace
 
 SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uint32_t pid)
@@ -118,7 +126,9 @@ Bytes SimulatedProcess::read_stack_source() const {
   return make_bytes(std::move(text));
 }
 
-Bytes SimulatedProcess::read_thread_stacks() const { return read_stack(); }
+Bytes SimulatedProcess::read_thread_stacks() const { return format_only_thread(read_stack()); }
+
+Bytes SimulatedProcess::read_thread_stacks_source() const { return format_only_thread(read_stack_source()); }
 
 Bytes SimulatedProcess::read_status() const {
   const JobRow& job = *context_->job;

@@ -40,6 +40,7 @@ class SimulatedProcess {
   Bytes read_stack() const;
   Bytes read_stack_source() const;
   Bytes read_thread_stacks() const;
+  Bytes read_thread_stacks_source() const;
   Bytes read_status() const;
   Bytes read_registers() const;
   Bytes read_command_line() const;

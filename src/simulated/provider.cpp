@@ -23,14 +23,16 @@ struct FileDefinition {
   }
 };
 
-constexpr std::array<FileDefinition, 8> kFiles{{{"stack", &SimulatedProcess::read_stack},
-                                                {"ctl", nullptr},
-                                                {"status", &SimulatedProcess::read_status},
-                                                {"stack_source", &SimulatedProcess::read_stack_source},
-                                                {"thread_stacks", &SimulatedProcess::read_thread_stacks},
-                                                {"registers", &SimulatedProcess::read_registers},
-                                                {"cmdline", &SimulatedProcess::read_command_line},
-                                                {"history", &SimulatedProcess::read_history}}};
+constexpr std::array<FileDefinition, 9> kFiles{
+    {{"stack", &SimulatedProcess::read_stack},
+     {"ctl", nullptr},
+     {"status", &SimulatedProcess::read_status},
+     {"stack_source", &SimulatedProcess::read_stack_source},
+     {"thread_stacks", &SimulatedProcess::read_thread_stacks},
+     {"thread_stacks_source", &SimulatedProcess::read_thread_stacks_source},
+     {"registers", &SimulatedProcess::read_registers},
+     {"cmdline", &SimulatedProcess::read_command_line},
+     {"history", &SimulatedProcess::read_history}}};
 constexpr const FileDefinition& kStackFile = kFiles[0];
 
 class ProcessFile final : public Entry {

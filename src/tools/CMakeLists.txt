@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+tgfs_add_module(tools tgfs_client tgfs_command absl::strings nlohmann_json::nlohmann_json)

@@ -1,0 +1,40 @@
+// The JSON result of a group read or write.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/client.h"
+
+namespace tgfs::tools {
+
+// Members that did not contribute, and why.
+struct Problem {
+  std::string members;
+  std::string error_name;  // Such as "ETIMEDOUT".
+  std::string message;
+};
+
+struct ContentClass {
+  uint64_t count = 0;
+  std::string members;
+  std::string content;
+};
+
+struct GroupReport {
+  nlohmann::json document;
+  std::vector<Problem> problems;
+
+  uint64_t get_member_count() const { return document.at("member_count"); }
+  // `outcome` is "ok", "failed", "timed_out", "unknown" or "omitted".
+  std::string get_members(const char* outcome) const { return document.at("members").at(outcome); }
+  // For the filters `classes` and `grep`.
+  std::vector<ContentClass> get_classes() const;
+};
+
+Result<GroupReport> read_report(client::File& file);
+Result<GroupReport> write_and_parse_report(client::File& file, std::string_view data, uint64_t offset = 0);
+
+}  // namespace tgfs::tools
