@@ -28,7 +28,7 @@ class Session(Handle):
     """A connection to the session in `directory`, by default $TGFS_SESSION. Threads may share it.
 
     Paths are relative to the namespace's root. Keyword `options` are those of a selector, such as
-    `filter="max"` or `timeout="2s"`, and need no escaping. A failure raises OSError with the errno and the cause.
+    `filter="max"` or `timeout="2s"`, and need no escaping. A failure raises OSError with the cause.
     """
 
     def __init__(self, directory: str | os.PathLike[str] | None = None) -> None:

@@ -107,7 +107,13 @@ void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
 // close has returned already, so only `results/` reports a failure here.
 void release_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
   MountState& state = get_state(request);
-  state.files.at(info->fh).file->finish([](const Status& /*status*/) {});
+  const std::string& path = state.inodes.get_inode(id).path;
+  const bool is_first = state.deferred_lookups.try_emplace(path).second;
+  state.files.at(info->fh).file->finish([weak_state = state.weak_from_this(), path, is_first](const Status&) {
+    if (!is_first || weak_state.expired()) return;
+    const auto lookups = weak_state.lock()->deferred_lookups.extract(path);
+    for (const auto& look_up : lookups.mapped()) look_up();
+  });
   remove_file(state, id, info->fh);
   fuse_reply_err(request, 0);
 }

@@ -11,6 +11,8 @@ namespace tgfs::fuse {
 namespace {
 
 constexpr double kDirectoryEntryTimeoutSeconds = 1.0;
+// Saves the stat that follows a real file's lookup a second trip to the node.
+constexpr double kSizeTimeoutSeconds = 0.002;
 
 // sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of
 // a generated file has this size, which makes such a read arrive here and fail; the caller then falls back to
@@ -19,13 +21,19 @@ constexpr off_t kGeneratedInodeSize = 4096;
 
 void reply_entry(fuse_req_t request, const std::string& path, const FileStatus& status) {
   MountState& state = get_state(request);
-  const fuse_entry_param entry = add_entry(state, path, status);
+  fuse_entry_param entry = add_entry(state, path, status);
+  if (status.size) entry.attr_timeout = kSizeTimeoutSeconds;
   if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
 }
 
 void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
+  if (const auto found = state.deferred_lookups.find(path); found != state.deferred_lookups.end()) {
+    found->second.emplace_back(
+        [request, parent, copy = std::string(name)] { look_up_entry(request, parent, copy.c_str()); });
+    return;
+  }
   if (const auto attributes = state.file_system.predict_attributes(path))
     return reply_entry(request, path, {*attributes});
   const auto reply = [request, path](const FileStatus& status) { reply_entry(request, path, status); };
