@@ -34,6 +34,11 @@ StartingDaemon start_host_daemon(const AgentRequest& request, std::vector<std::s
   return {get_host_tag(request), std::move(arguments), request.key_text};
 }
 
+std::string explain_start_error(const Error& error) {
+  if (!error.message.starts_with("cannot join")) return error.message;
+  return error.message + "; choose an open port with --listen, or another network with --network";
+}
+
 Status start_daemons(const AgentRequest& request) {
   const TimePoint deadline = std::chrono::steady_clock::now() + request.timeout;
   std::optional<StartingDaemon> relay;
@@ -46,7 +51,7 @@ Status start_daemons(const AgentRequest& request) {
   const Result<std::string> address = node.wait_until_ready(deadline);
   if (!address && address.error().code == EINTR) return forward_error(address);
   print_report({.host = request.host,
-                .error = address ? "" : address.error().message,
+                .error = address ? "" : explain_start_error(address.error()),
                 .was_reached = true,
                 .has_relay = relay && relay->wait_until_ready(deadline),
                 .warning = explain_ptrace_restriction()});
