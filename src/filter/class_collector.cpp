@@ -19,7 +19,7 @@ class SlotBuilder {
     if (!entry.is_inline) return slot;
     if (!buffer_) buffer_ = std::make_shared<std::string>(inline_size_, '\0');
     char* data = buffer_->data() + std::exchange(used_size_, used_size_ + entry.size);
-    std::copy_n(entry.inline_data, entry.size, data);
+    std::copy_n(entry.data, entry.size, data);
     slot.bytes = {{data, entry.size}, buffer_};
     slot.state = ContentState::kAvailable;
     return slot;

@@ -24,7 +24,7 @@ std::string encode_entries(const Entries& entries, size_t label_bytes) {
 void ClassEntry::encode(ByteWriter& writer) const {
   writer.write_varint(uint64_t{size} * 2 + (is_inline ? 1 : 0));
   if (is_inline) {
-    writer.write_raw({inline_data, size});
+    writer.write_raw({data, size});
   } else {
     writer.write(digest);
   }
@@ -36,8 +36,8 @@ void ClassEntry::decode(ByteReader& reader) {
   size = static_cast<uint32_t>(header / 2);
   is_inline = header % 2 != 0;
   if (is_inline) {
-    inline_data = reader.read_raw(size).data();
-    digest = compute_digest({inline_data, size});
+    data = reader.read_raw(size).data();
+    digest = compute_digest({data, size});
   } else {
     reader.read(digest);
   }
@@ -48,8 +48,7 @@ void ClassState::decode(ByteReader& reader) {
   if (labels.max_label != entries.size()) throw DecodeError("label count differs from the class count");
 }
 
-Result<std::string> ClassStateFilter::map_members(NodeId node, std::span<Result<Bytes>> members,
-                                                  std::vector<RetainedContent>& retained) {
+NodeClasses classify_members(std::span<const Result<Bytes>> members) {
   // A node server wakes with a cold TLB. Prefetching overlaps the page walks of all contents.
   for (const Result<Bytes>& member : members) {
     if (!member) continue;
@@ -57,19 +56,28 @@ Result<std::string> ClassStateFilter::map_members(NodeId node, std::span<Result<
     __builtin_prefetch(member->view.end());
   }
   DigestIndex digest_index;
-  absl::InlinedVector<ClassEntry, 32> entries;
-  NodeLabels labels(members.size(), kNoLabel);
-  retained.reserve(retained.size() + std::min(members.size(), entries.capacity()));
-  size_t total_size = 0;
+  NodeClasses classes;
+  classes.labels.resize(members.size(), kNoLabel);
   for (size_t index = 0; index < members.size(); ++index) {
     if (!members[index]) continue;
     const std::string_view content = members[index]->view;
-    const Digest digest = compute_digest(content);
-    labels[index] = digest_index.find_or_insert(digest, entries) + 1;
-    if (labels[index] <= entries.size()) continue;
-    entries.push_back({digest, content.data(), static_cast<uint32_t>(content.size())});
-    total_size += content.size();
-    if (content.size() > kMaxAlwaysInlineBytes) retained.push_back({digest, *members[index]});
+    const ClassEntry entry{compute_digest(content), content.data(), static_cast<uint32_t>(content.size())};
+    classes.labels[index] = digest_index.find_or_insert(entry.digest, classes.entries) + 1;
+    if (classes.labels[index] > classes.entries.size()) classes.entries.push_back(entry);
+  }
+  return classes;
+}
+
+Result<std::string> ClassStateFilter::map_members(NodeId node, std::span<Result<Bytes>> members,
+                                                  std::vector<RetainedContent>& retained) {
+  auto [entries, labels] = classify_members(members);
+  retained.reserve(retained.size() + entries.size());
+  size_t total_size = 0;
+  for (size_t index = 0, class_count = 0; class_count < entries.size(); ++index) {
+    if (labels[index] <= class_count) continue;
+    const ClassEntry& entry = entries[class_count++];
+    total_size += entry.size;
+    if (entry.size > kMaxAlwaysInlineBytes) retained.push_back({entry.digest, *members[index]});
   }
   for (ClassEntry& entry : entries) {
     entry.is_inline = entry.size <= kMaxAlwaysInlineBytes || total_size <= kMaxInlineBytesPerNode;

@@ -16,7 +16,7 @@ namespace tgfs {
 // A content, named by its digest or held inline.
 struct ClassEntry {
   Digest digest;
-  const char* inline_data = nullptr;  // Points into a state or a member's content.
+  const char* data = nullptr;  // Points to a member's content, or into a state that holds it inline.
   uint32_t size = 0;
   bool is_inline = false;
 
@@ -30,6 +30,14 @@ struct ClassState {
 
   void decode(ByteReader& reader);
 };
+
+// The distinct contents of one node's members, in the order of their first members.
+struct NodeClasses {
+  absl::InlinedVector<ClassEntry, 32> entries;
+  NodeLabels labels;
+};
+
+NodeClasses classify_members(std::span<const Result<Bytes>> members);
 
 // The node and relay parts of such a filter. A subclass supplies the collector.
 class ClassStateFilter : public Filter {

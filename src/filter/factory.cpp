@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "filter/builtin_filters.h"
+#include "filter/plugin_filter.h"
 #include "filter/transform.h"
 
 namespace tgfs {
@@ -31,16 +33,11 @@ constexpr auto kBuiltinFilters = std::to_array<BuiltinFilter>({
     {"grep", create_grep_filter},
 });
 
-Result<std::shared_ptr<Filter>> create_filter(const FilterSpec& spec) {
-  const auto* builtin = std::ranges::find(kBuiltinFilters, spec.name, &BuiltinFilter::name);
-  if (builtin == kBuiltinFilters.end()) return make_error(EINVAL, "unknown filter '{}'", spec.name);
-  FilterOptions options(spec);
-  std::shared_ptr<Filter> filter = builtin->create(options);
-  if (!builtin->handles_field) filter = prepend_transform(create_field_transform(options), filter);
-  filter = prepend_transform(create_cut_transform(options), filter);
-  options.reject_unused_options();
-  if (!options.get_status()) return forward_error(options.get_status());
-  return filter;
+tl::unexpected<Error> make_unknown_filter_error(std::string_view name, std::string_view plugin_cause) {
+  std::string names;
+  for (const BuiltinFilter& builtin : kBuiltinFilters) (names += names.empty() ? "" : ", ") += builtin.name;
+  return make_error(EINVAL, "unknown filter '{}': it is not built in ({}), and {}", name, names,
+                    plugin_cause);
 }
 
 }  // namespace
@@ -53,7 +50,41 @@ struct FilterFactory::State {
 
   std::string plugin_directory;
   std::vector<CacheEntry> cache;  // Most recently used first.
+  std::map<std::string, std::shared_ptr<PluginProcess>> plugin_processes;
+
+  Result<std::shared_ptr<Filter>> load_plugin(const FilterSpec& spec) {
+    if (plugin_directory.empty()) {
+      return make_unknown_filter_error(spec.name, "the session has no --plugin-directory");
+    }
+    if (spec.name.find('/') != std::string::npos || spec.name.find('\0') != std::string::npos) {
+      return make_unknown_filter_error(spec.name, "a plug-in's name must not contain '/' or NUL");
+    }
+    const std::string path = fmt::format("{}/{}.so", plugin_directory, spec.name);
+    if (::access(path.c_str(), R_OK) != 0) {
+      return make_unknown_filter_error(spec.name, make_system_error(path).value().message);
+    }
+    std::shared_ptr<PluginProcess>& process = plugin_processes[spec.name];
+    if (!process) process = std::make_shared<PluginProcess>(path);
+    return create_plugin_filter(process, spec);
+  }
+
+  Result<std::shared_ptr<Filter>> create_filter(const FilterSpec& spec) {
+    const auto* builtin = std::ranges::find(kBuiltinFilters, spec.name, &BuiltinFilter::name);
+    const bool is_builtin = builtin != kBuiltinFilters.end();
+    FilterOptions options(spec);
+    Transform cut = create_cut_transform(options);
+    Transform field = is_builtin && builtin->handles_field ? Transform() : create_field_transform(options);
+    auto filter = is_builtin ? builtin->create(options) : load_plugin(options.get_unused_options());
+    if (!filter) return filter;
+    if (is_builtin) options.reject_unused_options();
+    if (!options.get_status()) return forward_error(options.get_status());
+    return prepend_transform(std::move(cut), prepend_transform(std::move(field), std::move(*filter)));
+  }
 };
+
+bool is_builtin_filter(std::string_view name) {
+  return std::ranges::find(kBuiltinFilters, name, &BuiltinFilter::name) != kBuiltinFilters.end();
+}
 
 FilterFactory::FilterFactory(std::string plugin_directory)
     : state_(std::make_unique<State>(State{std::move(plugin_directory)})) {}
@@ -64,13 +95,17 @@ Result<std::shared_ptr<Filter>> FilterFactory::get_filter(const FilterSpec& spec
   auto& cache = state_->cache;
   auto entry = std::ranges::find(cache, spec, &State::CacheEntry::spec);
   if (entry == cache.end()) {
-    auto filter = create_filter(spec);
+    auto filter = state_->create_filter(spec);
     if (!filter) return filter;
     if (cache.size() == kMaxCachedFilterCount) cache.pop_back();
     entry = cache.insert(cache.end(), {spec, std::move(*filter)});
   }
   std::rotate(cache.begin(), entry, entry + 1);
   return cache.front().filter;
+}
+
+void FilterFactory::stop_idle_plugins(TimePoint now) {
+  for (const auto& [name, process] : state_->plugin_processes) process->stop_if_idle(now);
 }
 
 }  // namespace tgfs

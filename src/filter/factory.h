@@ -8,6 +8,9 @@
 
 namespace tgfs {
 
+// A built-in filter hides a plug-in of the same name.
+bool is_builtin_filter(std::string_view name);
+
 class FilterFactory {
  public:
   // Plug-ins load only from `plugin_directory`; an empty string allows none.
@@ -17,6 +20,9 @@ class FilterFactory {
   // Called for every request, so it caches a bounded number of filters. Returns EINVAL, naming the cause, for
   // an unknown filter, an unknown option or a bad value.
   Result<std::shared_ptr<Filter>> get_filter(const FilterSpec& spec);
+
+  // Ends the processes of the plug-ins that have not been used for some seconds. Call it about once a second.
+  void stop_idle_plugins(TimePoint now);
 
  private:
   struct State;

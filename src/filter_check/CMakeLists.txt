@@ -1,0 +1,1 @@
+tgfs_add_module(filter_check tgfs_filter tgfs_command)
