@@ -1,6 +1,7 @@
 // The `tgfs` command line.
 #include "cli/file_commands.h"
 #include "command/command.h"
+#include "filter_check/check_filter_command.h"
 #include "launch/commands.h"
 #include "tools/file_tools.h"
 
@@ -14,5 +15,6 @@ int main(int argument_count, char** arguments) {
   tgfs::tools::add_tail_command(command_line);
   tgfs::tools::add_diff_command(command_line);
   tgfs::tools::add_copy_command(command_line);
+  tgfs::add_check_filter_command(command_line);
   return static_cast<int>(command_line.run(argument_count, arguments));
 }
