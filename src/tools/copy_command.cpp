@@ -18,22 +18,6 @@ struct CopyArguments {
   std::string destination;
 };
 
-// A status line on standard error, if that is a terminal.
-class ProgressLine {
- public:
-  ProgressLine() = default;
-  ProgressLine(const ProgressLine&) = delete;
-  ProgressLine& operator=(const ProgressLine&) = delete;
-  ~ProgressLine() { show_text(""); }
-
-  void show_text(std::string_view text) const {
-    if (is_terminal_) std::fputs(fmt::format("\r{}\x1b[K", text).c_str(), stderr);
-  }
-
- private:
-  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
-};
-
 bool has_changed(const std::string& path, const struct stat& initial) {
   struct stat current {};
   return stat(path.c_str(), &current) == 0 && current.st_ino == initial.st_ino &&
