@@ -3,6 +3,7 @@
 #include "command/command.h"
 #include "filter_check/check_filter_command.h"
 #include "launch/commands.h"
+#include "stacks/stacks_command.h"
 #include "tools/file_tools.h"
 
 int main(int argument_count, char** arguments) {
@@ -10,6 +11,7 @@ int main(int argument_count, char** arguments) {
   // One line for each module's subcommands, in the order of the help text.
   tgfs::add_launch_commands(command_line);
   tgfs::add_file_commands(command_line);
+  tgfs::add_stacks_command(command_line);
   tgfs::tools::add_top_command(command_line);
   tgfs::tools::add_grep_command(command_line);
   tgfs::tools::add_tail_command(command_line);

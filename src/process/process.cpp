@@ -64,7 +64,13 @@ Status Process::send_signal(int signal_number) const {
 }
 
 bool Process::is_tgfs_daemon() const {
-  return pid_ == getpid() || read_file("comm") == fmt::format("{}\n", kDaemonCommand);
+  const auto stat = read_stat();
+  if (pid_ == getpid() || (stat && stat->command == kDaemonCommand)) return true;
+  if (!stat || stat->command != "tgfs") return false;
+  // These subcommands are the parents of daemons.
+  const std::string command_line = read_file("cmdline").value_or("");
+  const auto arguments = split_fields(command_line, '\0');
+  return arguments.size() > 1 && (arguments[1] == "agent" || arguments[1] == "reap");
 }
 
 }  // namespace tgfs::process

@@ -1,0 +1,12 @@
+// The choice of the job to examine.
+#pragma once
+
+#include "client/client.h"
+
+namespace tgfs::stacks {
+
+// Returns `requested_job`, the only step of the Slurm job `requested_job`, or the only job if `requested_job`
+// is empty. Otherwise the error lists the jobs.
+Result<std::string> select_job(client::Session& session, const std::string& requested_job);
+
+}  // namespace tgfs::stacks
