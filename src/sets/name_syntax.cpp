@@ -56,10 +56,11 @@ Result<std::string> decode_escapes(std::string_view text) {
       decoded += text[index];
       continue;
     }
-    if (byte == 0) return make_error(EINVAL, "{} has an escaped NUL byte", quote_excerpt(text));
     decoded += static_cast<char>(byte);
     index += 2;
   }
+  if (decoded.find('\0') != std::string::npos)
+    return make_error(EINVAL, "{} has a NUL byte", quote_excerpt(text));
   return decoded;
 }
 

@@ -50,7 +50,7 @@ bool is_last_number(std::string_view prefix, std::string_view suffix);
 // printable ASCII. `/` is kept: it separates the parts of a member's name.
 void append_escaped(std::string& output, std::string_view text);
 
-// Decodes `%XX`. Returns EINVAL for `%00`. A `%` without two hexadecimal digits is literal, as in
+// Decodes `%XX`. Returns EINVAL for a NUL byte. A `%` without two hexadecimal digits is literal, as in
 // `quorum=99%`.
 Result<std::string> decode_escapes(std::string_view text);
 
