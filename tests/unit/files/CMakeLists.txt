@@ -1,0 +1,1 @@
+tgfs_add_unit_test(files tgfs_files tgfs_simulated)

@@ -1,0 +1,40 @@
+// The node `sim0`, which exports one temporary directory as both `rw` and `ro`.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "../tree/tree_access.h"
+#include "files/node_root.h"
+#include "simulated/workload.h"
+
+namespace tgfs {
+
+class ExportFixture : public testing::Test {
+ protected:
+  ExportFixture() { std::filesystem::create_directories(directory_ / "sub"); }
+  ~ExportFixture() override { std::filesystem::remove_all(parent_directory_); }
+
+  static std::filesystem::path create_temporary_directory() {
+    std::string path = testing::TempDir() + "tgfs-files-XXXXXX";
+    return mkdtemp(path.data());
+  }
+
+  void write_file(const std::string& name, const std::string& text) const {
+    std::ofstream(directory_ / name) << text;
+  }
+  void append_to_file(const std::string& name, const std::string& text) const {
+    std::ofstream(directory_ / name, std::ios::app) << text;
+  }
+
+  const std::filesystem::path parent_directory_ = create_temporary_directory();
+  const std::filesystem::path directory_ = parent_directory_ / "sim0";
+  const std::vector<Export> exports_{{"rw", parent_directory_ / "{node}", true},
+                                     {"ro", directory_ / "", false}};
+  const std::unique_ptr<ProcessProvider> provider_ =
+      create_simulated_provider(*create_hung_job_workload(1), 0);
+  const EntryPointer node_ = *open_path(build_node_root("sim0", *provider_, exports_), "nodes/sim0");
+};
+
+}  // namespace tgfs

@@ -1,0 +1,85 @@
+#include "export_fixture.h"
+
+namespace tgfs {
+namespace {
+
+class FollowTest : public ExportFixture {
+ protected:
+  void open_log() { log_ = open_path(node_, "follow/ro/log", /*should_create=*/true).value(); }
+
+  // Returns the next batch without its header, and acknowledges it.
+  std::string consume_batch() {
+    const std::string batch = read_path(log_, "");
+    EXPECT_EQ(write_path(log_, "", {fmt::format("{}\n{} sim[0-3]\n", round_ + 1, round_)}), "ok");
+    ++round_;
+    return batch.substr(batch.find('\n') + 1);
+  }
+
+  EntryPointer log_;
+  int round_ = 0;
+};
+
+TEST_F(FollowTest, StartsAtTheLastLines) {
+  const std::string long_line = std::string(20000, 'x') + '\n';
+  write_file("log", "a\n" + long_line + "c\n");
+  const auto read_tail = [&](uint64_t line_count) {
+    return read_path(node_, "follow/ro/log", {.length = line_count, .is_tail = true});
+  };
+  EXPECT_EQ(read_tail(0), "0\n");
+  EXPECT_EQ(read_tail(2), "0\n" + long_line + "c\n");
+  EXPECT_EQ(read_tail(9), "0\na\n" + long_line + "c\n");
+  append_to_file("log", "unterminated");
+  EXPECT_EQ(read_tail(2), "0\nc\nunterminated");
+}
+
+TEST_F(FollowTest, RepeatsABatchUntilItIsAcknowledged) {
+  write_file("log", "a\n");
+  open_log();
+  EXPECT_EQ(read_path(log_, ""), "0\na\n");
+  append_to_file("log", "b\n");
+  EXPECT_EQ(write_path(log_, "", {"1\n0 sim1\n"}), "ok");
+  EXPECT_EQ(read_path(log_, ""), "0\na\n");
+  EXPECT_EQ(write_path(log_, "", {"5\n0 sim0\n"}), "ok");
+  EXPECT_EQ(read_path(log_, ""), "5\nb\n");
+  EXPECT_EQ(write_path(log_, "", {"6\n0 sim0\n"}), "ok");
+  EXPECT_EQ(write_path(log_, "", {"6\n5 sim0\n"}), "EINVAL");
+  EXPECT_EQ(read_path(log_, ""), "5\nb\n");
+}
+
+TEST_F(FollowTest, FinishesARotatedFileBeforeItsSuccessor) {
+  open_log();
+  EXPECT_EQ(consume_batch(), "ENOENT");
+  write_file("log", "a\n");
+  EXPECT_EQ(consume_batch(), "a\n");
+  std::filesystem::rename(directory_ / "log", directory_ / "log.1");
+  write_file("log", "");
+  EXPECT_EQ(consume_batch(), "");
+  append_to_file("log.1", "late\nunterminated");
+  append_to_file("log", "new\n");
+  EXPECT_EQ(consume_batch(), "late\nunterminated");
+  EXPECT_EQ(consume_batch(), "unterminated\n");
+  EXPECT_EQ(consume_batch(), "new\n");
+  EXPECT_EQ(consume_batch(), "");
+}
+
+TEST_F(FollowTest, DetectsTruncationAfterTheFileHasGrownAgain) {
+  write_file("log", "old\n");
+  open_log();
+  EXPECT_EQ(consume_batch(), "old\n");
+  write_file("log", "a longer line\n");
+  EXPECT_EQ(consume_batch(), "a longer line\n");
+}
+
+TEST_F(FollowTest, SplitsABacklogAtLineEnds) {
+  std::string expected;
+  for (int index = 0; index < 100000; ++index) expected += fmt::format("line {}\n", index);
+  write_file("log", expected);
+  open_log();
+  EXPECT_THAT(read_path(log_, ""), testing::StartsWith("0 more\nline 0\n"));
+  std::string received;
+  for (std::string batch = consume_batch(); batch.ends_with('\n'); batch = consume_batch()) received += batch;
+  EXPECT_TRUE(received == expected);
+}
+
+}  // namespace
+}  // namespace tgfs
