@@ -1,4 +1,4 @@
-// Listings. A read at offset 0 lists the directory afresh, and later offsets continue in the same listing.
+// Listings. opendir and rewinddir list a directory afresh.
 #include "fuse/request.h"
 
 namespace tgfs::fuse {
@@ -50,27 +50,34 @@ void reply_entries(const ListRequest& list, const std::vector<DirectoryEntry>& e
   fuse_reply_buf(list.request, buffer.data(), used_size);
 }
 
-// Checks that the directory exists, which its lookup may have skipped.
-void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+std::vector<DirectoryEntry> add_dot_entries(Listing listing) {
+  listing.entries.insert(listing.entries.begin(),
+                         {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
+  return std::move(listing.entries);
+}
+
+// The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
+// does not pass FUSE_CAP_PARALLEL_DIROPS on.
+void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* /*info*/) {
   MountState& state = get_state(request);
-  const auto reply = [&state, request, flags = info->flags](const FileStatus& /*status*/) {
-    const fuse_file_info opened{.flags = flags, .fh = ++state.last_handle};
-    if (fuse_reply_open(request, &opened) == 0) state.directories[opened.fh] = std::nullopt;
+  const auto reply = [&state, request](Listing listing) {
+    const fuse_file_info opened{.fh = ++state.last_handle};
+    if (fuse_reply_open(request, &opened) == 0)
+      state.directories[opened.fh] = {add_dot_entries(std::move(listing))};
   };
-  state.file_system.stat_path(state.inodes.get_inode(id).path,
-                              make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
+  state.file_system.list_directory(state.inodes.get_inode(id).path,
+                                   make_callback<Listing>(request, OnInterrupt::kFail, reply));
 }
 
 template <bool kHasAttributes>
 void read_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
   const ListRequest list{request, id, size, static_cast<size_t>(offset), kHasAttributes};
-  if (const auto& entries = state.directories.at(info->fh); entries && offset != 0)
-    return reply_entries(list, *entries);
+  DirectoryHandle& directory = state.directories.at(info->fh);
+  const bool is_rewound = std::exchange(directory.has_been_read, true) && offset == 0;
+  if (!is_rewound) return reply_entries(list, directory.entries);
   const auto reply = [&state, list, handle = info->fh](Listing listing) {
-    listing.entries.insert(listing.entries.begin(),
-                           {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
-    reply_entries(list, state.directories.at(handle).emplace(std::move(listing.entries)));
+    reply_entries(list, state.directories.at(handle).entries = add_dot_entries(std::move(listing)));
   };
   state.file_system.list_directory(state.inodes.get_inode(id).path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));

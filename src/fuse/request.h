@@ -13,6 +13,11 @@ struct FileHandle {
   uint64_t write_end = 0;
 };
 
+struct DirectoryHandle {
+  std::vector<DirectoryEntry> entries;
+  bool has_been_read = false;
+};
+
 struct MountState : std::enable_shared_from_this<MountState> {
   explicit MountState(FileSystem& served_file_system) : file_system(served_file_system) {}
 
@@ -20,7 +25,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   fuse_session* session = nullptr;
   InodeTable inodes;
   absl::flat_hash_map<uint64_t, FileHandle> files;
-  absl::flat_hash_map<uint64_t, std::optional<std::vector<DirectoryEntry>>> directories;
+  absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;
   // The lookups that await the work of a file's last close, such as the truncation in `: > FILE`, by path.
   absl::flat_hash_map<std::string, std::vector<std::function<void()>>> deferred_lookups;
