@@ -1,6 +1,7 @@
 """Support for the end-to-end tests and the benchmarks. It uses tgfs only as a user does."""
 
 from tgfs_testing.docs import extract_code_blocks, run_docs_page
+from tgfs_testing.errors import raises_errno
 from tgfs_testing.group_file import GroupFile
 from tgfs_testing.locations import BUILD_DIRECTORY, SOURCE_DIRECTORY, TGFS_PROGRAM, TGFSD_PROGRAM
 from tgfs_testing.model import JobModel, Json, WrongAnswerError
@@ -31,6 +32,7 @@ __all__ = [
     "generate_workload",
     "is_fuse_available",
     "parse_rank_set",
+    "raises_errno",
     "run_docs_page",
     "wait_until",
 ]
