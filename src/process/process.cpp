@@ -64,9 +64,9 @@ Status Process::send_signal(int signal_number) const {
 }
 
 bool Process::is_tgfs_daemon() const {
-  const auto stat = read_stat();
-  if (pid_ == getpid() || (stat && stat->command == kDaemonCommand)) return true;
-  if (!stat || stat->command != "tgfs") return false;
+  const auto command = read_file("comm");
+  if (pid_ == getpid() || command == fmt::format("{}\n", kDaemonCommand)) return true;
+  if (command != "tgfs\n") return false;
   // These subcommands are the parents of daemons.
   const std::string command_line = read_file("cmdline").value_or("");
   const auto arguments = split_fields(command_line, '\0');

@@ -66,11 +66,12 @@ Status check_can_stop(const Process& process, pid_t thread_id, const ThreadStatu
 using CaptureAttempt = std::function<Status(const ThreadStatus&, const std::optional<BlockedContext>&)>;
 
 Status run_attempt(const Process& process, pid_t thread_id, const CaptureAttempt& attempt) {
+  const auto context = read_blocked_context(process, thread_id);
+  if (!context) return attempt({.state = 'R'}, context);  // Skips `status`, which is slow to generate.
   const auto status = read_thread_status(process, thread_id);
   if (!status) return forward_error(status);
   if (status->has_exited()) return make_error(ESRCH, "the main thread exited (zombie)");
   if (status->tracer_id != 0) return make_error(EPERM, "the thread has a tracer");
-  const auto context = status->state == 'R' ? std::nullopt : read_blocked_context(process, thread_id);
   return check_not_waiting_for_mount(process, context).and_then([&] { return attempt(*status, context); });
 }
 
