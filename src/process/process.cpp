@@ -58,6 +58,10 @@ Result<std::vector<pid_t>> Process::list_threads() const {
   return thread_ids;
 }
 
+bool Process::has_thread(pid_t thread_id) const {
+  return faccessat(directory_.get(), fmt::format("task/{}", thread_id).c_str(), F_OK, 0) == 0;
+}
+
 Status Process::send_signal(int signal_number) const {
   if (syscall(SYS_pidfd_send_signal, directory_.get(), signal_number, nullptr, 0) == 0) return {};
   return tl::unexpected(translate_error(make_system_error("pidfd_send_signal").value()));

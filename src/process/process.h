@@ -28,6 +28,7 @@ class Process {
   Result<ProcessStat> read_stat() const;
   // The main thread comes first.
   Result<std::vector<pid_t>> list_threads() const;
+  bool has_thread(pid_t thread_id) const;
   Status send_signal(int signal_number) const;
   // Whether this is the calling process, or a tgfs daemon of any session.
   bool is_tgfs_daemon() const;

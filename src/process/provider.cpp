@@ -66,8 +66,9 @@ class ProcessListDirectory : public ProcfsDirectory {
   Result<EntryPointer> open_child(std::string_view name) override {
     const auto pid = static_cast<pid_t>(parse_numeric_name(name).value_or(0));
     // /proc also resolves the ID of any thread, but tgkill finds only a main thread under its own ID.
-    if (!process::is_owned_by_current_user(pid) || tgkill(pid, pid, 0) != 0)
+    if (!process::is_owned_by_current_user(pid) || (tgkill(pid, pid, 0) != 0 && errno == ESRCH)) {
       return make_not_found_error(name);
+    }
     return open_process(name, pid);
   }
 

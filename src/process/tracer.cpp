@@ -90,6 +90,8 @@ std::string describe_refusal(const Process& process) {
 
 Status run_with_thread_stopped(const Process& process, pid_t thread_id,
                                const std::function<void(const user_regs_struct&)>& inspect_thread) {
+  // ptrace takes no pidfd, so check before and after the stop that the ID is still the pinned process's.
+  if (!process.has_thread(thread_id)) return make_exited_error();
   // Without the exit event, waiting for an exiting main thread would block until all threads have exited.
   if (ptrace(PTRACE_SEIZE, thread_id, nullptr, intptr_t{PTRACE_O_TRACEEXIT}) != 0) {
     return errno == ESRCH ? make_exited_error() : make_system_error("PTRACE_SEIZE");
@@ -103,8 +105,7 @@ Status run_with_thread_stopped(const Process& process, pid_t thread_id,
     inspect_thread(registers);
   }
   detach_thread(process, thread_id, stop);
-  // ptrace takes no pidfd. The ID was not reused if the pinned process still exists.
-  if (!has_registers || !process.send_signal(0)) return make_exited_error();
+  if (!has_registers || !process.has_thread(thread_id)) return make_exited_error();
   return {};
 }
 

@@ -20,7 +20,7 @@ class RangeUnion {
 
   RangeSet build_set() const {
     RangeSet values;
-    for (auto part = parts_.rbegin(); part != parts_.rend(); ++part) values |= *part;
+    for (const RangeSet& part : parts_) values |= part;
     return values;
   }
 

@@ -102,7 +102,7 @@ void add_sampling_options(CLI::App& command, Options& options) {
   add_option("--interval", "DURATION", options.interval, "The time between samples.")->check(check_duration);
   add_option("--timeout", "DURATION", options.timeout, "The deadline of each operation.")
       ->check(check_duration);
-  add_option("--format", "text|json|dot|folded|html", options.format, "The output format.")
+  add_option("--format", "FORMAT", options.format, "text, json, dot, folded or html.")
       ->check(CLI::IsMember({"text", "json", "dot", "folded", "html"}).description(""));
 }
 

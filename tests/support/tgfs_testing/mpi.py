@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +26,7 @@ MPI_ENVIRONMENT = {
     "OMPI_MCA_pml": "ob1",
     "OMPI_MCA_btl": "self,vader",
     "OMPI_MCA_oob_tcp_if_include": "lo",
+    "OMPI_MCA_orte_execute_quiet": "1",
     "UCX_TLS": "self,sm",
 }
 
@@ -55,9 +57,11 @@ def _find_rank_pids(launcher: psutil.Process, program: Path, rank_variable: str)
 @contextlib.contextmanager
 def run_mpi_job(implementation: str, rank_count: int, program: Path, command: list[str]) -> Iterator[MpiJob]:
     """Run `command`, which starts `program`, under the mpirun of `implementation`."""
+    directory = tempfile.TemporaryDirectory()  # Killed ranks do not remove their files.
+    directory_variables = dict.fromkeys(["TMPDIR", "OMPI_MCA_btl_vader_backing_directory"], directory.name)
     launcher = psutil.Popen(
         [f"mpirun.{implementation}", "-n", str(rank_count), *command],
-        env=os.environ | MPI_ENVIRONMENT,
+        env=os.environ | MPI_ENVIRONMENT | directory_variables,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
     )
@@ -73,6 +77,7 @@ def run_mpi_job(implementation: str, rank_count: int, program: Path, command: li
             with contextlib.suppress(psutil.Error):
                 process.kill()
         launcher.wait()
+        directory.cleanup()
 
 
 @contextlib.contextmanager
@@ -101,6 +106,9 @@ def is_ring_hung(stacks: list[list[str]]) -> bool:
 def read_eu_stack(pid: int) -> list[str]:
     """Return the main thread's function names, outermost first. An unnamed frame is an empty string."""
     output = subprocess.run(
-        ["eu-stack", "-1", "-p", str(pid)], env=os.environ | {"DEBUGINFOD_URLS": ""}, capture_output=True, text=True
+        ["eu-stack", "-1", "-p", str(pid)],
+        env=os.environ | {"DEBUGINFOD_URLS": ""},
+        capture_output=True,
+        text=True,
     ).stdout
     return re.findall(r"^#\d+ +0x\w+ ?([^@\n]*)", output, re.MULTILINE)[::-1]

@@ -38,6 +38,14 @@ TEST_F(StackTest, ListsFunctionsOutermostFirst) {
   EXPECT_THAT(stack, HasSubstr("\nmain\nspin_forever\n"));
 }
 
+// mpiP#53. Each process has its own load addresses, and the library's code has a nonzero file offset.
+TEST_F(StackTest, ResolvesEqualFramesAtDifferentAddresses) {
+  const std::string arguments = fmt::format("library '{}'", TARGET_LIBRARY);
+  const std::string stack = read_spinning_stack(start_target(arguments));
+  EXPECT_THAT(stack, HasSubstr("\nmain\ncall_from_library\nspin_forever\n"));
+  EXPECT_EQ(read_spinning_stack(start_target(arguments)), stack);
+}
+
 TEST_F(StackTest, DoesNotWakeSleepingThread) {
   const Target target = start_target("sleep");
   ASSERT_TRUE(target.wait_for_state('S'));
