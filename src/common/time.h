@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <string>
 
 namespace tgfs {
 
@@ -9,5 +10,8 @@ using Duration = std::chrono::steady_clock::duration;
 using TimePoint = std::chrono::steady_clock::time_point;
 
 inline constexpr TimePoint kNever = TimePoint::max();
+
+// Returns text such as "2.5 s", for messages.
+std::string format_duration(Duration duration);
 
 }  // namespace tgfs

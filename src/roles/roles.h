@@ -13,17 +13,10 @@
 #include "common/daemon_info.h"
 #include "common/environment.h"
 #include "group/group_service.h"
-#include "overlay/timing.h"
+#include "overlay/daemon_config.h"
 #include "tree/entry.h"
 
 namespace tgfs {
-
-struct DaemonConfig {
-  DaemonIdentity identity;
-  std::string join_address;  // The front end's address. Unused by the front end.
-  std::string plugin_directory;
-  Timing timing;
-};
 
 struct NodeConfig {
   EntryPointer root;  // This node's part of the global namespace: `nodes/NAME/`, `jobs/` and `views/`.

@@ -26,7 +26,7 @@ struct MemberId {
 // Members are indexed in MemberId order: node `n` has the indexes from offsets[n] to before offsets[n + 1].
 struct MemberTable {
   std::vector<uint32_t> offsets{0};
-  NameTable names;
+  NameTable names{};
 
   // Returns the indexes of the members of `nodes`. A node beyond the table has none.
   Range get_indexes(Range nodes) const {

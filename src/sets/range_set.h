@@ -1,7 +1,14 @@
 // A set of integers, stored as sorted, disjoint, non-adjacent ranges.
 #pragma once
 
+// InlinedVector copies its unused inline storage, which GCC reports.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wuninitialized"
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
 #include <absl/container/inlined_vector.h>
+#pragma GCC diagnostic pop
 
 #include <cstdint>
 #include <span>

@@ -1,0 +1,1 @@
+tgfs_add_module(group tgfs_overlay tgfs_path)

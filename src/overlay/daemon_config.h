@@ -1,0 +1,18 @@
+// The configuration that every daemon has.
+#pragma once
+
+#include <string>
+
+#include "common/daemon_info.h"
+#include "overlay/timing.h"
+
+namespace tgfs {
+
+struct DaemonConfig {
+  DaemonIdentity identity;
+  std::string join_address;  // The front end's address. Unused by the front end.
+  std::string plugin_directory;
+  Timing timing;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(roles tgfs_group tgfs_node)
