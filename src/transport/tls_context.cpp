@@ -77,8 +77,6 @@ bool TlsContext::configure_context() {
   SSL_CTX_set_psk_use_session_callback(context_, use_psk_session);
   SSL_CTX_set_psk_find_session_callback(context_, find_psk_session);
   SSL_CTX_set_alpn_select_cb(context_, select_protocol, nullptr);
-  // The trust store is empty, so a server that presents a certificate instead of the PSK is rejected.
-  SSL_CTX_set_verify(context_, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);

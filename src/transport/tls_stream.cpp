@@ -37,7 +37,13 @@ tl::unexpected<Error> convert_tls_error(unsigned long code) {  // NOLINT(google-
 TlsStream::TlsStream(const TlsContext& context, FileDescriptor socket, TlsSide side)
     : socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
   if (!connection_ || SSL_set_fd(connection_.get(), socket_.get()) != 1) throw std::bad_alloc();
-  (side == TlsSide::kClient ? SSL_set_connect_state : SSL_set_accept_state)(connection_.get());
+  if (side == TlsSide::kServer) {
+    SSL_set_accept_state(connection_.get());
+    return;
+  }
+  SSL_set_connect_state(connection_.get());
+  // The trust store is empty, so a server that presents a certificate instead of the PSK is rejected.
+  SSL_set_verify(connection_.get(), SSL_VERIFY_PEER, nullptr);
 }
 
 Result<HandshakeState> TlsStream::continue_handshake() {
