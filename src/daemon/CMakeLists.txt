@@ -1,6 +1,11 @@
 add_library(tgfs_daemon_options STATIC options.cpp simulation_plan.cpp)
 target_link_libraries(tgfs_daemon_options PUBLIC tgfs_path tgfs_simulated)
 
-add_library(tgfs_daemon STATIC front_end_daemon.cpp joining_daemon.cpp main.cpp process_setup.cpp runtime.cpp
-                               settings.cpp simulation.cpp supervisor.cpp)
-target_link_libraries(tgfs_daemon PUBLIC tgfs_daemon_options tgfs_files tgfs_transport)
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/roles/CMakeLists.txt)
+  return()
+endif()
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+list(REMOVE_ITEM sources options.cpp simulation_plan.cpp)
+add_executable(tgfsd ${sources})
+target_link_libraries(tgfsd PRIVATE tgfs_daemon_options tgfs_files tgfs_fuse tgfs_process tgfs_roles tgfs_server
+                                    tgfs_transport)
