@@ -23,7 +23,7 @@ extern "C" {
 
 #define TGFS_API __attribute__((visibility("default")))
 
-/* The most that one write takes. A longer write fails with EFBIG and has no effect. */
+/* The most that one write to a group takes. A longer write fails with EFBIG and has no effect. */
 #define TGFS_MAX_WRITE_BYTES 524288
 
 typedef struct tgfs_session tgfs_session;

@@ -53,10 +53,6 @@ Result<std::string> read_standard_input(size_t size) {
 }
 
 Result<ExitStatus> write_to_group(client::File& file, const std::string& data) {
-  if (data.size() > kMaxWriteBytes) {
-    return make_error(EFBIG, "a write to a group takes at most {} bytes; use `tgfs cp` for more",
-                      kMaxWriteBytes);
-  }
   const Result<client::Content> report = file.write_and_read_report(data);
   if (!report) return forward_error(report);
   return write_output(report->data).map([&] { return get_exit_status(report->is_complete); });
@@ -69,10 +65,16 @@ Result<ExitStatus> write_path(client::Session& session, const Arguments& argumen
   Result<std::string> data = arguments.words.empty() ? read_standard_input(kBlockBytes)
                                                      : fmt::format("{}\n", fmt::join(arguments.words, " "));
   if (!data) return forward_error(data);
+  // Checked before the open: closing without a write would empty the files.
+  const bool is_group = path->get_selector_count() > 0;
+  if (is_group && data->size() > kMaxWriteBytes) {
+    return make_error(EFBIG, "a write to a group takes at most {} bytes; use `tgfs cp` for more",
+                      kMaxWriteBytes);
+  }
   Result<client::File> file =
       session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : O_TRUNC));
   if (!file) return forward_error(file);
-  if (path->get_selector_count() > 0) return write_to_group(*file, *data);
+  if (is_group) return write_to_group(*file, *data);
   uint64_t offset = 0;
   do {
     if (const Status status = file->write(*data, offset); !status) return forward_error(status);

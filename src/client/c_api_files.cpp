@@ -14,6 +14,7 @@ struct tgfs_file {
   tgfs::Duration timeout{};
   bool is_select_file = false;  // Its timeout is that of the selection written to it.
   bool is_complete = true;
+  bool has_unsent_write = false;
   std::string content;  // Of tgfs_read_all.
 };
 
@@ -78,6 +79,7 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
     if (file->is_select_file) file->timeout = std::max(file->timeout, tgfs::get_reply_timeout(bytes));
     const auto reply =
         file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes}, file->timeout);
+    file->has_unsent_write = !reply;
     if (!reply) return forward_error(reply);
     file->is_complete = reply->is_complete;
     if (reply->error) return tl::unexpected(*reply->error);
@@ -91,7 +93,8 @@ int tgfs_close(tgfs_file* file) {
   if (file == nullptr) return 0;
   return run_api_call(-1, {}, [&]() -> Result<int> {
     const std::unique_ptr<tgfs_file> owner(file);
-    const auto reply = file->connection->send_request(protocol::CloseRequest{file->id}, file->timeout);
+    const auto reply = file->connection->send_request(
+        protocol::CloseRequest{file->id, !file->has_unsent_write}, file->timeout);
     // The end of a connection has closed its files already.
     if (!reply && reply.error().code != ENOTCONN) return forward_error(reply);
     return 0;

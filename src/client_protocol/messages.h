@@ -75,7 +75,8 @@ struct WriteFileRequest {
 
 struct CloseRequest {
   FileId file = 0;
-  TGFS_FIELDS(file)
+  bool should_finish = true;  // False drops the work that awaits the close, such as O_TRUNC.
+  TGFS_FIELDS(file, should_finish)
 
   using Reply = EmptyReply;
 };

@@ -95,6 +95,7 @@ void ClientConnection::handle_request(const protocol::WriteFileRequest& request,
 
 void ClientConnection::handle_request(const protocol::CloseRequest& request, const OpenFilePointer& file) {
   files_.erase(request.file);
+  if (!request.should_finish) return send_status({});
   file->finish([this, self = weak_from_this()](const Status& status) {
     if (!self.expired()) send_status(status);
   });

@@ -97,6 +97,9 @@ class Session:
         self._known_pids.update(daemon.pid for daemon in daemons if daemon.pid)
         return {daemon.name: daemon for daemon in daemons}
 
+    def count_open_groups(self) -> int:
+        return int(json.loads(self.run("status", "--format", "json").stdout)["counters"]["open_groups"])
+
     def get_daemons(self, role: str) -> list[Daemon]:
         return [daemon for daemon in self.get_topology().values() if daemon.role == role]
 

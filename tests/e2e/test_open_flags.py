@@ -1,0 +1,104 @@
+"""Exported files through the mount and the command line: open flags, offsets and large files."""
+
+import errno
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+import tgfs
+from tgfs_testing import generate_workload, raises_errno
+
+NODES = ("sim0", "sim1", "sim2")
+GROUP_PATH = "nodes/@all/files/data/file"
+SINGLE_PATH = "nodes/sim1/files/data/file"
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    for node in NODES:
+        (tmp_path / node).mkdir()
+    return start_cluster(generate_workload(len(NODES), 1), "--export", f"data={tmp_path}/{{node}}:rw")
+
+
+@pytest.fixture
+def read_copies(tmp_path):
+    return lambda: {(tmp_path / node / "file").read_bytes() for node in NODES}
+
+
+def test_shell_redirections(cluster, tmp_path, read_copies):
+    (tmp_path / "sim1/file").write_text("only on one node\n")
+    steps = {
+        'echo one > "$0"': b"one\n",
+        'echo two >> "$0"': b"one\ntwo\n",
+        'printf "a\\nb\\n" > "$0"': b"a\nb\n",
+        ': > "$0"; stat "$0"': b"",
+    }
+    for script, expected in steps.items():
+        subprocess.run(["bash", "-ec", script, cluster.mount / GROUP_PATH], check=True)
+        assert read_copies() == {expected}
+
+
+def test_touch_and_truncate(cluster, read_copies):
+    path = cluster.mount / GROUP_PATH
+    subprocess.run(["touch", path], check=True)
+    assert read_copies() == {b""}
+    path.write_text("content")
+    subprocess.run(["touch", path], check=True)
+    assert read_copies() == {b"content"}
+    os.truncate(path, 0)
+    assert read_copies() == {b""}
+
+
+def test_reading_a_report_does_not_move_the_next_write(cluster, read_copies):
+    with (cluster.mount / GROUP_PATH).open("w+b", buffering=0) as file:
+        for part in (b"one", b"two"):
+            file.write(part)
+            assert file.read().startswith(b"complete")
+        os.pwrite(file.fileno(), b"N", 1)
+    assert read_copies() == {b"oNetwo"}
+
+
+def test_oversized_group_write_leaves_the_files_unchanged(cluster, read_copies):
+    cluster.run("write", GROUP_PATH, "old")
+    with raises_errno(errno.EFBIG):
+        (cluster.mount / GROUP_PATH).write_bytes(bytes(3 << 20))
+    assert "at most 524288 bytes" in cluster.run("write", GROUP_PATH, stdin="x" * 524289, check=False).stderr
+    with tgfs.Session(cluster.session_directory) as session, raises_errno(errno.EFBIG):
+        session.write(GROUP_PATH, bytes(65 << 20))
+    cluster.run("write", "--append", GROUP_PATH, stdin="new")
+    assert read_copies() == {b"old\nnew"}
+
+
+def test_large_files(cluster, tmp_path, read_copies):
+    content, single = random.Random(1).randbytes(9_000_001), cluster.mount / SINGLE_PATH
+    single.write_bytes(content)
+    assert single.stat().st_size == len(content)
+    assert subprocess.check_output(["tail", "-c10", single]) == content[-10:]
+    assert shutil.copyfile(single, tmp_path / "copy").read_bytes() == content
+    with tgfs.Session(cluster.session_directory) as session, session.open_file(SINGLE_PATH) as file:
+        assert file.read_range(5_000_000, 10) == content[5_000_000:][:10]
+        assert file.read_bytes() == content
+    subprocess.run(["cp", tmp_path / "copy", cluster.mount / GROUP_PATH], check=True)
+    assert read_copies() == {content}
+    cluster.run("write", SINGLE_PATH, stdin="line\n" * 300_000)
+    assert cluster.run("read", SINGLE_PATH).stdout == "line\n" * 300_000
+
+
+def test_single_file_shows_appended_and_written_bytes(cluster, tmp_path):
+    with (cluster.mount / SINGLE_PATH).open("w+b", buffering=0) as file:
+        file.write(b"one")
+        assert file.read() == b""
+        with (tmp_path / "sim1/file").open("ab") as original:
+            original.write(b"two")
+        assert file.read() == b"two"
+        assert os.pread(file.fileno(), 100, 0) == b"onetwo"
+
+
+def test_leading_at_sign_is_doubled(cluster, tmp_path):
+    directory = cluster.mount / "nodes/sim1/files/data"
+    (directory / "@@all").write_text("real name")
+    assert (tmp_path / "sim1/@all").read_text() == "real name"
+    assert {path.name: path.read_text() for path in directory.iterdir()} == {"@@all": "real name"}
