@@ -75,7 +75,7 @@ void append_json_character(std::string& output, const Character& character) {
   } else if (is_control_character(*character.code_point)) {
     fmt::format_to(std::back_inserter(output), "\\u{:04x}", *character.code_point);
   } else {
-    if (character.code_point == '"' || character.code_point == '\\') output += '\\';
+    if (character.bytes[0] == '"' || character.bytes[0] == '\\') output += '\\';
     output += character.bytes;
   }
 }

@@ -1,5 +1,7 @@
 #include "filter/filter_options.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -27,11 +29,11 @@ uint32_t FilterOptions::get_count(std::string_view key, uint32_t default_value, 
 }
 
 bool FilterOptions::get_flag(std::string_view key) {
-  const std::string_view text = get_text(key).value_or("false");
-  if (text == "true" || text == "1") return true;
-  if (text != "false" && text != "0")
+  const std::string text(get_text(key).value_or("false"));
+  bool value = false;
+  if (!absl::SimpleAtob(text, &value))
     report_error(fmt::format("{} must be true or false, got '{}'", key, text));
-  return false;
+  return value;
 }
 
 std::optional<LinePattern> FilterOptions::get_pattern(std::string_view key, bool ignores_case) {

@@ -27,7 +27,7 @@ class FilterOptions {
   // An empty value is an error.
   std::optional<std::string_view> get_text(std::string_view key);
   uint32_t get_count(std::string_view key, uint32_t default_value, Bounds bounds);
-  // Accepts `true`, `false`, `1` and `0`. The default is false.
+  // Accepts `true`, `false`, `yes`, `no`, `1` and `0`, in any case. The default is false.
   bool get_flag(std::string_view key);
   std::optional<LinePattern> get_pattern(std::string_view key, bool ignores_case = false);
 

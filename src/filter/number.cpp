@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "filter/lines.h"
+#include "common/lines.h"
 
 namespace tgfs {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include "common/lines.h"
 #include "common/text.h"
-#include "filter/lines.h"
 
 namespace tgfs {
 namespace {

@@ -4,8 +4,8 @@
 #include <array>
 #include <compare>
 
+#include "common/lines.h"
 #include "filter/line_pattern.h"
-#include "filter/lines.h"
 #include "filter/number.h"
 
 namespace tgfs {

@@ -3,9 +3,9 @@
 
 #include <algorithm>
 
+#include "common/lines.h"
 #include "common/text.h"
 #include "filter/builtin_filters.h"
-#include "filter/lines.h"
 #include "filter/number.h"
 #include "filter/reduction.h"
 #include "filter/transform.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "filter/lines.h"
+#include "common/lines.h"
 
 namespace tgfs {
 namespace {

@@ -1,10 +1,10 @@
 // The filter `tree`: the classes of stacks, rendered as a call-prefix tree.
 #include <absl/strings/str_replace.h>
 
+#include "common/lines.h"
 #include "common/text.h"
 #include "filter/builtin_filters.h"
 #include "filter/class_state.h"
-#include "filter/lines.h"
 #include "filter/output.h"
 #include "filter/prefix_tree.h"
 #include "filter/transform.h"

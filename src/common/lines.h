@@ -1,4 +1,4 @@
-// Lines and `NAME: value` fields of a member's content.
+// Lines and `NAME: value` fields of text.
 #pragma once
 
 #include <optional>

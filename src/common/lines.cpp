@@ -1,4 +1,4 @@
-#include "filter/lines.h"
+#include "common/lines.h"
 
 #include <algorithm>
 
