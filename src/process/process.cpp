@@ -68,9 +68,9 @@ Status Process::send_signal(int signal_number) const {
 }
 
 bool Process::is_tgfs_daemon() const {
-  const auto command = read_file("comm");
+  const std::string command = read_file("comm").value_or("");
   if (pid_ == getpid() || command == fmt::format("{}\n", kDaemonCommand)) return true;
-  if (command != "tgfs\n") return false;
+  if (!command.starts_with("tgfs")) return false;
   // These subcommands are the parents of daemons.
   const std::string command_line = read_file("cmdline").value_or("");
   const auto arguments = split_fields(command_line, '\0');

@@ -1,0 +1,174 @@
+"""Reads and writes must not harm real processes, and must name the cause of a failure."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tgfs_testing import TGFS_PROGRAM, TGFSD_PROGRAM, Session, expand_ranges, wait_until
+from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
+
+pytestmark = pytest.mark.usefixtures("require_fuse")
+
+NOBODY = 65534
+AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+
+
+def get_process_list_path(session):
+    return f"nodes/{session.get_daemons('node')[0].name}/proc"
+
+
+def get_thread_states(process):
+    return {psutil.Process(thread.id).status() for thread in process.threads()}
+
+
+def is_running_untraced(process):
+    statuses = [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/status")]
+    return all("TracerPid:\t0\n" in status for status in statuses) and get_thread_states(process) <= {
+        psutil.STATUS_RUNNING,
+        psutil.STATUS_SLEEPING,
+        psutil.STATUS_DISK_SLEEP,
+    }
+
+
+def get_errors_by_pid(report):
+    return {pid: error["error"] for error in report["errors"] for pid in expand_ranges(error["members"])}
+
+
+def test_stopped_process_stays_stopped(session):
+    """LLNL/STAT#50"""
+    session.start()
+    with run_target(STACK_TARGET_PROGRAM, "thread") as process:
+        process.suspend()
+        wait_until(lambda: get_thread_states(process) == {psutil.STATUS_STOPPED})
+        directory = session.mount / get_process_list_path(session) / str(process.pid)
+        for name, expected in [("stack", "main"), ("thread_stacks", "spin_forever"), ("registers", "rip")]:
+            assert expected in (directory / name).read_text()
+            assert get_thread_states(process) == {psutil.STATUS_STOPPED}
+        session.run("down")
+        assert get_thread_states(process) == {psutil.STATUS_STOPPED}
+
+
+@pytest.mark.parametrize("victim", ["reader", "node"])
+def test_interrupted_read_leaves_no_thread_stopped(session, victim):
+    """py-spy#416. A deep stack lengthens the ptrace stop."""
+    session.start()
+    with run_target(STACK_TARGET_PROGRAM, "recurse", 400000) as process:
+        node = session.get_daemons("node")[0]
+        path = session.mount / get_process_list_path(session) / f"{process.pid}/stack"
+        with run_target(
+            sys.executable, "-c", f"print(flush=True)\nwhile True: open('{path}').read()"
+        ) as reader:
+            wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP, "a ptrace stop")
+            if victim == "node":
+                session.kill_daemons(node)
+            reader.send_signal(signal.SIGTERM)
+            reader.wait()
+        wait_until(lambda: is_running_untraced(process), "the end of the ptrace stop")
+
+
+def test_read_in_uninterruptible_sleep_leaves_no_tracer(session):
+    """py-spy#565"""
+    session.start()
+    with run_target(STACK_TARGET_PROGRAM, "vfork") as process:
+        wait_until(lambda: process.status() == psutil.STATUS_DISK_SLEEP)
+        selection = f"{get_process_list_path(session)}/@{process.pid}:format=json"
+        assert "wait_in_vfork" in session.read_json(f"{selection}/stack")["result"][0]["content"]
+        assert "uninterruptible sleep" in session.read_json(f"{selection}/registers")["errors"][0]["message"]
+        assert is_running_untraced(process)
+        process.children()[0].kill()
+        assert process.wait(timeout=30) == 0
+
+
+@run_in_pid_namespace
+def test_reused_pid_is_never_signaled(session):
+    """psutil#2400"""
+    session.start()
+    with run_target(STACK_TARGET_PROGRAM, "sleep") as original:
+        selection = f"{get_process_list_path(session)}/@{original.pid}:format=json"
+        control, registers = (
+            session.open_group(f"{selection}/ctl"),
+            session.open_group(f"{selection}/registers"),
+        )
+    Path("/proc/sys/kernel/ns_last_pid").write_text(str(original.pid - 1))
+    with run_target(STACK_TARGET_PROGRAM, "sleep") as successor:
+        assert successor.pid == original.pid
+        wait_until(lambda: successor.status() == psutil.STATUS_SLEEPING)
+        context_switches = successor.num_ctx_switches()
+        for report in (control.write_command("stop"), control.write_command("kill"), registers.read_json()):
+            assert get_errors_by_pid(report) == {original.pid: "ESRCH"}
+        assert successor.num_ctx_switches() == context_switches
+
+
+@run_in_pid_namespace
+def test_group_of_all_processes_excludes_daemons_and_caller(session):
+    session.start()
+    daemon_pids = [daemon.pid for daemon in session.get_topology().values()]
+    with run_target(STACK_TARGET_PROGRAM, "sleep") as process:
+        selection = f"{get_process_list_path(session)}/@all:format=json:timeout=30s"
+        assert get_errors_by_pid(session.read_json(f"{selection}/stack"))[os.getpid()] == "EDEADLK"
+        errors = get_errors_by_pid(session.open_group(f"{selection}/ctl").write_command("stop"))
+        assert errors[os.getpid()] == "EDEADLK"
+        assert {errors[pid] for pid in daemon_pids} == {"EPERM"}
+        stopped_pids = [
+            other.pid for other in psutil.process_iter() if other.status() == psutil.STATUS_STOPPED
+        ]
+        assert stopped_pids == [process.pid]
+
+
+def start_unprivileged_session(directory):
+    """Copy the programs to `directory`, and start a session from there as the user `nobody`."""
+    for program in (TGFS_PROGRAM, TGFSD_PROGRAM, STACK_TARGET_PROGRAM):
+        shutil.copy(program, directory)
+    wrapper = directory / "tgfs-as-nobody"
+    wrapper.write_text(f'#!/bin/sh\ncd / && exec {" ".join(AS_NOBODY)} {directory}/tgfs "$@"\n')
+    wrapper.chmod(0o755)
+    session = Session(program=wrapper)
+    for path in (directory, session.directory):
+        os.chown(path, NOBODY, NOBODY)
+    session.start(mount=False)
+    return session
+
+
+@run_in_pid_namespace
+def test_refused_trace_names_cause(session):
+    """py-spy#12"""
+    program = session.directory / STACK_TARGET_PROGRAM.name
+    with contextlib.closing(start_unprivileged_session(session.directory)) as unprivileged:
+        processes = get_process_list_path(unprivileged)
+
+        def read_stack(process):
+            return unprivileged.run("read", f"{processes}/@{process.pid}/stack").stdout
+
+        with run_target(*AS_NOBODY, program, "spin") as process:
+            assert "spin_forever" in read_stack(process)
+            seize = f"import ctypes; print(ctypes.CDLL(None).ptrace(0x4206, {process.pid}, 0, 0)); input()"
+            with run_target(sys.executable, "-uc", seize) as tracer:
+                assert f"already has a tracer: {tracer.name()} (PID {tracer.pid})" in read_stack(process)
+
+        with run_target(*AS_NOBODY, program, "undumpable") as process:
+            assert "not dumpable" in read_stack(process)
+
+        change_user = f"import os; os.seteuid({NOBODY}); print(); input(); os.seteuid(0); print(); input()"
+        with run_target(sys.executable, "-uc", change_user) as process:
+            unprivileged.run("mkdir", "groups/pinned")
+            unprivileged.run("write", "groups/pinned/select", stdin=f"{processes}/@{process.pid}\n")
+            process.stdin.write(b"\n")
+            process.stdout.readline()
+            assert "another user" in unprivileged.run("read", "groups/pinned/@all/stack").stdout
+
+        with run_target(
+            "setpriv", f"--reuid={NOBODY}", "--regid=1", "--clear-groups", program, "sleep"
+        ) as process:
+            # Replaces Yama's setting in this mount namespace. The kernel refuses because of the group ID.
+            subprocess.run(["mount", "-t", "tmpfs", "mock", "/proc/sys/kernel"], check=True)
+            assert "group IDs" in read_stack(process)
+            Path("/proc/sys/kernel/yama").mkdir()
+            Path("/proc/sys/kernel/yama/ptrace_scope").write_text("1\n")
+            assert "kernel.yama.ptrace_scope is 1" in read_stack(process)
