@@ -1,0 +1,1 @@
+tgfs_add_unit_test(race tgfs_simulator)

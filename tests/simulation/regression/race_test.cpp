@@ -1,0 +1,232 @@
+#include "race_fixture.h"
+#include "simulator/random_run.h"
+
+namespace tgfs::simulation {
+namespace {
+
+const GroupSpec kSumSpec{.file = "status", .filter = "sum"};
+
+TEST(SimulatorTest, ReplaysASeedAndReachesEveryOutcome) {
+  std::set<std::string> count_names;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const auto counts = run_seed(seed, /*is_tracing=*/false).counts;
+    EXPECT_EQ(run_seed(seed, /*is_tracing=*/false).counts, counts) << seed;
+    for (const auto& [name, count] : counts) count_names.insert(name);
+  }
+  for (const char* outcome : {"ok", "failed", "timed_out", "unknown", "omitted"})
+    EXPECT_TRUE(count_names.contains(outcome)) << outcome;
+}
+
+// Membership.
+
+TEST_F(RaceTest, RepeatedOpenReturnsTheFirstExpansion) {
+  network_.block_route(kLeafRelay, kUpperRelay);
+  const Operation& open = recorder_.open_group({});
+  scheduler_.run_for(50ms);
+  model_.spawn_process(0, 0);
+  cluster_.crash_daemon(kLeafRelay);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(*wait_for_result(open).group)), "failed=0 ok=1-15");
+  EXPECT_TRUE(get_process(0).writes.empty());
+}
+
+TEST_F(RaceTest, NodeThatAnswersAnOpenTooLateGetsNoWrite) {
+  network_.block_route(kNode0, kAnyHost);
+  Group& group = open_group({.timeout = 400ms});
+  network_.unblock_route(kNode0, kAnyHost);
+  scheduler_.run_for(1s);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "ok=2-15");
+  EXPECT_TRUE(get_process(0).writes.empty());
+}
+
+TEST_F(RaceTest, MembersOfARestartedNodeFail) {
+  Group& group = open_group();
+  restart_daemon(kNode0);
+  cluster_.wait_until_healthy(1s);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "failed=0-1 ok=2-15");
+  EXPECT_EQ(get_outcomes(recorder_.write_group(open_group())), "ok=0-15");
+}
+
+TEST_F(RaceTest, PausedNodeKeepsOpenGroupsAndReleasesClosedOnes) {
+  Group& kept_group = open_group();
+  Group& closed_group = open_group();
+  pause_daemon(kNode0);
+  recorder_.close_group(closed_group);
+  scheduler_.run_for(1min);
+  resume_daemon(kNode0);
+  cluster_.wait_until_healthy(2s);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(kept_group)), "ok=0-15");
+  EXPECT_EQ(model_.get_pin_count(), 16);
+}
+
+TEST_F(RaceTest, RankThatMovesDuringAnOpenIsTwoMembers) {
+  pause_daemon(kNode1);
+  const Operation& open = recorder_.open_group({.ranks = {0, 1}});
+  scheduler_.run_for(50ms);
+  model_.spawn_process(1, 0);
+  resume_daemon(kNode1);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(*wait_for_result(open).group)), "failed=sim0/0 ok=sim1/0");
+}
+
+// Counted once.
+
+TEST_F(RaceTest, MergedReplyThatOverlapsAHedgedReplyIsDiscarded) {
+  Group& group = open_group(kSumSpec);
+  pause_daemon(kLeafRelay);
+  network_.block_route(kUpperRelay, kNode1);
+  const Operation& read = recorder_.read_group(group);
+  scheduler_.run_for(500ms);
+  resume_daemon(kLeafRelay);
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+}
+
+TEST_F(RaceTest, RelayCrashAfterAPartialMergeAndAnotherDuringTheRetry) {
+  Group& group = open_group(kSumSpec);
+  pause_daemon(kNode1);
+  const Operation& read = recorder_.read_group(group);
+  scheduler_.run_for(150ms);
+  cluster_.crash_daemon(kLeafRelay);
+  scheduler_.run_for(10ms);
+  cluster_.crash_daemon(kUpperRelay);
+  resume_daemon(kNode1);
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+}
+
+// Relay failures.
+
+TEST_F(RaceTest, PausedRelayCostsOneHedgeDelay) {
+  Group& group = open_group();
+  pause_daemon(kLeafRelay);
+  const Operation& read = recorder_.read_group(group);
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+  EXPECT_LT(get_latency(read), 300ms);
+  EXPECT_LT(get_latency(recorder_.read_group(group)), 10ms);
+}
+
+TEST_F(RaceTest, RestartedRelayIsUsedAgain) {
+  cluster_.crash_daemon(kLeafRelay);
+  scheduler_.run_for(1s);
+  EXPECT_NE(cluster_.get_parent_host(kNode0), kLeafRelay);
+  cluster_.start_daemon(kLeafRelay);
+  cluster_.wait_until_healthy(1s);
+  EXPECT_EQ(cluster_.get_parent_host(kNode0), kLeafRelay);
+}
+
+// Deadlines.
+
+TEST_F(RaceTest, HungNodeIsAwaitedOnceAndCountsAgainAfterRecovery) {
+  Group& group = open_group();
+  pause_daemon(kNode0);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=2-15 timed_out=0-1");
+  EXPECT_LT(get_latency(recorder_.read_group(group)), 10ms);
+  resume_daemon(kNode0);
+  scheduler_.run_for(50ms);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
+TEST_F(RaceTest, StuckMemberIsAwaitedOnceAndCountsAgainAfterRecovery) {
+  Group& group = open_group({.timeout = 2s});
+  get_process(0).stuck_until = scheduler_.get_time() + 10s;
+  const Operation& read = recorder_.read_group(group);
+  EXPECT_EQ(get_outcomes(read), "ok=1-15 timed_out=0");
+  EXPECT_GT(get_latency(read), 1500ms);
+  EXPECT_LT(get_latency(recorder_.read_group(group)), 100ms);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "failed=0 ok=1-15");
+  scheduler_.run_for(10s);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
+TEST_F(RaceTest, PauseOfUnderASecondIsNoFailure) {
+  Group& group = open_group();
+  for (Duration heartbeat_phase{}; heartbeat_phase < 1500ms; heartbeat_phase += 100ms) {
+    scheduler_.run_for(heartbeat_phase);
+    pause_daemon(kNode0);
+    scheduler_.schedule_after(999ms, [this] { resume_daemon(kNode0); });
+    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+  }
+}
+
+TEST_F(RaceTest, PausedDaemonBlamesNoChild) {
+  Group& group = open_group();
+  for (const HostIndex host : {kFrontEndHost, kUpperRelay, kLeafRelay}) {
+    pause_daemon(host);
+    scheduler_.run_for(30s);
+    resume_daemon(host);
+    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15") << host;
+  }
+}
+
+// At most once, in order.
+
+TEST_F(RaceTest, RetriedWriteIsAnsweredFromTheLedger) {
+  Group& group = open_group();
+  network_.block_route(kLeafRelay, kUpperRelay);
+  const Operation& write = recorder_.write_group(group);
+  scheduler_.run_for(50ms);
+  ASSERT_EQ(get_process(0).writes.size(), 1);
+  EXPECT_EQ(get_outcomes(write), "ok=0-15");
+}
+
+TEST_F(RaceTest, ReturnedWriteNeverFollowsALaterWriteOfAnotherGroup) {
+  Group& first_group = open_group({.timeout = 100ms});
+  Group& second_group = open_group();
+  network_.block_route(kLeafRelay, kNode0);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(first_group)), "ok=2-15 unknown=0-1");
+  pause_daemon(kLeafRelay);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(second_group)), "ok=0-15");
+  network_.unblock_route(kLeafRelay, kNode0);
+  scheduler_.run_for(1s);
+  EXPECT_EQ(get_process(0).writes.size(), 1);
+}
+
+TEST_F(RaceTest, PausedRelayCannotReplayAnOpenAndItsWriteAfterTheClose) {
+  pause_daemon(kLeafRelay);
+  Group& group = open_group();
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "ok=0-15");
+  recorder_.close_group(group);
+  ASSERT_TRUE(scheduler_.run_until([this] { return model_.get_pin_count() == 0; }, 5s));
+  resume_daemon(kLeafRelay);
+  EXPECT_FALSE(scheduler_.run_until([this] { return model_.get_pin_count() > 0; }, 5s));
+}
+
+TEST_F(RaceTest, WriteIsUnknownIfItsNodeRestartsBeforeItsReplyArrives) {
+  Group& group = open_group();
+  network_.block_route(kNode0, kLeafRelay);
+  const Operation& write = recorder_.write_group(group);
+  scheduler_.run_for(50ms);
+  restart_daemon(kNode0);
+  scheduler_.run_for(50ms);
+  cluster_.crash_daemon(kLeafRelay);
+  EXPECT_EQ(get_outcomes(write), "ok=2-15 unknown=0-1");
+}
+
+TEST_F(RaceTest, NodesRefuseAWriteOfAnEarlierFrontEnd) {
+  Group& group = open_group();
+  network_.block_route(kLeafRelay, kNode0);
+  recorder_.write_group(group);
+  scheduler_.run_for(50ms);
+  pause_daemon(kLeafRelay);
+  restart_daemon(kFrontEndHost);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(open_group())), "ok=0-15");
+  const auto applied_writes = get_process(0).writes;
+  network_.unblock_route(kLeafRelay, kNode0);
+  scheduler_.run_for(1s);
+  EXPECT_EQ(get_process(0).writes, applied_writes);
+}
+
+// Contents.
+
+TEST_F(RaceTest, ContentComesFromAnotherNodeIfItsHolderHangsAfterReplying) {
+  Group& group = open_group();
+  for (uint32_t node = 0; node < 8; ++node) {
+    model_.change_stacks();
+    const size_t read_count = get_process(2 * node).reads.size();
+    const Operation& read = recorder_.read_group(group);
+    ASSERT_TRUE(scheduler_.run_until([&] { return get_process(2 * node).reads.size() > read_count; }, 1s));
+    pause_daemon(kNode0 + node);
+    EXPECT_EQ(get_outcomes(read), "ok=0-15");
+    resume_daemon(kNode0 + node);
+  }
+}
+
+}  // namespace
+}  // namespace tgfs::simulation

@@ -1,0 +1,111 @@
+#include "scale_run.h"
+
+#include "simulator/cluster.h"
+
+namespace tgfs::simulation {
+namespace {
+
+ClusterOptions make_cluster_options(uint32_t node_count) {
+  constexpr uint32_t kFanOut = 32;
+  uint32_t relay_count = 0;
+  for (uint32_t width = node_count; width > kFanOut; relay_count += width)
+    width = (width + kFanOut - 1) / kFanOut;
+  return {.model = {.node_count = node_count,
+                    .rank_count = 32 * node_count,
+                    .class_count = 40,
+                    .stack_bytes = 4096,
+                    .should_log_reads = false},
+          .relay_count = relay_count,
+          .fan_out = kFanOut,
+          .has_preferred_parents = true};
+}
+
+class ScaleRun {
+ public:
+  ScaleRun(uint64_t seed, uint32_t node_count)
+      : scheduler_(seed, false), cluster_(scheduler_, make_cluster_options(node_count)) {}
+
+  RunResult run_phases() {
+    fmt::print(kRowFormat, "phase", "messages", "bytes", "front_messages", "front_bytes_in",
+               "front_bytes_out", "front_cpu_ms");
+    cluster_.start_daemon(kFrontEndHost);
+    get_front_end().measure_cpu_time();
+    measure_phase("launch", [this] { cluster_.launch(); });
+    measure_phase("settle 11 s", [this] { scheduler_.run_for(11s); });
+    measure_phase("idle 4 s", [this] { scheduler_.run_for(4s); });
+    measure_phase("open", [this] { open_group(); });
+    measure_phase("first read", [this] { read_group(); });
+    measure_phase("read", [this] { read_group(); });
+    measure_phase("write", [this] { write_group(); });
+    measure_phase("read, 1% of relays crash", [this] {
+      for (HostIndex host = 1; host < cluster_.get_node_host(0); host += 100) cluster_.crash_daemon(host);
+      read_group();
+    });
+    measure_phase("repair 4 s", [this] { scheduler_.run_for(4s); });
+    measure_phase("10% of nodes hang 4 s", [this] {
+      for (HostIndex host = cluster_.get_node_host(0); host < cluster_.get_host_count(); host += 10)
+        cluster_.get_daemon(host).pause();
+      scheduler_.run_for(4s);
+    });
+    measure_phase("partial read", [this] { read_group(/*is_complete=*/false); });
+    return {scheduler_.get_violation()};
+  }
+
+ private:
+  static constexpr std::string_view kRowFormat = "{:<26}{:>10}{:>12}{:>16}{:>16}{:>17}{:>14}\n";
+
+  DaemonProcess& get_front_end() { return cluster_.get_daemon(kFrontEndHost); }
+  GroupService& get_service() { return cluster_.get_front_end().get_group_service(); }
+
+  void measure_phase(std::string_view name, const std::function<void()>& run_phase) {
+    if (scheduler_.get_violation()) return;
+    run_phase();
+    const Usage front = get_front_end().take_usage();
+    Usage total = front;
+    for (HostIndex host = 1; host < cluster_.get_host_count(); ++host) {
+      const Usage usage = cluster_.get_daemon(host).take_usage();
+      total.sent_message_count += usage.sent_message_count;
+      total.sent_bytes += usage.sent_bytes;
+    }
+    fmt::print(kRowFormat, name, total.sent_message_count, total.sent_bytes,
+               front.sent_message_count + front.received_message_count, front.received_bytes,
+               front.sent_bytes, fmt::format("{:.2f}", 1000 * to_seconds(front.cpu_time)));
+    std::fflush(stdout);
+  }
+
+  template <typename Value>
+  Value run_operation(const std::function<void(Callback<Value>)>& start) {
+    std::optional<Result<Value>> result;
+    get_front_end().run_task([&] { start([&](Result<Value> value) { result = std::move(value); }); });
+    scheduler_.run_until([&] { return result.has_value(); }, 5s);
+    return std::move(result).value().value();
+  }
+
+  void open_group() {
+    handle_ = run_operation<GroupHandle>([this](Callback<GroupHandle> on_done) {
+      get_service().open_group(parse_path("jobs/sim/@all/ctl").value(), OpenMode::kWrite, std::move(on_done));
+    });
+  }
+
+  void read_group(bool is_complete = true) {
+    const auto report =
+        run_operation<Report>(std::bind_front(&GroupService::read_group, &get_service(), handle_));
+    scheduler_.check(report.is_complete == is_complete, "a read has the wrong status");
+  }
+
+  void write_group() {
+    const auto report = run_operation<Report>(
+        std::bind_front(&GroupService::write_group, &get_service(), handle_, WriteRequest{"mark 0"}));
+    scheduler_.check(report.is_complete, "the write is partial");
+  }
+
+  Scheduler scheduler_;
+  Cluster cluster_;
+  GroupHandle handle_ = 0;
+};
+
+}  // namespace
+
+RunResult run_at_scale(uint64_t seed, uint32_t node_count) { return ScaleRun(seed, node_count).run_phases(); }
+
+}  // namespace tgfs::simulation

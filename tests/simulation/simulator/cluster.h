@@ -1,0 +1,81 @@
+// A simulated session: the front end, relays and node servers on one Network, over one Model.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "roles/roles.h"
+#include "simulator/daemon_process.h"
+#include "simulator/model.h"
+
+namespace tgfs::simulation {
+
+struct ClusterOptions {
+  ModelOptions model;
+  uint32_t relay_count = 2;
+  uint32_t fan_out = 2;
+  Duration max_latency = 500us;
+  // As a launcher does: each `fan_out` consecutive nodes, and then relays, ask for the next relay.
+  bool has_preferred_parents = false;
+};
+
+// Host 0 has the front end. The relays follow, and then the node servers.
+inline constexpr HostIndex kFrontEndHost = 0;
+
+class Cluster {
+ public:
+  Cluster(Scheduler& scheduler, const ClusterOptions& options);
+  ~Cluster();
+
+  // Starts every daemon, in a random order, and waits until all are up.
+  void launch();
+  // Starts a new incarnation, unless the daemon is alive. It may get the address of any daemon that has
+  // ended.
+  void start_daemon(HostIndex host);
+  void crash_daemon(HostIndex host, bool should_notify_peers = true);
+  // Reports a violation unless the topology shows exactly the live daemons as up within `timeout`.
+  void wait_until_healthy(Duration timeout);
+
+  HostIndex get_host_count() const { return static_cast<HostIndex>(hosts_.size()); }
+  HostIndex get_node_host(uint32_t node) const { return 1 + options_.relay_count + node; }
+  // Returns the parent of `host` in the front end's topology.
+  HostIndex get_parent_host(HostIndex host);
+  Role get_role(HostIndex host) const;
+  // Returns the latest incarnation.
+  DaemonProcess& get_daemon(HostIndex host) { return *hosts_[host].process; }
+  // Valid while the front end is alive.
+  FrontEnd& get_front_end() { return *front_end_; }
+  uint64_t get_epoch() const { return epoch_; }
+  const ClusterOptions& get_options() const { return options_; }
+  Network& get_network() { return network_; }
+  Model& get_model() { return model_; }
+
+ private:
+  struct Host {
+    std::string name;
+    std::string address;
+    std::string preferred_parent;
+    DaemonProcess* process = nullptr;
+  };
+
+  void assign_preferred_parents();
+  std::string allocate_address(HostIndex host);
+  std::unique_ptr<StateMachine> create_state_machine(HostIndex host, DaemonConfig config);
+  // Returns an empty string if the topology is right.
+  std::string describe_wrong_health();
+
+  Scheduler& scheduler_;
+  ClusterOptions options_;
+  Model model_;
+  Network network_;
+  std::vector<Host> hosts_;
+  std::unordered_map<std::string, HostIndex> hosts_by_name_;
+  std::vector<std::string> free_addresses_;
+  std::string saved_roster_;
+  uint64_t epoch_ = 0;
+  FrontEnd* front_end_ = nullptr;
+  std::deque<DaemonProcess> processes_;
+};
+
+}  // namespace tgfs::simulation

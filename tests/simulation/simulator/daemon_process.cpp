@@ -1,0 +1,136 @@
+#include "simulator/daemon_process.h"
+
+#include <ctime>
+
+#include "simulator/message_description.h"
+
+namespace tgfs::simulation {
+namespace {
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+void DaemonProcess::start(std::unique_ptr<StateMachine> state_machine) {
+  state_machine_ = std::move(state_machine);
+  run_task([this] { state_machine_->advance_time(); });
+}
+
+void DaemonProcess::crash(bool should_notify_peers) {
+  scheduler_.print_trace("host {} crashes", host_);
+  terminate(/*should_flush=*/false, should_notify_peers);
+}
+
+void DaemonProcess::pause() {
+  scheduler_.print_trace("host {} pauses", host_);
+  is_paused_ = true;
+  ++pause_count_;
+}
+
+void DaemonProcess::resume() {
+  scheduler_.print_trace("host {} resumes", host_);
+  is_paused_ = false;
+  network_.deliver_unread(*this);
+  for (const auto& task : std::exchange(paused_tasks_, {})) run_task(task);
+}
+
+void DaemonProcess::reset_random_link() {
+  if (links_.empty()) return;
+  const Socket& socket = std::next(links_.begin(), scheduler_.draw_below(links_.size()))->second.socket;
+  scheduler_.print_trace("reset link {} -> {}", host_, socket.get_peer()->host);
+  network_.reset_connection(socket);
+}
+
+void DaemonProcess::run_task(const std::function<void()>& task) {
+  if (!is_alive()) return;
+  if (is_paused_) return paused_tasks_.push_back(task);
+  if (is_measuring_cpu_time_) usage_.cpu_time -= get_thread_cpu_time();
+  task();
+  if (is_measuring_cpu_time_) usage_.cpu_time += get_thread_cpu_time();
+}
+
+LinkId DaemonProcess::add_socket(const Socket& socket, bool is_announced) {
+  socket->link = ++last_link_;
+  links_.emplace(last_link_, Link{socket, is_announced});
+  return last_link_;
+}
+
+void DaemonProcess::receive_packet(const Socket& socket, const Packet& packet) {
+  const HostIndex sender = socket.get_peer()->host;
+  if (packet.kind == Packet::Kind::kMessage) {
+    if (scheduler_.is_tracing())
+      scheduler_.print_trace("  {} -> {}: {}", sender, host_, describe_message(packet.message));
+    links_.at(socket->link).is_announced = true;
+    ++usage_.received_message_count;
+    usage_.received_bytes += packet.message.size();
+    run_task([&] { state_machine_->handle_message(socket->link, packet.message); });
+    return;
+  }
+  socket->process = nullptr;
+  if (links_.extract(socket->link).mapped().is_announced) {
+    const Error error = packet.kind == Packet::Kind::kRefusal ? Error{ECONNREFUSED, "connection refused"}
+                                                              : Error{ECONNRESET, "connection reset"};
+    scheduler_.print_trace("  {} -> {}: {}", sender, host_, error.message);
+    run_task([&] { state_machine_->handle_link_closed(socket->link, error); });
+  }
+}
+
+void DaemonProcess::set_wakeup(TimePoint time) {
+  if (std::exchange(wakeup_time_, time) == time || time == kNever) return;
+  scheduler_.schedule_at(std::max(time, get_time()) - clock_offset_, [this, time] {
+    run_task([this, time] {
+      if (wakeup_time_ != time) return;
+      wakeup_time_ = kNever;
+      state_machine_->advance_time();
+    });
+  });
+}
+
+LinkId DaemonProcess::open_link(const std::string& address) {
+  return add_socket(network_.open_connection(*this, address), /*is_announced=*/true);
+}
+
+void DaemonProcess::send_message(LinkId link, std::string_view message) {
+  const auto found = links_.find(link);
+  if (found == links_.end()) return;
+  scheduler_.check(message.size() <= kMaxMessageBytes, "host {} sent a message of {} bytes", host_,
+                   message.size());
+  ++usage_.sent_message_count;
+  usage_.sent_bytes += message.size();
+  network_.send_message(found->second.socket, message);
+}
+
+void DaemonProcess::close_link(LinkId link) {
+  if (const auto closed = links_.extract(link)) {
+    network_.close_socket(closed.mapped().socket, /*should_flush=*/false, /*should_notify_peer=*/true);
+  }
+}
+
+void DaemonProcess::run_blocking(std::function<void()> work, std::function<void()> on_done) {
+  const auto run_work = [this, work = std::move(work), on_done = std::move(on_done)] {
+    work();
+    const TimePoint end_time = scheduler_.take_worker_end() + scheduler_.draw_duration(10us, 2ms);
+    scheduler_.schedule_at(end_time, [this, on_done] { run_task(on_done); });
+  };
+  scheduler_.schedule_after(scheduler_.draw_duration(10us, 2ms), [this, run_work] { run_task(run_work); });
+}
+
+void DaemonProcess::request_exit(Status status) {
+  scheduler_.print_trace("host {} exits: {}", host_, status ? "success" : status.error().message);
+  scheduler_.schedule_after({}, [this] { terminate(/*should_flush=*/true, /*should_notify_peers=*/true); });
+}
+
+void DaemonProcess::terminate(bool should_flush, bool should_notify_peers) {
+  for (const auto& [id, link] : std::exchange(links_, {})) {
+    network_.close_socket(link.socket, should_flush, should_notify_peers);
+  }
+  paused_tasks_.clear();
+  state_machine_.reset();
+  if (is_paused_) scheduler_.schedule_after({}, [this] { network_.deliver_unread(*this); });
+}
+
+}  // namespace tgfs::simulation

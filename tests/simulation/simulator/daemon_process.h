@@ -1,0 +1,78 @@
+// One incarnation of a daemon: a real state machine and its in-memory Environment.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulator/network.h"
+
+namespace tgfs::simulation {
+
+struct Usage {
+  uint64_t sent_message_count = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_message_count = 0;
+  uint64_t received_bytes = 0;
+  Duration cpu_time{};  // Real time; only with `measure_cpu_time`.
+};
+
+// Outlives the scheduler's events, also after it has ended.
+class DaemonProcess final : public Environment {
+ public:
+  DaemonProcess(Scheduler& scheduler, Network& network, HostIndex host)
+      : scheduler_(scheduler), network_(network), host_(host) {}
+
+  void start(std::unique_ptr<StateMachine> state_machine);
+  // Without `should_notify_peers`, as after a power loss, a peer learns of the crash only when it next sends.
+  void crash(bool should_notify_peers = true);
+  void pause();
+  void resume();
+  void reset_random_link();
+
+  HostIndex get_host() const { return host_; }
+  bool is_alive() const { return state_machine_ != nullptr; }
+  bool is_paused() const { return is_paused_; }
+  bool is_running() const { return is_alive() && !is_paused_; }
+  uint32_t get_pause_count() const { return pause_count_; }
+  Usage take_usage() { return std::exchange(usage_, {}); }
+  void measure_cpu_time() { is_measuring_cpu_time_ = true; }
+  // Runs `task` on the daemon's thread: now, after a pause, or never if the daemon has ended.
+  void run_task(const std::function<void()>& task);
+
+  // Called by the network. The state machine learns of a link that is not announced from its first message.
+  LinkId add_socket(const Socket& socket, bool is_announced);
+  void receive_packet(const Socket& socket, const Packet& packet);
+
+  TimePoint get_time() override { return scheduler_.get_time() + clock_offset_; }
+  void set_wakeup(TimePoint time) override;
+  LinkId open_link(const std::string& address) override;
+  void send_message(LinkId link, std::string_view message) override;
+  void close_link(LinkId link) override;
+  void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
+  void request_exit(Status status) override;
+
+ private:
+  struct Link {
+    Socket socket;
+    bool is_announced = false;
+  };
+
+  void terminate(bool should_flush, bool should_notify_peers);
+
+  Scheduler& scheduler_;
+  Network& network_;
+  HostIndex host_;
+  Duration clock_offset_ = host_ * 17min;  // Hosts' monotonic clocks are unrelated.
+  std::map<LinkId, Link> links_;
+  LinkId last_link_ = kNoLink;
+  TimePoint wakeup_time_ = kNever;
+  uint32_t pause_count_ = 0;
+  bool is_paused_ = false;
+  bool is_measuring_cpu_time_ = false;
+  Usage usage_;
+  std::vector<std::function<void()>> paused_tasks_;
+  std::unique_ptr<StateMachine> state_machine_;
+};
+
+}  // namespace tgfs::simulation

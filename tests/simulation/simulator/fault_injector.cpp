@@ -1,0 +1,147 @@
+#include "simulator/fault_injector.h"
+
+namespace tgfs::simulation {
+
+FaultInjector::FaultInjector(Scheduler& scheduler, Cluster& cluster, History& history)
+    : scheduler_(scheduler), cluster_(cluster), history_(history) {
+  const auto offer_fault = [this](uint32_t percent, std::function<void()> fault) {
+    if (scheduler_.draw_percent(percent)) faults_.push_back(std::move(fault));
+  };
+  const auto offer_daemon_faults = [&](uint32_t percent, Role role) {
+    offer_fault(percent, [this, role] { crash_daemon(draw_host(role)); });
+    offer_fault(percent, [this, role] { pause_daemon(draw_host(role)); });
+    offer_fault(percent, [this, role] { isolate_host(draw_host(role)); });
+    offer_fault(percent, [this, role] { cluster_.get_daemon(draw_host(role)).reset_random_link(); });
+  };
+  if (cluster.get_options().relay_count > 0) {
+    offer_daemon_faults(60, Role::kRelay);
+    offer_fault(15, [this] { crash_half_of_relays(); });
+    if (scheduler.draw_percent(33)) return;
+  }
+  offer_daemon_faults(40, Role::kNode);
+  offer_fault(50, [this] { slow_down_process(); });
+  offer_fault(50, [this] { replace_process(); });
+  if (scheduler.draw_percent(40)) return;
+  offer_daemon_faults(30, Role::kFrontEnd);
+  offer_fault(50, [this] { partition_network(); });
+  offer_fault(50, [this] { enable_message_faults(); });
+}
+
+void FaultInjector::inject_fault() {
+  if (!faults_.empty()) faults_[scheduler_.draw_below(faults_.size())]();
+}
+
+void FaultInjector::crash_daemon(HostIndex host) {
+  if (!cluster_.get_daemon(host).is_alive()) return;
+  const Duration duration = draw_fault_duration();
+  const bool is_power_loss = scheduler_.draw_percent(25);
+  cluster_.crash_daemon(host, !is_power_loss);
+  if (is_power_loss) block_route(kAnyHost, host, duration);
+  record_impairment(host, duration);
+  if (cluster_.get_role(host) == Role::kNode) {
+    history_.node_faults[host - cluster_.get_node_host(0)].last_crash_time = scheduler_.get_time();
+  }
+  const bool is_permanent = cluster_.get_role(host) == Role::kRelay && scheduler_.draw_percent(20);
+  if (!is_permanent) scheduler_.schedule_after(duration, [this, host] { cluster_.start_daemon(host); });
+}
+
+void FaultInjector::pause_daemon(HostIndex host) {
+  DaemonProcess& daemon = cluster_.get_daemon(host);
+  if (!daemon.is_running()) return;
+  const Duration duration = draw_fault_duration();
+  // A single pause of under a second is not a failure.
+  if (duration >= 1s || daemon.get_pause_count() > 0) record_impairment(host, duration);
+  daemon.pause();
+  scheduler_.schedule_after(duration, [&daemon] { daemon.resume(); });
+}
+
+void FaultInjector::isolate_host(HostIndex host) {
+  const Duration duration = draw_fault_duration();
+  const uint32_t directions = 1 + scheduler_.draw_below(3);
+  if ((directions & 1) != 0) block_route(host, kAnyHost, duration);
+  if ((directions & 2) != 0) block_route(kAnyHost, host, duration);
+  record_impairment(host, duration);
+}
+
+void FaultInjector::crash_half_of_relays() {
+  for (HostIndex host = 1; host < cluster_.get_node_host(0); ++host) {
+    if (scheduler_.draw_percent(50)) crash_daemon(host);
+  }
+}
+
+void FaultInjector::partition_network() {
+  const Duration duration = draw_fault_duration();
+  const bool is_one_way = scheduler_.draw_percent(50);
+  std::array<std::vector<HostIndex>, 2> sides;
+  const uint32_t percent = scheduler_.draw_one({15, 50, 85});
+  for (HostIndex host = 0; host < cluster_.get_host_count(); ++host)
+    sides[scheduler_.draw_percent(percent) ? 1 : 0].push_back(host);
+  for (const HostIndex left : sides[0]) {
+    for (const HostIndex right : sides[1]) {
+      block_route(left, right, duration);
+      if (!is_one_way) block_route(right, left, duration);
+    }
+  }
+  record_impairment(kFrontEndHost, duration);
+}
+
+void FaultInjector::enable_message_faults() {
+  const Duration duration = draw_fault_duration();
+  const auto draw_rate = [this] { return scheduler_.draw_one<uint32_t>({0, 3, 20}); };
+  scheduler_.print_trace("message faults for {} s", to_seconds(duration));
+  cluster_.get_network().set_message_faults({draw_rate(), draw_rate(), draw_rate()});
+  scheduler_.schedule_after(duration, [this] { cluster_.get_network().set_message_faults({}); });
+  record_impairment(kFrontEndHost, duration);
+}
+
+void FaultInjector::slow_down_process() {
+  ModelProcess& process = cluster_.get_model().get_latest_process(draw_rank());
+  if (process.slow_until >= scheduler_.get_time()) return;
+  const Duration duration = draw_fault_duration() / 2;
+  const bool is_stuck = scheduler_.draw_percent(50);
+  scheduler_.print_trace("rank {} is {} for {} s", process.rank, is_stuck ? "stuck" : "delayed",
+                         to_seconds(duration));
+  if (is_stuck) {
+    process.stuck_until = scheduler_.get_time() + duration;
+    process.slow_until = process.stuck_until + 100ms;
+    return;
+  }
+  // A node server may read the delay once, at the open, so only a new process can have one.
+  ModelProcess& delayed_process = cluster_.get_model().spawn_process(process.node, process.rank);
+  delayed_process.delay = duration;
+  delayed_process.slow_until = kNever;
+}
+
+void FaultInjector::replace_process() {
+  Model& model = cluster_.get_model();
+  const ModelProcess& process = model.get_latest_process(draw_rank());
+  model.end_process(process.rank);
+  if (scheduler_.draw_percent(25)) return;
+  const uint32_t node =
+      scheduler_.draw_percent(50) ? process.node : scheduler_.draw_below(model.get_options().node_count);
+  model.spawn_process(node, process.rank).needs_worker = process.needs_worker;
+}
+
+HostIndex FaultInjector::draw_host(Role role) {
+  if (role == Role::kFrontEnd) return kFrontEndHost;
+  if (role == Role::kRelay) return 1 + scheduler_.draw_below(cluster_.get_options().relay_count);
+  return cluster_.get_node_host(scheduler_.draw_below(cluster_.get_options().model.node_count));
+}
+
+void FaultInjector::block_route(HostIndex source, HostIndex destination, Duration duration) {
+  cluster_.get_network().block_route(source, destination);
+  scheduler_.schedule_after(duration,
+                            [=, this] { cluster_.get_network().unblock_route(source, destination); });
+}
+
+void FaultInjector::record_impairment(HostIndex host, Duration duration) {
+  const TimePoint end_time = scheduler_.get_time() + duration;
+  if (host == kFrontEndHost) {
+    history_.impaired_until = std::max(history_.impaired_until, end_time + kRejoinTime);
+  } else if (cluster_.get_role(host) == Role::kNode) {
+    TimePoint& impaired_until = history_.node_faults[host - cluster_.get_node_host(0)].impaired_until;
+    impaired_until = std::max(impaired_until, end_time + kRecoveryTime);
+  }
+}
+
+}  // namespace tgfs::simulation

@@ -1,0 +1,69 @@
+// The record of what clients issued and got back, and of the faults that excuse a partial result.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "group/group_service.h"
+#include "simulator/model.h"
+
+namespace tgfs::simulation {
+
+struct GroupSpec {
+  std::string file = "ctl";  // Empty for a directory group, the parent of subgroups.
+  std::string filter = "classes";
+  Range ranks{0, UINT64_MAX};  // The default is `@all`.
+  bool selects_nodes = false;  // Adds `nodes/@all/`, so members are named NODE/RANK.
+  Duration timeout = 5s;
+  std::optional<uint64_t> max_bytes;
+
+  bool selects_rank(uint64_t rank) const { return rank >= ranks.begin && rank < ranks.end; }
+};
+
+// What a group shares with its subgroups.
+struct Membership {
+  // The processes that each member's name can denote: those that had the name at some time during the open.
+  std::map<std::string, std::vector<const ModelProcess*>> candidates;
+  std::vector<OperationIndex> operations;            // In the order issued, from the open on.
+  std::map<std::string, OperationIndex> last_reads;  // The last read to which each member contributed.
+};
+
+struct Group {
+  GroupSpec spec;
+  uint64_t epoch = 0;
+  std::shared_ptr<Membership> membership;
+  std::set<std::string> members;
+  std::optional<GroupHandle> handle;  // Set while the group is open.
+};
+
+enum class OperationKind : uint8_t { kOpen, kRead, kWrite };
+
+struct Operation {
+  OperationIndex index = 0;
+  OperationKind kind = OperationKind::kOpen;
+  Group* group = nullptr;
+  TimePoint issue_time;
+  Step issue_step = 0;
+  TimePoint return_time = kNever;
+  Step return_step = kNoStep;
+  std::map<std::string, std::string> outcomes;  // By member: "ok", "failed", and so on.
+
+  bool has_returned() const { return return_step != kNoStep; }
+};
+
+struct NodeFaults {
+  TimePoint impaired_until;  // Includes the time to recover.
+  TimePoint last_crash_time;
+};
+
+struct History {
+  std::deque<Group> groups;
+  std::deque<Operation> operations;
+  std::vector<NodeFaults> node_faults;
+  TimePoint impaired_until;  // For faults that can affect any node.
+};
+
+}  // namespace tgfs::simulation

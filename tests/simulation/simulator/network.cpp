@@ -1,0 +1,124 @@
+#include "simulator/network.h"
+
+#include "simulator/daemon_process.h"
+
+namespace tgfs::simulation {
+
+Socket Network::open_connection(DaemonProcess& process, const std::string& address) {
+  Socket socket{std::make_shared<Connection>()};
+  socket.connection->address = address;
+  socket->process = &process;
+  socket->host = process.get_host();
+  const auto listener = listeners_.find(address);
+  if (listener == listeners_.end()) {
+    send_packet(socket, Packet::Kind::kRefusal);
+  } else {
+    socket.get_peer()->host = listener->second->get_host();
+    send_packet(socket.get_peer(), Packet::Kind::kConnect);
+  }
+  return socket;
+}
+
+void Network::send_message(const Socket& sender, std::string_view message) {
+  const bool is_lost = scheduler_.draw_percent(message_faults_.loss_percent);
+  const bool is_duplicated = scheduler_.draw_percent(message_faults_.duplication_percent);
+  const bool is_reordered = scheduler_.draw_percent(message_faults_.reordering_percent);
+  if (is_lost || is_duplicated || is_reordered) damaged_sockets_.push_back(sender);
+  if (!is_lost && !is_reordered) send_packet(sender.get_peer(), Packet::Kind::kMessage, message);
+  if (!is_duplicated && !is_reordered) return;
+  scheduler_.schedule_after(scheduler_.draw_duration(10us, 5s), [this, sender, copy = std::string(message)] {
+    send_packet(sender.get_peer(), Packet::Kind::kMessage, copy);
+  });
+}
+
+void Network::close_socket(const Socket& socket, bool should_flush, bool should_notify_peer) {
+  socket->process = nullptr;
+  std::list<Packet>& outgoing = socket.get_peer()->incoming;
+  while (!should_flush && !outgoing.empty() && outgoing.back().send_time == scheduler_.get_time() &&
+         scheduler_.draw_percent(50)) {
+    outgoing.pop_back();
+  }
+  if (should_notify_peer) send_packet(socket.get_peer(), Packet::Kind::kReset);
+}
+
+void Network::reset_connection(const Socket& socket) {
+  for (const Socket& end : {socket, socket.get_peer()}) {
+    end->incoming.remove_if(
+        [&](const Packet& packet) { return packet.arrival_time > scheduler_.get_time(); });
+    send_packet(end, Packet::Kind::kReset);
+  }
+}
+
+void Network::block_route(HostIndex source, HostIndex destination) {
+  scheduler_.print_trace("block route {} -> {}", static_cast<int>(source), static_cast<int>(destination));
+  blocked_routes_.emplace(source, destination);
+}
+
+void Network::unblock_route(HostIndex source, HostIndex destination) {
+  scheduler_.print_trace("unblock route {} -> {}", static_cast<int>(source), static_cast<int>(destination));
+  blocked_routes_.extract({source, destination});
+  // Each connection resumes at its own retransmission time.
+  for (const Socket& socket : std::exchange(blocked_sockets_, {})) {
+    scheduler_.schedule_after(scheduler_.draw_duration(1ms, 200ms),
+                              [this, socket] { deliver_packets(socket); });
+  }
+}
+
+void Network::set_message_faults(const MessageFaults& faults) {
+  message_faults_ = faults;
+  for (const Socket& socket : std::exchange(damaged_sockets_, {})) reset_connection(socket);
+}
+
+void Network::deliver_unread(const DaemonProcess& process) {
+  std::vector<Socket> sockets = std::exchange(unread_sockets_, {});
+  for (; !sockets.empty(); sockets.pop_back()) {
+    std::swap(sockets.back(), sockets[scheduler_.draw_below(sockets.size())]);
+    if (sockets.back()->host == process.get_host()) {
+      deliver_packets(sockets.back());
+    } else {
+      unread_sockets_.push_back(sockets.back());
+    }
+  }
+}
+
+void Network::send_packet(const Socket& receiver, Packet::Kind kind, std::string_view message) {
+  const TimePoint now = scheduler_.get_time();
+  TimePoint arrival_time = now + scheduler_.draw_duration(20us, max_latency_);
+  if (!receiver->incoming.empty())
+    arrival_time = std::max(arrival_time, receiver->incoming.back().arrival_time);
+  receiver->incoming.push_back({kind, std::string(message), now, arrival_time});
+  scheduler_.schedule_at(arrival_time, [this, receiver] { deliver_packets(receiver); });
+}
+
+void Network::deliver_packets(const Socket& receiver) {
+  std::list<Packet>& incoming = receiver->incoming;
+  while (!incoming.empty() && incoming.front().arrival_time <= scheduler_.get_time()) {
+    if (is_blocked(receiver.get_peer()->host, receiver->host)) return blocked_sockets_.push_back(receiver);
+    if (receiver->process != nullptr && receiver->process->is_paused())
+      return unread_sockets_.push_back(receiver);
+    const Packet packet = std::move(incoming.front());
+    incoming.pop_front();
+    deliver_packet(receiver, packet);
+  }
+}
+
+void Network::deliver_packet(const Socket& receiver, const Packet& packet) {
+  if (packet.kind == Packet::Kind::kConnect) {
+    DaemonProcess& listener = *listeners_.at(receiver.connection->address);
+    if (!listener.is_alive()) return send_packet(receiver.get_peer(), Packet::Kind::kRefusal);
+    receiver->process = &listener;
+    receiver->host = listener.get_host();
+    listener.add_socket(receiver, /*is_announced=*/false);
+  } else if (receiver->process != nullptr) {
+    receiver->process->receive_packet(receiver, packet);
+  } else if (packet.kind == Packet::Kind::kMessage) {
+    send_packet(receiver.get_peer(), Packet::Kind::kReset);
+  }
+}
+
+bool Network::is_blocked(HostIndex source, HostIndex destination) const {
+  return blocked_routes_.contains({source, destination}) || blocked_routes_.contains({source, kAnyHost}) ||
+         blocked_routes_.contains({kAnyHost, destination});
+}
+
+}  // namespace tgfs::simulation

@@ -1,0 +1,99 @@
+// An in-memory network of TCP-like connections. Each daemon has a host of its own.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "common/environment.h"
+#include "simulator/scheduler.h"
+
+namespace tgfs::simulation {
+
+using HostIndex = uint32_t;
+inline constexpr HostIndex kAnyHost = UINT32_MAX;
+
+class DaemonProcess;
+
+struct Packet {
+  enum class Kind : uint8_t { kConnect, kMessage, kReset, kRefusal };
+
+  Kind kind = Kind::kMessage;
+  std::string message;
+  TimePoint send_time;
+  TimePoint arrival_time;
+};
+
+struct Connection {
+  struct End {
+    DaemonProcess* process =
+        nullptr;  // Null before the connection is accepted, and after this end is closed.
+    HostIndex host = 0;
+    LinkId link = kNoLink;
+    std::list<Packet> incoming;  // In flight or unread, in delivery order.
+  };
+
+  std::string address;
+  std::array<End, 2> ends;  // The connecting end is first.
+};
+
+// One end of a connection.
+struct Socket {
+  std::shared_ptr<Connection> connection;
+  size_t side = 0;
+
+  Connection::End* operator->() const { return &connection->ends[side]; }
+  Socket get_peer() const { return {connection, 1 - side}; }
+};
+
+// Faults within one connection. TCP has none of them; the promises must hold even so.
+struct MessageFaults {
+  uint32_t loss_percent = 0;
+  uint32_t duplication_percent = 0;
+  uint32_t reordering_percent = 0;
+};
+
+class Network {
+ public:
+  Network(Scheduler& scheduler, Duration max_latency) : scheduler_(scheduler), max_latency_(max_latency) {}
+
+  // `process` stays registered after it ends, and then refuses connections.
+  void register_listener(const std::string& address, DaemonProcess& process) {
+    listeners_[address] = &process;
+  }
+  Socket open_connection(DaemonProcess& process, const std::string& address);
+  void send_message(const Socket& sender, std::string_view message);
+  // May discard the latest messages, as a full send buffer would.
+  void close_socket(const Socket& socket, bool should_flush, bool should_notify_peer);
+  // Discards the messages in flight and resets both ends.
+  void reset_connection(const Socket& socket);
+
+  // Holds the packets from `source` to `destination` until the matching `unblock_route`. Takes kAnyHost.
+  void block_route(HostIndex source, HostIndex destination);
+  void unblock_route(HostIndex source, HostIndex destination);
+  // Also resets each connection that has had a message fault, as TCP would report data that it lost.
+  void set_message_faults(const MessageFaults& faults);
+
+  // Delivers the packets that have arrived for `process` while it was paused.
+  void deliver_unread(const DaemonProcess& process);
+
+ private:
+  void send_packet(const Socket& receiver, Packet::Kind kind, std::string_view message = {});
+  void deliver_packets(const Socket& receiver);
+  void deliver_packet(const Socket& receiver, const Packet& packet);
+  bool is_blocked(HostIndex source, HostIndex destination) const;
+
+  Scheduler& scheduler_;
+  Duration max_latency_;
+  MessageFaults message_faults_;
+  std::unordered_map<std::string, DaemonProcess*> listeners_;
+  std::multiset<std::pair<HostIndex, HostIndex>> blocked_routes_;
+  std::vector<Socket> blocked_sockets_;
+  std::vector<Socket> unread_sockets_;
+  std::vector<Socket> damaged_sockets_;
+};
+
+}  // namespace tgfs::simulation

@@ -1,0 +1,55 @@
+#include "simulator/random_client.h"
+
+namespace tgfs::simulation {
+
+void RandomClient::schedule_actions(TimePoint end_time, const std::function<void()>& on_action) {
+  scheduler_.schedule_after(scheduler_.draw_duration(100us, 2s), [=, this] {
+    if (scheduler_.get_time() >= end_time) return;
+    const bool is_waiting = last_operation_ != nullptr && recorder_.is_pending(*last_operation_) &&
+                            (last_operation_->kind == OperationKind::kOpen || scheduler_.draw_percent(70));
+    if (!is_waiting && cluster_.get_daemon(kFrontEndHost).is_running()) {
+      run_action();
+      on_action();
+    }
+    schedule_actions(end_time, on_action);
+  });
+}
+
+void RandomClient::run_action() {
+  std::erase_if(groups_, [this](const Group* group) { return !recorder_.is_open(*group); });
+  if (groups_.empty() || scheduler_.draw_percent(10)) {
+    GroupSpec spec = draw_spec();
+    spec.selects_nodes = scheduler_.draw_percent(15);
+    if (scheduler_.draw_percent(25)) spec.file.clear();
+    last_operation_ = &recorder_.open_group(spec);
+    groups_.push_back(last_operation_->group);
+    return;
+  }
+  Group& group = *groups_[scheduler_.draw_below(groups_.size())];
+  if (scheduler_.draw_percent(20)) {
+    recorder_.close_group(group);
+  } else if (group.spec.file.empty()) {
+    groups_.push_back(&recorder_.open_subgroup(group, draw_spec()));
+  } else if (group.spec.file == "ctl" && scheduler_.draw_percent(70)) {
+    last_operation_ = &recorder_.write_group(group);
+  } else {
+    last_operation_ = &recorder_.read_group(group);
+  }
+}
+
+GroupSpec RandomClient::draw_spec() {
+  GroupSpec spec;
+  spec.file = scheduler_.draw_one({"ctl", "ctl", "stack", "status"});
+  spec.timeout = scheduler_.draw_one<Duration>({20ms, 400ms, 1s, 5s, 5s, 5s});
+  if (spec.file == "status" && scheduler_.draw_percent(75)) spec.filter = "sum";
+  if (spec.filter == "classes" && scheduler_.draw_percent(10))
+    spec.max_bytes = scheduler_.draw_one({10, 100, 2500});
+  if (scheduler_.draw_percent(30)) {
+    const uint32_t rank_count = cluster_.get_options().model.rank_count;
+    spec.ranks.begin = scheduler_.draw_below(rank_count);
+    spec.ranks.end = rank_count - scheduler_.draw_below(rank_count - spec.ranks.begin);
+  }
+  return spec;
+}
+
+}  // namespace tgfs::simulation

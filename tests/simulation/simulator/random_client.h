@@ -1,0 +1,27 @@
+// A tool that opens, reads, writes and closes groups at random, sometimes without waiting for a result.
+#pragma once
+
+#include "simulator/recorder.h"
+
+namespace tgfs::simulation {
+
+class RandomClient {
+ public:
+  RandomClient(Scheduler& scheduler, Cluster& cluster, Recorder& recorder)
+      : scheduler_(scheduler), cluster_(cluster), recorder_(recorder) {}
+
+  // Acts at random intervals until `end_time`, and calls `on_action` after each action.
+  void schedule_actions(TimePoint end_time, const std::function<void()>& on_action);
+
+ private:
+  void run_action();
+  GroupSpec draw_spec();
+
+  Scheduler& scheduler_;
+  Cluster& cluster_;
+  Recorder& recorder_;
+  std::vector<Group*> groups_;
+  const Operation* last_operation_ = nullptr;
+};
+
+}  // namespace tgfs::simulation
