@@ -5,6 +5,14 @@
 namespace tgfs {
 namespace {
 
+// A call that is seen past its deadline may be healthy: its operation had little time, or the node was
+// paused.
+constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
+
+tl::unexpected<Error> make_not_started_error() {
+  return make_error(kNotStartedCode, "still blocked in an earlier operation");
+}
+
 bool would_block(const Result<Bytes>& result) { return !result && result.error().code == EWOULDBLOCK; }
 
 }  // namespace
@@ -32,8 +40,8 @@ void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, siz
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);
   auto& queue = queues_[key];
-  if (!queue.empty() && queue.front().batch->deadline <= now) {
-    batch->results[index] = make_error(kNotStartedCode, "still blocked in an earlier operation");
+  if (!queue.empty() && queue.front().batch->stuck_time <= now) {
+    batch->results[index] = make_not_started_error();
     return;
   }
   batch->results[index] = make_error(ETIMEDOUT, "blocked until the deadline");
@@ -88,18 +96,34 @@ void CallScheduler::finish_batches() {
        position = std::ranges::find_if(batches_, is_finished)) {
     const std::shared_ptr<PendingBatch> batch = *position;
     batches_.erase(position);
+    batch->stuck_time = now + kOverdueGracePeriod;
     std::exchange(batch->on_done, nullptr)(std::move(batch->results));
+  }
+}
+
+void CallScheduler::fail_blocked_calls() {
+  for (auto& [key, queue] : queues_) {
+    if (queue.front().batch->stuck_time > environment_.get_time()) continue;
+    for (; queue.size() > 1; queue.pop_back()) {
+      PendingBatch& batch = *queue.back().batch;
+      if (batch.on_done) batch.results[queue.back().index] = make_not_started_error();
+      --batch.pending_count;
+    }
   }
 }
 
 void CallScheduler::advance_time() {
   for (auto position = queues_.begin(); position != queues_.end();) run_queue((position++)->first);
+  fail_blocked_calls();
   finish_batches();
 }
 
 TimePoint CallScheduler::get_wakeup() const {
   TimePoint wakeup = kNever;
-  for (const auto& [key, queue] : queues_) wakeup = std::min(wakeup, queue.front().start_time);
+  for (const auto& [key, queue] : queues_) {
+    wakeup = std::min(wakeup, queue.front().start_time);
+    if (queue.size() > 1) wakeup = std::min(wakeup, queue.front().batch->stuck_time);
+  }
   for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->deadline);
   return wakeup;
 }

@@ -49,6 +49,7 @@ class CallScheduler {
     Results results;
     size_t pending_count = 0;
     std::function<void(Results)> on_done;  // Empty once called.
+    TimePoint stuck_time = kNever;         // From then on, no call waits behind one of this batch.
   };
 
   struct QueuedCall {
@@ -61,6 +62,7 @@ class CallScheduler {
   void run_queue(uint64_t key);
   void start_worker(uint64_t key, const QueuedCall& call);
   void finish_first_call(uint64_t key, Result<Bytes> result);
+  void fail_blocked_calls();
   void finish_batches();
 
   Environment& environment_;

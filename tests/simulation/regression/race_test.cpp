@@ -155,6 +155,15 @@ TEST_F(RaceTest, PausedDaemonBlamesNoChild) {
   }
 }
 
+TEST_F(RaceTest, ExpiredReadDoesNotFailAnotherToolsRead) {
+  Group& short_timeout_group = open_group({.timeout = 20ms});
+  Group& group = open_group();
+  get_process(0).stuck_until = scheduler_.get_time() + 40ms;
+  wait_for_result(recorder_.read_group(short_timeout_group));
+  scheduler_.run_for(5ms);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
 // At most once, in order.
 
 TEST_F(RaceTest, RetriedWriteIsAnsweredFromTheLedger) {
