@@ -7,6 +7,8 @@ namespace {
 // recovery long after a partition ends.
 constexpr int kReconnectIntervalCount = 10;
 constexpr int kUnusedIntervalCount = 10;
+// Unlike a refusal, a reset does not show that nothing listens.
+constexpr int kMaxResetCount = 4;
 
 }  // namespace
 
@@ -97,8 +99,12 @@ bool PeerTable::record_message(LinkId link) {
   const auto position = peers_by_link_.find(link);
   if (position == peers_by_link_.end()) return false;
   Peer& peer = *position->second;
+  if (peer.daemon->role == Role::kRelay && peer.silence >= timing_.get_max_regular_silence()) {
+    peer.recovery_time_left = timing_.suspect_timeout;
+  }
   peer.silence = {};
-  peer.is_slow = false;
+  peer.reset_count = 0;
+  peer.is_slow = peer.recovery_time_left > Duration{};
   has_new_report_ |= !std::exchange(peer.has_answered, true);
   set_health(peer, Health::kUp, {});
   return true;
@@ -106,6 +112,7 @@ bool PeerTable::record_message(LinkId link) {
 
 void PeerTable::handle_report(LinkId link, HealthReport report) {
   Peer& peer = *peers_by_link_.at(link);
+  if (peer.recovery_time_left > Duration{}) report.faults.clear();
   if (report == peer.report) return;
   peer.report = std::move(report);
   has_new_report_ = true;
@@ -117,7 +124,8 @@ void PeerTable::handle_link_closed(LinkId link, const Error& error) {
   Peer& peer = *position->second;
   const bool was_established = peer.has_answered;
   disconnect_peer(peer);
-  if (was_established) {
+  const bool is_reset = error.code == ECONNRESET && peer.health == Health::kUp;
+  if (was_established || (is_reset && ++peer.reset_count <= kMaxResetCount)) {
     send_heartbeat(peer);  // Only a failed new connection shows that the peer is down.
   } else if (error.code != ETIMEDOUT || peer.health == Health::kUp) {
     set_health(peer, Health::kDown, error.message);
@@ -128,6 +136,7 @@ void PeerTable::check_peer(Peer& peer) {
   const Duration tick = get_tick_interval();
   peer.silence += tick;
   peer.time_since_heartbeat += tick;
+  peer.recovery_time_left -= std::min(tick, peer.recovery_time_left);
   if (peer.health == Health::kUp && peer.silence >= timing_.heartbeat_interval + timing_.suspect_timeout) {
     set_health(peer, Health::kSuspect,
                fmt::format("no answer to heartbeats for {}", format_duration(timing_.suspect_timeout)));

@@ -21,9 +21,13 @@ struct Peer {
   Health health = Health::kUp;  // A new peer is presumed up.
   bool has_answered = false;    // On the current link.
   bool is_slow = false;         // A relay that has been silent since an operation was hedged around it.
+  uint8_t reset_count = 0;      // Connections reset since the last message, while the peer was up.
   Duration silence{};           // Since the last message from the peer.
   Duration unused_time{};       // Since an operation or the monitored route last needed the peer.
   Duration time_since_heartbeat{};
+  // Positive for a while after a long silence. A relay that was cut off may still suspect healthy children,
+  // so its faults are ignored and operations also go around it.
+  Duration recovery_time_left{};
   Digest sent_route;
   RoutePointer monitored_route;  // Set while this daemon reports the peer's health.
   RoutePointer daemon;           // Gives the peer's role, incarnation and address.

@@ -87,6 +87,7 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
 }
 
 bool Relay::handle_child_message(LinkId link, Message& message) {
+  isolation_time_ = get_environment().get_time() + get_config().timing.get_max_regular_silence();
   return router_.handle_message(link, message);
 }
 
@@ -113,8 +114,9 @@ void Relay::prepare_exit(const Exit* request) {
 }
 
 void Relay::run_timers() {
-  router_.advance_time();
   const TimePoint now = get_environment().get_time();
+  if (now >= isolation_time_) return;
+  router_.advance_time();
   for (auto& [gather, request] : requests_) {
     if (now >= request.flush_time) flush_results(request);
   }
@@ -132,7 +134,7 @@ TimePoint Relay::finish_event() {
   }
   TimePoint wakeup = std::min(report_time_, router_.get_wakeup());
   for (const auto& [gather, request] : requests_) wakeup = std::min(wakeup, request.flush_time);
-  return wakeup;
+  return std::max(wakeup, get_environment().get_time()) < isolation_time_ ? wakeup : kNever;
 }
 
 }  // namespace tgfs

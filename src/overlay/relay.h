@@ -53,6 +53,9 @@ class Relay final : public ChildDaemon {
   std::map<GatherId, ForwardedRequest> requests_;
   GatherId next_gather_ = 1;
   TimePoint report_time_ = kNever;
+  // A relay that has received nothing by this time is itself cut off. Its timers stop until the next message,
+  // so it blames no child and reports no progress, and its parent bypasses it.
+  TimePoint isolation_time_ = kNever;
 };
 
 }  // namespace tgfs

@@ -18,6 +18,10 @@ struct Timing {
   Duration rejoin_timeout = std::chrono::seconds(8);
   // A daemon that has reached neither a parent nor the front end for this long exits.
   Duration orphan_timeout = std::chrono::minutes(10);
+
+  // A longer silence between a relay and its parent shows a lost heartbeat. It ends before a child is
+  // suspect.
+  Duration get_max_regular_silence() const { return heartbeat_interval * 3 / 2; }
 };
 
 }  // namespace tgfs

@@ -111,6 +111,31 @@ TEST_F(RaceTest, RestartedRelayIsUsedAgain) {
   EXPECT_EQ(cluster_.get_parent_host(kNode0), kLeafRelay);
 }
 
+TEST_F(RaceTest, RelayCutOffInOneDirectionCostsNoMember) {
+  Group& group = open_group();
+  for (const auto& route : {std::pair(kAnyHost, kLeafRelay), std::pair(kLeafRelay, kAnyHost)}) {
+    network_.block_route(route.first, route.second);
+    scheduler_.schedule_after(6s, [this, route] { network_.unblock_route(route.first, route.second); });
+    for (const TimePoint end_time = scheduler_.get_time() + 10s; scheduler_.get_time() < end_time;) {
+      ASSERT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+      scheduler_.run_for(20ms);
+    }
+  }
+}
+
+TEST_F(RaceTest, NodeIsNotDownAfterConsecutiveResets) {
+  Group& group = open_group();
+  scheduler_.run_for(20s);  // Ends the links to the node's earlier parents.
+  pause_daemon(kNode0);
+  const Operation& read = recorder_.read_group(group);
+  for (int reset_count = 0; reset_count < 4; ++reset_count) {
+    cluster_.get_daemon(kNode0).reset_random_link();
+    scheduler_.run_for(5ms);
+  }
+  resume_daemon(kNode0);
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+}
+
 // Deadlines.
 
 TEST_F(RaceTest, HungNodeIsAwaitedOnceAndCountsAgainAfterRecovery) {
