@@ -6,7 +6,7 @@ import signal
 import sys
 from pathlib import Path
 
-from tgfs_bench import cluster_options, faults, interference, main_job, resources
+from tgfs_bench import cluster_options, faults, file_tools, interference, main_job, resources
 
 # Each of these measures one cluster.
 BENCHMARKS = {
@@ -14,6 +14,7 @@ BENCHMARKS = {
     "launch": main_job.get_launch_figures,
     "filters": main_job.measure_filters,
     "listing": main_job.measure_listing,
+    "tools": file_tools.measure_file_tools,
     "busy": interference.measure_busy_cores,
     "small-read": interference.measure_small_read,
     "relay-faults": faults.measure_relay_faults,

@@ -61,5 +61,6 @@ def start_cluster(arguments: argparse.Namespace, workload: Json) -> Iterator[Tim
             client.synchronize_model()
         else:
             fan_out = ["--fan-out", arguments.fan_out] if arguments.fan_out else []
-            client.launch_cluster(*fan_out, *arguments.up_arguments)
+            export = ["--export", f"bench={cluster.directory}/{{node}}:rw"]  # For the `tools` benchmark.
+            client.launch_cluster(*fan_out, *export, *arguments.up_arguments)
         yield client

@@ -1,8 +1,10 @@
 #include "files/inode.h"
 
+#include <linux/magic.h>
 #include <linux/openat2.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <system_error>
@@ -33,6 +35,13 @@ Result<FileDescriptor> open_path(int directory_descriptor, const std::string& pa
   FileDescriptor descriptor(TEMP_FAILURE_RETRY(openat(directory_descriptor, path.c_str(), flags)));
   if (!descriptor) return make_system_error(path);
   return descriptor;
+}
+
+// tmpfs refuses RWF_NOWAIT, but its pages are as resident as the daemon's own. `descriptor` is on a local
+// mount.
+bool is_on_tmpfs(int descriptor) {
+  struct statfs status {};
+  return fstatfs(descriptor, &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
 std::string_view get_type_name(mode_t mode) {
@@ -117,7 +126,9 @@ Result<std::string> FileReader::read_cached_bytes(uint64_t offset, uint64_t leng
   if (cached_byte_count_ > kMaxNonBlockingReadBytes) return make_would_block_error();
   std::string content(length, '\0');
   const iovec buffer{content.data(), length};
-  const ssize_t count = preadv2(file_.get(), &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  ssize_t count = preadv2(file_.get(), &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  if (count < 0 && is_on_tmpfs(file_.get()))
+    count = preadv(file_.get(), &buffer, 1, static_cast<off_t>(offset));
   if (count != std::ssize(content)) return make_would_block_error();
   return content;
 }

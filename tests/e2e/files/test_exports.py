@@ -1,0 +1,126 @@
+import json
+import os
+import random
+from pathlib import Path
+
+import pytest
+
+from tgfs_testing import generate_workload, run_docs_page, wait_until
+
+
+@pytest.fixture(params=["mount", "library"])
+def read_json(request, cluster):
+    if request.param == "mount":
+        return cluster.read_json
+    return lambda path: json.loads(cluster.run("read", path).stdout)
+
+
+def get_classes(report):
+    return {entry["members"]: entry["content"] for entry in report["result"]}
+
+
+def get_errors(report):
+    return {entry["members"]: entry["error"] for entry in report["errors"]}
+
+
+def test_ranges_and_tails(read_json, directories):
+    directories.write_files("log", "0123456789")
+    (directories.paths[7] / "log").write_text("012345")
+    assert get_classes(read_json("nodes/@all:format=json:offset=2:length=3/files/ro/log")) == {
+        "sim[0-7]": "234"
+    }
+    assert get_classes(read_json("nodes/@all:format=json:tail=2/files/ro/log")) == {
+        "sim[0-6]": "89",
+        "sim7": "45",
+    }
+
+
+def test_unreadable_files_fail_only_their_members(read_json, directories):
+    directories.write_files("log", "text")
+    paths = [path / "log" for path in directories.paths]
+    paths[0].unlink()
+    os.mkfifo(paths[0])
+    paths[1].unlink()
+    paths[1].symlink_to("../sim7/log")
+    os.truncate(paths[2], 1 << 36)
+    report = read_json("nodes/@all:format=json/files/ro/log")
+    assert get_errors(report) == {"sim0": "EINVAL", "sim1": "EACCES", "sim2": "EFBIG"}
+    assert get_classes(report) == {"sim[3-7]": "text"}
+
+
+def test_views_survive_a_relay_crash(cluster, read_json, directories):
+    directories.write_files("log", "text")
+    cluster.kill_daemons(cluster.get_ancestor_relays("sim3")[0])
+    assert get_classes(read_json("views/debug/log/@all:format=json")) == {"sim[0-7]": "text"}
+    assert get_classes(read_json("views/debug/kernel/version/@sim[2-3]:format=json")) == {
+        "sim[2-3]": Path("/proc/version").read_text()
+    }
+    cluster.model.check_stacks(read_json("views/debug/ranks/@all:format=json/stack"))
+
+
+def test_view_shows_a_shared_name_as_a_directory_of_nodes(cluster, directories):
+    directories.write_files("log", "{node}")
+    directories.write_files("log.gz", "")
+    (directories.paths[4] / "core").write_text("only here")
+    view = cluster.mount / "views/debug"
+    assert sorted(os.listdir(view)) == ["core", "kernel", "log", "ranks"]
+    assert sorted(os.listdir(view / "log")) == [path.name for path in directories.paths]
+    assert (view / "log/sim6").read_text() == "sim6"
+    assert (view / "core").read_text() == "only here"
+
+
+def test_single_file_has_its_own_size_and_bytes(cluster, directories):
+    content = random.Random(1).randbytes(3_000_000)
+    path = cluster.mount / "nodes/sim2/files/rw/data"
+    path.write_bytes(content)
+    assert path.stat().st_size == len(content)
+    assert path.read_bytes() == (directories.paths[2] / "data").read_bytes() == content
+
+
+def test_group_writes_apply_once_across_a_relay_crash(cluster, directories):
+    path = cluster.mount / "nodes/@all/files/rw/log"
+    path.write_text("replaced later\n")
+    cluster.run("write", "nodes/@all/files/rw/log", "one")
+    with path.open("ab", buffering=0) as group:
+        group.write(b"two\n")
+        cluster.kill_daemons(cluster.get_ancestor_relays("sim3")[-1])
+        group.write(b"three\n")
+    cluster.run("write", "--append", "views/debug/log/@all", "four")
+    assert set(directories.read_files("log")) == {b"one\ntwo\nthree\nfour\n"}
+
+
+def test_read_only_export_refuses_writes(cluster, directories):
+    directories.write_files("log", "old")
+    with pytest.raises(OSError, match="log|Input/output"):
+        (cluster.mount / "nodes/@all/files/ro/log").write_text("new")
+    process = cluster.run("cp", __file__, "ro/log", check=False)
+    assert process.returncode == 1
+    assert ":rw" in process.stderr
+    assert set(directories.read_files("log")) == {b"old"}
+
+
+def test_hung_mount_does_not_block_a_node_server(start_cluster):
+    server = start_cluster(generate_workload(1, 1))
+    cluster = start_cluster(generate_workload(2, 4), "--export", f"remote={server.mount}/jobs/sim/0")
+    remote_file = cluster.open_group("nodes/@all:format=json:timeout=1s/files/remote/cmdline")
+    server.pause_daemons(*server.get_daemons("front_end"))
+    try:
+        assert remote_file.read_json()["members"]["timed_out"] == "sim[0-1]"
+        assert cluster.run("ls", "nodes/@all:timeout=300ms/files/remote", check=False).returncode != 0
+        cluster.model.check_stacks(cluster.read_job_file("stack"))
+    finally:
+        server.resume_daemons()
+    wait_until(lambda: remote_file.read_json()["status"] == "complete", "the mount's recovery")
+
+
+@pytest.mark.usefixtures("require_fuse")
+@pytest.mark.parametrize(
+    ("page", "expected"),
+    [
+        ("workloads", "write_tile_63"),
+        ("files", "sim3: booted"),
+        ("tools", "--- sim[0-1,3-7] (7 of 8)\n+++ sim2 (1 of 8)"),
+    ],
+)
+def test_documented_commands(session, page, expected):
+    assert expected in run_docs_page(f"docs/{page}.md", session)
