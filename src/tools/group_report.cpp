@@ -9,17 +9,18 @@ namespace {
 
 Result<GroupReport> parse_report(std::string_view text) try {
   GroupReport report{nlohmann::json::parse(text), {}};
-  const auto add_problem = [&](Problem problem) {
-    if (!problem.members.empty()) report.problems.push_back(std::move(problem));
-  };
-  for (const nlohmann::json& error : report.document.at("errors"))
-    add_problem({error.at("members"), error.at("error"), error.at("message")});
-  const std::string omitted = report.get_members("omitted");
-  if (std::ranges::count(report.problems, omitted, &Problem::members) == 0) {
-    add_problem({omitted, "EMSGSIZE", "omitted: the result exceeds max_bytes"});
+  for (const nlohmann::json& error : report.document.at("errors")) {
+    // A node whose open failed has no members.
+    const char* key = error.value("members", "").empty() ? "nodes" : "members";
+    report.problems.push_back({error.at(key), error.at("error"), error.at("message")});
   }
-  add_problem({report.document.at("missing_nodes"), "EHOSTUNREACH", "the node did not answer"});
-  add_problem({report.document.at("missing_members"), "ENOENT", "not found"});
+  const auto add_if_unexplained = [&](Problem problem) {
+    if (problem.members.empty() || std::ranges::count(report.problems, problem.members, &Problem::members) > 0) return;
+    report.problems.push_back(std::move(problem));
+  };
+  add_if_unexplained({report.get_members("omitted"), "EMSGSIZE", "omitted: the result exceeds max_bytes"});
+  add_if_unexplained({report.document.at("missing_nodes"), "EHOSTUNREACH", "missing from the group"});
+  add_if_unexplained({report.document.at("missing_members"), "ENOENT", "not found"});
   return report;
 } catch (const nlohmann::json::exception& error) {
   return make_error(EBADMSG, "invalid result: {}", error.what());
