@@ -15,7 +15,9 @@ Result<GroupReport> parse_report(std::string_view text) try {
     report.problems.push_back({error.at(key), error.at("error"), error.at("message")});
   }
   const auto add_if_unexplained = [&](Problem problem) {
-    if (problem.members.empty() || std::ranges::count(report.problems, problem.members, &Problem::members) > 0) return;
+    if (problem.members.empty() ||
+        std::ranges::count(report.problems, problem.members, &Problem::members) > 0)
+      return;
     report.problems.push_back(std::move(problem));
   };
   add_if_unexplained({report.get_members("omitted"), "EMSGSIZE", "omitted: the result exceeds max_bytes"});

@@ -91,7 +91,7 @@ def test_group_writes_apply_once_across_a_relay_crash(cluster, directories):
 
 def test_read_only_export_refuses_writes(cluster, directories):
     directories.write_files("log", "old")
-    with pytest.raises(OSError, match="Input/output"):
+    with pytest.raises(PermissionError):
         (cluster.mount / "nodes/@all/files/ro/log").write_text("new")
     process = cluster.run("cp", __file__, "ro/log", check=False)
     assert process.returncode == 1
