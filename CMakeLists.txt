@@ -31,6 +31,7 @@ endif()
 option(BUILD_TESTING "Build the tests and the benchmark programs" ${has_test_libraries})
 
 tgfs_add_subdirectories(src)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -1,13 +1,14 @@
 # Each target installs the Debian packages that it needs (packages/), as root or through sudo.
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+PREFIX ?= /usr/local
 PYTEST_OPTIONS ?=
 PYTHON ?= /usr/bin/python3
 export BUILD_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: all demo configure-tests build-tests test bench lint clean
+.PHONY: all demo configure-tests build-tests test bench lint install dist clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
@@ -21,7 +22,7 @@ demo: all
 	scripts/demo $(NODES)
 
 configure-tests:
-	scripts/install-packages build test
+	scripts/install-packages build dist test
 	$(configure) -DBUILD_TESTING=ON
 
 build-tests: configure-tests
@@ -39,6 +40,15 @@ bench: build-tests
 lint: configure-tests
 	scripts/install-packages lint
 	scripts/lint
+
+install: all
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
+
+# Writes a Debian package and a relocatable tarball into dist/.
+dist: all
+	scripts/install-packages dist
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
+	rm -rf dist/_CPack_Packages
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) dist

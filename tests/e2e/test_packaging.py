@@ -1,0 +1,99 @@
+"""Each kind of installation works outside the source tree, after it has been moved."""
+
+import json
+import re
+import shlex
+import subprocess
+
+import pytest
+
+from tgfs_testing import BUILD_DIRECTORY, SOURCE_DIRECTORY, SimulatedCluster, generate_workload
+
+CLIENT_DIRECTORY = SOURCE_DIRECTORY / "tests/e2e/installed_client"
+SYSTEM_ENVIRONMENT = {"PATH": "/usr/bin:/bin", "LANG": "C.UTF-8"}
+
+
+def run_command(*command, **variables):
+    return subprocess.check_output(command, env={**SYSTEM_ENVIRONMENT, **variables}, text=True)
+
+
+def build_package(generator, directory):
+    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-G", generator, "-B", directory)
+    [package] = directory.glob("tgfs*")
+    return package
+
+
+def install_with_cmake(directory):
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory / "prefix")
+    return directory / "prefix"
+
+
+def install_tarball(directory):
+    tarball = build_package("TGZ", directory)
+    run_command("tar", "-xf", tarball, "-C", directory)
+    return directory / tarball.name.removesuffix(".tar.gz")
+
+
+def install_debian_package(directory):
+    package = build_package("DEB", directory)
+    assert re.fullmatch(r"libc6 \([^)]*\)\n", run_command("dpkg-deb", "--field", package, "Depends"))
+    run_command("dpkg-deb", "--extract", package, directory / "root")
+    return directory / "root/usr"
+
+
+def build_clients(prefix):
+    """Return the commands of clients that use the CMake package, the pkg-config file and the Python package."""
+    run_command("cmake", "-S", CLIENT_DIRECTORY, "-B", "client", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", "client")
+    [config_directory] = prefix.glob("**/pkgconfig")
+    flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", "tgfs", PKG_CONFIG_PATH=config_directory))
+    run_command("cc", CLIENT_DIRECTORY / "read_group.c", *flags, f"-Wl,-rpath,{config_directory.parent}")
+    script = "import sys, tgfs; sys.stdout.buffer.write(tgfs.Session().read_bytes(sys.argv[1]))"
+    return [["client/read_group"], ["./a.out"], ["env", f"PYTHONPATH={prefix}/lib/python3/dist-packages", "python3", "-c", script]]
+
+
+@pytest.mark.parametrize("install", [install_with_cmake, install_tarball, install_debian_package])
+def test_installed_copy_runs_the_main_job(install, tmp_path, monkeypatch, register_session, require_fuse):
+    monkeypatch.chdir(tmp_path)
+    prefix = install(tmp_path).rename(tmp_path / "moved")
+    for path in [*prefix.glob("bin/*"), *prefix.glob("**/libtgfs.so")]:
+        dynamic_section = run_command("readelf", "--dynamic", path)
+        assert "PATH" not in dynamic_section
+        for library in re.findall(r"NEEDED.*\[(.*)\]", dynamic_section):
+            assert library.startswith(("libc.so", "libm.so", "ld-linux")), path
+    cluster = register_session(SimulatedCluster(generate_workload(), prefix / "bin/tgfs"))
+    cluster.environment["PATH"] = f"{prefix}/bin:{SYSTEM_ENVIRONMENT['PATH']}"
+    cluster.start_workload("--fan-out", 4)
+    cluster.model.check_accounting(cluster.open_job_file("ctl").write_command("step"))
+    cluster.model.step()
+    cluster.model.check_stacks(cluster.read_job_file("stack"))
+    for command in build_clients(prefix):
+        output = run_command(*command, cluster.get_job_path("stack"), **cluster.environment)
+        cluster.model.check_stacks(json.loads(output))
+    assert (prefix / "share/bash-completion/completions/tgfs").is_file()
+    assert run_command("man", "--where", "tgfs", PATH=cluster.environment["PATH"]).startswith(str(prefix))
+
+
+@pytest.mark.parametrize(("program", "expected_text"), [("tgfs", "tgfs sim start"), ("tgfsd", "--key-file")])
+def test_man_page_renders_without_warnings(program, expected_text):
+    command = ["man", "--warnings", "--local-file", BUILD_DIRECTORY / f"packaging/{program}.1"]
+    process = subprocess.run(command, env=SYSTEM_ENVIRONMENT, capture_output=True, text=True, check=True)
+    assert process.stderr == ""
+    assert expected_text in process.stdout
+    assert "--fan-out" in process.stdout
+
+
+def test_bash_completes_commands_options_and_paths(start_cluster):
+    cluster = start_cluster(mount=False)
+
+    def complete_line(line):
+        script = """source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1))
+            _tgfs_complete tgfs "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[*]}" """
+        completion_path = SOURCE_DIRECTORY / "packaging/completion.bash"
+        return run_command("bash", "-c", script, completion_path, *line.split(" "), **cluster.environment).split()
+
+    assert complete_line("tgfs topo") == ["topology"]
+    assert complete_line("tgfs sim sta") == ["start"]
+    assert complete_line("tgfs up --simulate 4 --fan") == ["--fan-out"]
+    assert complete_line("tgfs read jo") == ["jobs"]
+    assert complete_line("tgfs read jobs/") == ["jobs/sim", "jobs/@all"]
