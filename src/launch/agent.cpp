@@ -27,8 +27,9 @@ void raise_hangup_at_end_of_input() {
 }
 
 StartingDaemon start_host_daemon(const AgentRequest& request, std::vector<std::string> arguments,
-                                 const std::string& name, TimePoint deadline) {
-  const auto join_timeout = std::chrono::floor<std::chrono::milliseconds>(get_delegate_timeout(deadline));
+                                 const std::string& name) {
+  // The other half leaves tgfsd time to report why it cannot join.
+  const auto join_timeout = std::chrono::floor<std::chrono::milliseconds>(request.timeout / 2);
   arguments.push_back("--name=" + name);
   arguments.push_back(fmt::format("--join-timeout={}ms", join_timeout.count()));
   return {get_host_tag(request), std::move(arguments), request.key_text};
@@ -43,9 +44,9 @@ Status start_daemons(const AgentRequest& request) {
   const TimePoint deadline = std::chrono::steady_clock::now() + request.timeout;
   std::optional<StartingDaemon> relay;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
-    relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host), deadline);
+    relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));
   }
-  StartingDaemon node = start_host_daemon(request, request.node_arguments, request.host, deadline);
+  StartingDaemon node = start_host_daemon(request, request.node_arguments, request.host);
   if (Status launched = launch_with_ssh(request, print_report); !launched) return launched;
 
   const Result<std::string> address = node.wait_until_ready(deadline);

@@ -33,6 +33,12 @@ void show_progress(std::string_view text) {
   if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r\033[K{}", text);
 }
 
+Status run_agents(const SessionDirectory& session, SessionKind kind, const AgentRequest& request,
+                  const ReportHandler& on_report) {
+  return kind == SessionKind::kSsh ? launch_with_ssh(request, on_report)
+                                   : launch_with_srun(session, request, on_report);
+}
+
 Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const LaunchPlan& plan,
                                    const std::string& join_address, Duration timeout) {
   const Result<SessionKey> key = load_key(session.get_key_path());
@@ -57,8 +63,7 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
     show_progress(fmt::format("waiting for {} of {} hosts", plan.hosts.size() - outcome.report_count,
                               plan.hosts.size()));
   };
-  const Status launched = plan.kind == SessionKind::kSsh ? launch_with_ssh(request, on_report)
-                                                         : launch_with_srun(session, request, on_report);
+  const Status launched = run_agents(session, plan.kind, request, on_report);
   show_progress("");
   if (!launched) return forward_error(launched);
   return outcome;
@@ -97,13 +102,16 @@ Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, con
 }
 
 Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts) {
+  // An allocation that srun made for the session ends with srun.
+  if (plan.kind != SessionKind::kSsh && (plan.kind != SessionKind::kSrun || plan.remote.slurm_job.empty()))
+    return {};
   const AgentRequest request{.should_stop = true,
                              .session_tag = get_session_tag(session),
                              .remote = plan.remote,
                              .fan_out = plan.fan_out,
                              .timeout = kStopTimeout,
                              .delegated_hosts = std::move(hosts)};
-  return launch_with_ssh(request, [](const HostReport& /*report*/) {});
+  return run_agents(session, plan.kind, request, [](const HostReport& /*report*/) {});
 }
 
 }  // namespace tgfs

@@ -12,7 +12,7 @@ namespace tgfs {
 Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                             const std::string& join_address, Duration timeout);
 
-// Kills the daemons that ssh started on `hosts`, as far as those hosts answer.
+// Kills the daemons that `start_remote_daemons` started on `hosts`, as far as those hosts answer.
 Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts);
 
 }  // namespace tgfs

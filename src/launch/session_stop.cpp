@@ -1,5 +1,7 @@
 #include "launch/session_stop.h"
 
+#include <set>
+
 #include "fuse/fuse_mount.h"
 #include "launch/daemon_start.h"
 #include "launch/remote_launch.h"
@@ -15,7 +17,7 @@ constexpr Duration kReattachTimeout = std::chrono::seconds(2);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(15);
 
 struct ShutdownOutcome {
-  HostList joined_nodes;
+  std::set<std::string> joined_nodes;
   HostList unconfirmed_nodes;
 };
 
@@ -32,7 +34,7 @@ Result<ShutdownOutcome> request_shutdown(const SessionDirectory& session, bool s
   for (const DaemonStatus& daemon : *topology) {
     if (daemon.identity.role == Role::kFrontEnd || daemon.identity.incarnation == 0) continue;
     ++joined_daemon_count;
-    if (daemon.identity.role == Role::kNode) outcome.joined_nodes.push_back(daemon.identity.name);
+    if (daemon.identity.role == Role::kNode) outcome.joined_nodes.insert(daemon.identity.name);
   }
   if (should_wait)
     std::ignore = wait_until_up(*client, joined_daemon_count, {.stall_timeout = kReattachTimeout});
@@ -58,6 +60,13 @@ Result<ShutdownOutcome> shut_down_with_new_front_end(const SessionDirectory& ses
   });
 }
 
+// A host that never joined is probably dead, and would cost a timeout.
+HostList select_joined_hosts(HostList hosts, const Result<ShutdownOutcome>& outcome) {
+  if (outcome)
+    std::erase_if(hosts, [&](const std::string& host) { return !outcome->joined_nodes.contains(host); });
+  return hosts;
+}
+
 }  // namespace
 
 Result<std::string> stop_session(const SessionDirectory& session, bool should_resume) {
@@ -69,19 +78,11 @@ Result<std::string> stop_session(const SessionDirectory& session, bool should_re
   if (!outcome) outcome = shut_down_with_new_front_end(session, plan, should_resume);
 
   kill_front_end(session);
-  const Status ended = end_session_processes(tag);
-  const Status unmounted = remove_stale_mount(session);
-  if (!ended || !unmounted) return forward_error(ended ? unmounted : ended);
-  if (plan.kind == SessionKind::kSsh) {
-    HostList hosts = plan.hosts;
-    if (outcome) {
-      std::ranges::sort(outcome->joined_nodes);
-      std::erase_if(hosts, [&](const std::string& host) {
-        return !std::ranges::binary_search(outcome->joined_nodes, host);
-      });
-    }
-    if (const Status stopped = stop_remote_daemons(session, plan, hosts); !stopped)
-      return forward_error(stopped);
+  // Each step runs even if an earlier one has failed.
+  for (const Status& status : {remove_stale_mount(session),
+                               stop_remote_daemons(session, plan, select_joined_hosts(plan.hosts, outcome)),
+                               end_session_processes(tag)}) {
+    if (!status) return forward_error(status);
   }
   session.clear_state();
   remove_plan(session);

@@ -67,7 +67,8 @@ class SrunLauncher {
     arguments.insert(arguments.end(), {"/bin/sh", "-c", kTaskScript, "sh", request_.remote.tgfs_path});
     return start_session_process(request_.session_tag,
                                  {.arguments = arguments,
-                                  .log_file = session_.get_log_path(fmt::format("srun{}", ++step_count_))})
+                                  .log_file = session_.get_log_path(fmt::format(
+                                      "srun-{}{}", request_.should_stop ? "down" : "up", ++step_count_))})
         .map([this](std::unique_ptr<Subprocess> process) { process_ = std::move(process); });
   }
 

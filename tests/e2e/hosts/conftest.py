@@ -1,0 +1,25 @@
+import os
+import subprocess
+
+import pytest
+from host_network import HOSTS, HostNetwork
+
+from tgfs_testing import wait_until
+from tgfs_testing.locations import TGFS_PROGRAM
+
+
+@pytest.fixture(scope="module")
+def module_network():
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "--net", "true"]).returncode != 0:
+        pytest.skip("creating hosts needs root and Linux namespaces")
+    network = HostNetwork(TGFS_PROGRAM.parent, HOSTS)
+    yield network
+    network.close()
+
+
+@pytest.fixture
+def network(module_network):
+    """The hosts. After each test, `tgfs down` must leave no process on any of them."""
+    yield module_network
+    module_network.run_command("tgfs", "down", expected_status=None)
+    wait_until(lambda: not module_network.list_tgfs_processes(), "the exit of every tgfs process", 10)

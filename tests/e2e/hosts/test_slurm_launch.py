@@ -1,0 +1,74 @@
+"""Launch through a real Slurm, as a user who is not root."""
+
+import pytest
+from host_network import HOSTS, SHARED_DIRECTORY
+
+from tgfs_testing import wait_until
+
+RANK_COUNT = 2 * len(HOSTS)
+
+
+@pytest.fixture(scope="module")
+def job_id(module_network):
+    """A running job whose ranks occupy every CPU of the cluster."""
+    module_network.start_slurm()
+    command = [
+        "sbatch",
+        "--parsable",
+        f"--ntasks={RANK_COUNT}",
+        "--output=/dev/null",
+        "--wrap=srun sleep 600",
+    ]
+    job_id = module_network.run_command(*command).stdout.strip()
+    count_command = ["pgrep", "--count", "--full", "^/usr/bin/sleep 600"]
+    wait_until(
+        lambda: int(module_network.run_command(*count_command, expected_status=None).stdout) == RANK_COUNT
+    )
+    return job_id
+
+
+def list_steps(network):
+    return network.run_command("squeue", "--steps", "--noheader", "--format=%j").stdout.split()
+
+
+def test_daemons_run_inside_the_job_and_see_its_ranks(network, job_id):
+    network.run_command("tgfs", "up", "--slurm-job", job_id, "--fan-out", 3)
+    assert "tgfs" in list_steps(network)
+    assert network.get_responding_nodes() == set(HOSTS)
+    assert sum(daemon["role"] == "relay" for daemon in network.get_daemons().values()) == 2
+
+    [job] = network.run_command("tgfs", "ls", "jobs").stdout.replace("/", "").split()
+    report = network.read_group(f"jobs/{job}/@all:format=json/stack")
+    assert (report["status"], report["members"]["ok"]) == ("complete", f"0-{RANK_COUNT - 1}")
+    assert "nanosleep" in report["result"][0]["content"]
+
+    network.run_command("kill", "-STOP", network.get_daemons()["cn6"]["pid"], host="cn6")
+    network.run_command("tgfs", "down", expected_status=3)
+    wait_until(lambda: "tgfs" not in list_steps(network))
+    assert "sleep" in list_steps(network)
+
+
+def test_srun_launcher_uses_the_current_allocation(network, job_id):
+    network.run_command(f"SLURM_JOB_ID={job_id}", "tgfs", "up", "--launcher", "srun", "--hosts", "cn[5-6]")
+    assert network.get_responding_nodes() == {"cn5", "cn6"}
+
+
+def test_ssh_launcher_takes_the_hosts_of_a_job(network, job_id):
+    network.run_command("tgfs", "up", "--slurm-job", job_id, "--launcher", "ssh")
+    assert network.get_responding_nodes() == set(HOSTS)
+
+
+def test_dead_node_and_missing_installation_are_named(network, job_id):
+    with network.drop_packets(["cn6"]), network.hide_directory("n01", f"{SHARED_DIRECTORY}/bin"):
+        errors = network.run_command("tgfs", "up", "--slurm-job", job_id, expected_status=3).stderr
+    assert "cn6: no answer" in errors
+    assert "n01: " in errors
+    assert network.get_responding_nodes() == set(HOSTS) - {"cn6", "n01"}
+
+
+def test_unknown_job_and_foreign_host_are_refused(network, job_id):
+    assert "job 999" in network.run_command("tgfs", "up", "--slurm-job", 999, expected_status=1).stderr
+    process = network.run_command(
+        "tgfs", "up", "--slurm-job", job_id, "--hosts", "cn[5-7]", expected_status=1
+    )
+    assert "and not cn7" in process.stderr
