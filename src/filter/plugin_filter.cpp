@@ -84,7 +84,7 @@ class PluginCollector final : public Collector {
     // A merge that hangs costs the front end one timeout a read, not one for each state.
     if (timeout_error_) return tl::unexpected(*timeout_error_);
     auto merged = filter_.merge_states(std::array<std::string_view, 2>{state_, state});
-    if (!merged && merged.error().code == ETIME) timeout_error_ = merged.error();
+    if (!merged && merged.error().code == ETIMEDOUT) timeout_error_ = merged.error();
     return merged.map([this](std::string& result) { state_ = std::move(result); });
   }
 

@@ -49,7 +49,7 @@ bool has_spare_pids() {
 
 tl::unexpected<Error> explain_failure(const Error& transfer_error, int wait_status) {
   if (transfer_error.code == EAGAIN || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGALRM)) {
-    return make_error(ETIME, "exceeded the time limit of {} s", kPluginTimeout.count());
+    return make_error(ETIMEDOUT, "exceeded the time limit of {} s", kPluginTimeout.count());
   }
   if (transfer_error.code != EPIPE && transfer_error.code != ECONNRESET)
     return tl::unexpected(transfer_error);

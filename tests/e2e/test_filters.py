@@ -252,7 +252,7 @@ def test_faulty_plugin_fails_members_and_no_daemon(client):
     pids = {name: daemon.pid for name, daemon in client.cluster.get_topology().items()}
     for fault, error_name, message in (
         ({"map": "crash"}, "EOWNERDEAD", "crashed: Segmentation fault"),
-        ({"map": "hang"}, "ETIME", "exceeded the time limit of 1 s"),
+        ({"map": "hang"}, "ETIMEDOUT", "exceeded the time limit of 1 s"),
         ({"map": "error"}, "EDOM", "injected error"),
         ({"merge": "oversize"}, "EMSGSIZE", "merge wrote more than 1048576 bytes"),
     ):
@@ -269,7 +269,7 @@ def test_faulty_plugin_fails_members_and_no_daemon(client):
     assert client.read_file("stack", filter="faulty").data == client.model.rank_count
 
 
-@pytest.mark.parametrize(("fault", "error_name"), [("crash", "EOWNERDEAD"), ("hang", "ETIME")])
+@pytest.mark.parametrize(("fault", "error_name"), [("crash", "EOWNERDEAD"), ("hang", "ETIMEDOUT")])
 def test_plugin_fault_in_relays_is_named(start_plugin_cluster, fault, error_name):
     cluster = start_plugin_cluster()
     # One member on each node, so that no node server merges.

@@ -38,7 +38,7 @@ TEST(Plugin, NamesEachFailure) {
       {"faulty:check_options=crash", "EINVAL: plug-in 'faulty': crashed"},
       {"faulty:map=crash", "EOWNERDEAD: plug-in 'faulty': crashed: Segmentation fault"},
       {"faulty:map=exit", "EOWNERDEAD: plug-in 'faulty': exited with status 7"},
-      {"faulty:map=hang", "ETIME: plug-in 'faulty': exceeded the time limit of 1 s"},
+      {"faulty:map=hang", "ETIMEDOUT: plug-in 'faulty': exceeded the time limit of 1 s"},
       {"faulty:merge=error", "EDOM: plug-in 'faulty': injected error"},
       {"faulty:merge=oversize", "EMSGSIZE: plug-in 'faulty': merge wrote more than 1048576 bytes"},
       {"faulty:render=oversize", "EMSGSIZE: plug-in 'faulty': render wrote more than 16777216 bytes"},
