@@ -21,7 +21,7 @@ class FilterFactory {
   // an unknown filter, an unknown option or a bad value.
   Result<std::shared_ptr<Filter>> get_filter(const FilterSpec& spec);
 
-  // Ends the processes of the plug-ins that have not been used for some seconds. Call it about once a second.
+  // Ends the processes of the plug-ins that have not been used for some seconds. Call it at least each second.
   void stop_idle_plugins(TimePoint now);
 
  private:

@@ -30,6 +30,8 @@ class GroupManager final : public GroupService {
   void read_file(GroupHandle handle, const ByteRange& range, Callback<Bytes> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;
 
+  void stop_idle_plugins() { filters_.stop_idle_plugins(coordinator_.get_time()); }
+
  private:
   struct OpenHandle {
     MemberFiles files;

@@ -31,7 +31,10 @@ class NodeServer final : public ChildDaemon {
   void reconcile_session() override;
   void prepare_exit(const Exit* request) override;
   void run_timers() override { scheduler_.advance_time(); }
-  TimePoint finish_event() override { return scheduler_.get_wakeup(); }
+  TimePoint finish_event() override {
+    runner_.stop_idle_plugins(get_environment().get_time());
+    return scheduler_.get_wakeup();
+  }
 
   void start_operation(OperationId id, const OperationContext& context, OperationBody& body);
   void finish_operation(OperationId id, Result<NodeResult> result);

@@ -41,6 +41,7 @@ class OperationRunner {
 
   // Releases the members of every group that is not in `open_groups`.
   void retain_groups(const RangeSet& open_groups);
+  void stop_idle_plugins(TimePoint now) { filters_.stop_idle_plugins(now); }
 
  private:
   using Members = std::vector<EntryPointer>;

@@ -129,6 +129,7 @@ void Relay::run_timers() {
 }
 
 TimePoint Relay::finish_event() {
+  filters_.stop_idle_plugins(get_environment().get_time());
   if (router_.get_peers().take_report_flag()) {
     report_time_ = std::min(report_time_, get_environment().get_time() + kBatchDelay);
   }

@@ -25,7 +25,10 @@ class FrontEndMachine final : public FrontEnd {
   void handle_link_closed(LinkId link, const Error& error) override {
     coordinator_.handle_link_closed(link, error);
   }
-  void advance_time() override { coordinator_.advance_time(); }
+  void advance_time() override {
+    coordinator_.advance_time();
+    groups_.stop_idle_plugins();
+  }
   GroupService& get_group_service() override { return groups_; }
   Status remove_daemons(const NameSet& names) override { return coordinator_.remove_daemons(names); }
 
