@@ -48,6 +48,8 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "tgfs_create_group": (c_void_p, c_void_p, c_char_p),
     "tgfs_expand_set": (POINTER(CNames), c_char_p),
     "tgfs_free_names": (None, POINTER(CNames)),
+    "tgfs_expand_numbers": (POINTER(c_uint64), c_char_p, POINTER(c_size_t)),
+    "tgfs_fold_numbers": (c_void_p, c_void_p, c_size_t),
     "tgfs_fold_set": (c_void_p, POINTER(c_char_p), c_size_t),
 }
 

@@ -3,7 +3,7 @@
 import base64
 import json
 from dataclasses import dataclass, fields
-from typing import Any
+from typing import Any, NamedTuple
 
 from tgfs._sets import NameSet
 
@@ -118,8 +118,7 @@ class Status:
     size: int | None
 
 
-@dataclass(frozen=True)
-class Entry:
+class Entry(NamedTuple):
     """`name` is a path component: a leading `@` is doubled."""
 
     name: str

@@ -1,7 +1,11 @@
 """Sets of ranks, nodes and other members."""
 
+import array
+import contextlib
 import ctypes
+import errno
 import functools
+import itertools
 import os
 from collections.abc import Iterable, Iterator, Set
 
@@ -19,6 +23,26 @@ def _normalize_name(name: Name) -> Name:
     return name
 
 
+def _are_numbers(names: Iterable[Name]) -> bool:
+    return set(map(type, names)) <= {int}
+
+
+def _expand_numbers(text: str) -> list[int]:
+    count = ctypes.c_size_t()
+    pointer = call_function("tgfs_expand_numbers", text, ctypes.byref(count))
+    numbers: list[int] = pointer[: count.value]
+    call_function("free", pointer)
+    return numbers
+
+
+def _expand_names(text: str) -> list[str]:
+    pointer = call_function("tgfs_expand_set", text)
+    expanded = pointer.contents
+    data = ctypes.string_at(expanded.names[0], expanded.byte_count) if expanded.name_count else b""
+    call_function("tgfs_free_names", pointer)
+    return os.fsdecode(data).split("\0")[:-1]
+
+
 class NameSet(Set[Name]):
     """An immutable set that works with Python's own sets. `str` gives the folded form, as selectors take it.
 
@@ -31,20 +55,36 @@ class NameSet(Set[Name]):
         if isinstance(names, str):
             self.__dict__["_text"] = names
         else:
-            self.__dict__["_names"] = dict.fromkeys(map(_normalize_name, names))
+            items = list(names)
+            self.__dict__["_names"] = dict.fromkeys(
+                sorted(items) if _are_numbers(items) else map(_normalize_name, items)
+            )
 
     @functools.cached_property
     def _names(self) -> dict[Name, None]:
-        pointer = call_function("tgfs_expand_set", self._text)
-        expanded = pointer.contents
-        data = ctypes.string_at(expanded.names[0], expanded.byte_count) if expanded.name_count else b""
-        call_function("tgfs_free_names", pointer)
-        return dict.fromkeys(map(_normalize_name, os.fsdecode(data).split("\0")[:-1]))
+        try:
+            return dict.fromkeys(_expand_numbers(self._text))
+        except OSError as error:
+            if error.errno != errno.EDOM:
+                raise
+        return dict.fromkeys(map(_normalize_name, _expand_names(self._text)))
 
     @functools.cached_property
     def _text(self) -> str:
+        if _are_numbers(self):
+            with contextlib.suppress(OverflowError):
+                numbers = array.array("q", map(int, self))
+                if min(numbers, default=0) >= 0:
+                    return take_string(call_function("tgfs_fold_numbers", *numbers.buffer_info()))
         names = (ctypes.c_char_p * len(self))(*(encode_string(str(name)) for name in self))
         return take_string(call_function("tgfs_fold_set", names, len(names)))
+
+    # The inherited operators call __contains__ in Python for each name.
+    def __and__(self, other: Iterable[Name]) -> "NameSet":
+        return NameSet(filter(_convert_to_name_set(other)._names.__contains__, self))
+
+    def __sub__(self, other: Iterable[Name]) -> "NameSet":
+        return NameSet(itertools.filterfalse(_convert_to_name_set(other)._names.__contains__, self))
 
     def __contains__(self, name: object) -> bool:
         return (_normalize_name(name) if isinstance(name, str) else name) in self._names
@@ -71,3 +111,7 @@ class NameSet(Set[Name]):
         if len(self._text) <= _MAX_REPR_LENGTH:
             return f"NameSet({self._text!r})"
         return f"<NameSet of {len(self)} names: {self._text[:_MAX_REPR_LENGTH].rpartition(',')[0]},...>"
+
+
+def _convert_to_name_set(names: Iterable[Name]) -> NameSet:
+    return names if isinstance(names, NameSet) else NameSet(names)

@@ -77,8 +77,10 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
   return run_api_call<ssize_t>(-1, {file, size > 0 ? data : ""}, [&]() -> Result<ssize_t> {
     const std::string_view bytes(static_cast<const char*>(data), size);
     if (file->is_select_file) file->timeout = std::max(file->timeout, tgfs::get_reply_timeout(bytes));
-    const auto reply =
-        file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes}, file->timeout);
+    // A long write to a single file takes several operations.
+    const size_t part_count = size == 0 ? 1 : (size - 1) / tgfs::kMaxWriteBytes + 1;
+    const auto reply = file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes},
+                                                      file->timeout * part_count);
     file->has_unsent_write = !reply;
     if (!reply) return forward_error(reply);
     file->is_complete = reply->is_complete;

@@ -36,3 +36,37 @@ char* tgfs_fold_set(const char* const* names, size_t name_count) {
     return tgfs::duplicate_string(tgfs::fold_names(std::vector<std::string>(names, names + name_count)));
   });
 }
+
+uint64_t* tgfs_expand_numbers(const char* set, size_t* number_count) {
+  return tgfs::run_api_call<uint64_t*>(nullptr, {set, number_count}, [&]() -> tgfs::Result<uint64_t*> {
+    const auto runs =
+        *set == '\0' ? std::vector<tgfs::NameRun>() : tgfs::NameSet::parse(set).map(&tgfs::NameSet::get_runs);
+    if (!runs) return tgfs::forward_error(runs);
+    *number_count = 0;
+    for (const tgfs::NameRun& run : *runs) {
+      if (!run.prefix.empty() || !run.suffix.empty() || run.width != 1) {
+        return tgfs::make_error(EDOM, "the name '{}' is not a plain number", get_name(run, 0));
+      }
+      *number_count += run.count;
+    }
+    auto* const numbers = static_cast<uint64_t*>(std::calloc(*number_count + 1, sizeof(uint64_t)));
+    if (numbers == nullptr) throw std::bad_alloc();
+    uint64_t* next = numbers;
+    for (const tgfs::NameRun& run : *runs) {
+      for (uint64_t index = 0; index < run.count; ++index) *next++ = run.first + index * run.stride;
+    }
+    return numbers;
+  });
+}
+
+char* tgfs_fold_numbers(const uint64_t* numbers, size_t number_count) {
+  return tgfs::run_api_call<char*>(nullptr, {}, [&]() -> tgfs::Result<char*> {
+    std::vector<uint64_t> sorted(numbers, numbers + number_count);
+    std::sort(sorted.begin(), sorted.end());
+    if (!sorted.empty() && sorted.back() == UINT64_MAX)
+      return tgfs::make_error(EDOM, "a number must be below {}", UINT64_MAX);
+    tgfs::RangeSet ranges;
+    for (const uint64_t number : sorted) ranges.insert(number);
+    return tgfs::duplicate_string(tgfs::format_range_list(ranges));
+  });
+}

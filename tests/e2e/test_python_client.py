@@ -40,6 +40,9 @@ def test_name_set_behaves_as_a_set():
     assert {1, 9} & names == NameSet([1])
     assert hash(NameSet("1-2")) == hash(frozenset({1, 2}))
     assert not NameSet()
+    assert list(NameSet("08-11,20-30/5")) == ["08", "09", 10, 11, 20, 25, 30]
+    for numbers in (set(), {0, 5, 6, 2**63 - 1}, {1, 2**70}):
+        assert NameSet(str(NameSet(numbers))) == numbers
     unusual_names = {"a,b", "c:d/e", "100%", "é", "all"}
     assert pickle.loads(pickle.dumps(NameSet(unusual_names))) == unusual_names
     assert len(repr(NameSet(number**2 for number in range(1000)))) < 100
