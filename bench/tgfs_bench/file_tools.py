@@ -13,6 +13,7 @@ from tgfs_testing.exports import NodeDirectories
 from tgfs_testing.model import check_equal
 
 SLOW_SAMPLE_COUNT = 3
+MAX_CLUSH_NODE_COUNT = 4096  # clush starts a process for each node, which takes minutes beyond this.
 LARGE_COPY_TOTAL_BYTES = 1 << 30
 
 
@@ -73,7 +74,7 @@ class ToolRunner:
     def time_clush(self) -> float:
         """The exec worker starts `cat` locally, so clush pays for no SSH connection."""
         path = self.directories.template.format(node="%h") + "/conf"
-        command = ["clush", "-b", "--worker=exec", f"-wsim[0-{self.node_count - 1}]", "cat", path]
+        command = ["clush", "-qb", "--worker=exec", f"-wsim[0-{self.node_count - 1}]", "cat", path]
         return self.time_reader(command, "\n{node}\n", "{line}")
 
 
@@ -100,7 +101,7 @@ def measure_file_tools(client: TimedClient, arguments: argparse.Namespace) -> Js
         "cp_1_gib_in_all": lambda: runner.time_copy(LARGE_COPY_TOTAL_BYTES // runner.node_count),
     }
     figures |= sample_alternately(writers, SLOW_SAMPLE_COUNT)
-    if shutil.which("clush"):
+    if shutil.which("clush") and runner.node_count <= MAX_CLUSH_NODE_COUNT:
         figures |= sample_alternately(
             {"clush": runner.time_clush, "diff_beside_clush": readers["diff"]}, SLOW_SAMPLE_COUNT
         )

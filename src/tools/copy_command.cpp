@@ -55,6 +55,10 @@ Result<ExitStatus> copy_file(client::Session& session, const CopyArguments& argu
   const Result<std::string> path = build_export_path(arguments.selection, "upload", destination, "");
   if (!path) return forward_error(path);
   Result<client::File> group = open_group(session, *path, destination, O_RDWR | O_CREAT);
+  if (!group && group.error().code == EACCES) {
+    return make_error(EACCES, "{}; DESTINATION must be in a directory exported with --export NAME=DIR:rw",
+                      group.error().message);
+  }
   if (!group) return forward_error(group);
   Result<GroupReport> report = upload_content(*group, arguments.source, status);
   if (!report) return forward_error(report);
