@@ -114,6 +114,7 @@ class SshLauncher {
       // Some clusters allow ssh only from the login host, so the root tries such a host itself.
       const bool is_root = request_.host.empty();
       if (is_root && !report->was_reached) {
+        std::erase(connection.delegated_hosts, report->host);
         queued_subtrees_.push_back({report->host});
       } else {
         complete_host(*report);

@@ -11,11 +11,16 @@ from tgfs_testing import wait_until
 UP_COMMAND = ["tgfs", "up", "--hosts", ",".join(HOSTS), "--fan-out", 3]
 
 
-def test_hosts_start_through_the_tree(network):
+def start_and_list_ssh_callers(network):
+    """Run `tgfs up`, and return the host of each call of ssh."""
     log_file = network.write_file("ssh_calls", "")
     wrapper = network.write_file("ssh_wrapper", f'#!/bin/sh\nhostname >>{log_file}\nexec ssh "$@"\n', 0o755)
     network.run_command(*UP_COMMAND, "--ssh-command", wrapper)
-    callers = network.get_path("ssh_calls").read_text().split()
+    return network.get_path("ssh_calls").read_text().split()
+
+
+def test_hosts_start_through_the_tree(network):
+    callers = start_and_list_ssh_callers(network)
     assert len(callers) == len(HOSTS)
     assert set(callers) == {"login", HOSTS[0], HOSTS[3]}
 
@@ -87,7 +92,7 @@ def test_up_fails_if_no_host_starts(network):
 
 def test_hosts_that_accept_ssh_only_from_the_login_host_start(network):
     with network.drop_packets(HOSTS, "ip saddr != 192.0.2.1 tcp dport 22", verdict="reject"):
-        network.run_command(*UP_COMMAND)
+        assert start_and_list_ssh_callers(network).count("login") == len(HOSTS)
     assert network.get_responding_nodes() == set(HOSTS)
 
 
