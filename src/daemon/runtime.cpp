@@ -7,6 +7,9 @@
 namespace tgfs {
 namespace {
 
+// Every join is one handshake at the front end, and on one thread these limit the speed of a launch.
+constexpr size_t kFrontEndAcceptThreadCount = 4;
+
 Result<SocketAddress> choose_advertised_address(const SocketAddress& listen_address,
                                                 const DaemonConfig& config) {
   if (!listen_address.is_wildcard()) return listen_address;
@@ -26,9 +29,11 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
   signal_descriptor_ = std::move(*signal_descriptor);
   session_ = settings.session ? &*settings.session : nullptr;
 
-  auto environment = create_tls_environment(
-      *loop_, *settings.tls_context,
-      {.listen_address = settings.listen_address, .on_connect_result = std::move(on_connect_result)});
+  TransportConfig transport = {.listen_address = settings.listen_address,
+                               .on_connect_result = std::move(on_connect_result)};
+  if (settings.config.identity.role == Role::kFrontEnd)
+    transport.handshake.accept_thread_count = kFrontEndAcceptThreadCount;
+  auto environment = create_tls_environment(*loop_, *settings.tls_context, std::move(transport));
   if (!environment) return forward_error(environment);
   environment_ = std::move(*environment);
 

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <set>
 
 #include "common/codec.h"
 
@@ -24,26 +25,48 @@ struct ReadinessReport {
   TGFS_FIELDS(pid, error_message)
 };
 
-}  // namespace
+class ProcessSupervisor final : public Supervisor {
+ public:
+  explicit ProcessSupervisor(const SessionDirectory* session) : session_(session) {}
 
-Result<Supervisor> Supervisor::create(const SessionDirectory* session) {
+  Status open_descriptors();
+  Status fork_daemon(const std::string& name,
+                     const std::function<void(ReadinessCallback)>& run_daemon) override;
+  Status wait_for_readiness(size_t max_starting_count) override;
+  void wait_for_exits();
+  void end_daemons();
+
+ private:
+  void handle_events(Duration timeout);
+  void read_reports();
+  void reap_daemons();
+  void record_failure(Error error);
+
+  const SessionDirectory* session_;
+  FileDescriptor signal_descriptor_;
+  FileDescriptor report_receiver_;
+  FileDescriptor report_sender_;
+  std::set<pid_t> running_pids_;
+  std::set<pid_t> starting_pids_;
+  Status status_;  // The first failure to start, or request to stop.
+};
+
+Status ProcessSupervisor::open_descriptors() {
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would free PIDs that `running_pids_` still has.
   auto signal_descriptor = open_signal_descriptor({SIGCHLD});
   if (!signal_descriptor) return forward_error(signal_descriptor);
+  signal_descriptor_ = std::move(*signal_descriptor);
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_system_error("cannot create a socket pair");
   }
-  Supervisor supervisor;
-  supervisor.session_ = session;
-  supervisor.signal_descriptor_ = std::move(*signal_descriptor);
-  supervisor.report_receiver_.reset(sockets[0]);
-  supervisor.report_sender_.reset(sockets[1]);
-  return supervisor;
+  report_receiver_.reset(sockets[0]);
+  report_sender_.reset(sockets[1]);
+  return {};
 }
 
-Status Supervisor::fork_daemon(const std::string& name,
-                               const std::function<void(ReadinessCallback)>& run_daemon) {
+Status ProcessSupervisor::fork_daemon(const std::string& name,
+                                      const std::function<void(ReadinessCallback)>& run_daemon) {
   const pid_t supervisor_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0)
@@ -67,19 +90,22 @@ Status Supervisor::fork_daemon(const std::string& name,
   std::abort();
 }
 
-Status Supervisor::wait_for_readiness(size_t max_starting_count) {
+Status ProcessSupervisor::wait_for_readiness(size_t max_starting_count) {
   read_reports();
   while (status_ && starting_pids_.size() > max_starting_count) handle_events(kSessionCheckInterval);
   return status_;
 }
 
-void Supervisor::wait_for_exits() {
+void ProcessSupervisor::wait_for_exits() {
   while (status_ && !running_pids_.empty()) handle_events(kSessionCheckInterval);
 }
 
-void Supervisor::end_daemons() {
+void ProcessSupervisor::end_daemons() {
   const TimePoint deadline = std::chrono::steady_clock::now() + kTerminationTimeout;
-  for (const pid_t pid : running_pids_) kill(pid, SIGTERM);
+  for (const pid_t pid : running_pids_) {
+    kill(pid, SIGTERM);
+    kill(pid, SIGCONT);
+  }
   while (!running_pids_.empty() && std::chrono::steady_clock::now() < deadline) {
     handle_events(kTerminationTimeout / 10);
   }
@@ -87,7 +113,7 @@ void Supervisor::end_daemons() {
   for (const pid_t pid : std::exchange(running_pids_, {})) waitpid(pid, nullptr, 0);
 }
 
-void Supervisor::handle_events(Duration timeout) {
+void ProcessSupervisor::handle_events(Duration timeout) {
   std::array<pollfd, 2> requests = {{{signal_descriptor_.get(), POLLIN}, {report_receiver_.get(), POLLIN}}};
   poll(requests.data(), requests.size(), static_cast<int>(timeout / std::chrono::milliseconds(1)));
   read_reports();
@@ -102,7 +128,7 @@ void Supervisor::handle_events(Duration timeout) {
   }
 }
 
-void Supervisor::read_reports() {
+void ProcessSupervisor::read_reports() {
   std::array<char, 2 * kMaxReportMessageBytes> datagram{};
   ssize_t size = 0;
   while ((size = recv(report_receiver_.get(), datagram.data(), datagram.size(), MSG_DONTWAIT)) > 0) {
@@ -112,7 +138,7 @@ void Supervisor::read_reports() {
   }
 }
 
-void Supervisor::reap_daemons() {
+void ProcessSupervisor::reap_daemons() {
   pid_t pid = 0;
   int exit_status = 0;
   while ((pid = waitpid(-1, &exit_status, WNOHANG)) > 0) {
@@ -128,8 +154,23 @@ void Supervisor::reap_daemons() {
   }
 }
 
-void Supervisor::record_failure(Error error) {
+void ProcessSupervisor::record_failure(Error error) {
   if (status_) status_ = tl::unexpected(std::move(error));
+}
+
+}  // namespace
+
+Status run_supervisor(const SessionDirectory* session,
+                      const std::function<Status(Supervisor&)>& start_daemons,
+                      const std::function<void()>& on_ready) {
+  ProcessSupervisor supervisor(session);
+  Status status = supervisor.open_descriptors().and_then([&] { return start_daemons(supervisor); });
+  if (status) {
+    on_ready();
+    supervisor.wait_for_exits();
+  }
+  supervisor.end_daemons();
+  return status;
 }
 
 }  // namespace tgfs

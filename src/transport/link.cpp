@@ -13,24 +13,28 @@ constexpr TimePoint kImmediately{};
 
 }  // namespace
 
-Link::Link(LinkId id, EventLoop& loop, TlsStream stream, const LinkLimits& limits, LinkObserver& observer)
+Link::Link(LinkId id, EventLoop& loop, size_t max_queued_bytes, LinkObserver& observer)
     : id_(id),
+      loop_(loop),
+      max_queued_bytes_(max_queued_bytes),
       observer_(observer),
-      limits_(limits),
-      stream_(std::move(stream)),
-      watch_(loop.watch_descriptor(
-          stream_.get_descriptor(),
-          [this](bool is_readable, bool is_writable) { handle_readiness(is_readable, is_writable); })),
-      timer_(loop.create_timer([this] { handle_timer(); })) {
-  watch_->set_interest(true, true);
-  timer_->set_expiry(std::chrono::steady_clock::now() + limits_.handshake_timeout);
+      timer_(loop.create_timer([this] { handle_timer(); })) {}
+
+void Link::attach_stream(TlsStream stream) {
+  if (!is_open_) return;
+  stream_ = std::move(stream);
+  watch_ = loop_.watch_descriptor(stream_->get_descriptor(), [this](bool is_readable, bool is_writable) {
+    handle_readiness(is_readable, is_writable);
+  });
+  if (stream_->has_buffered_input()) timer_->set_expiry(kImmediately);
+  flush_queue();
 }
 
 void Link::send_message(std::string_view message) {
-  if (!is_open() || is_finishing_output_) return;
+  if (!is_open_ || is_finishing_output_) return;
   if (const Status status = check_message_size(message.size()); !status)
     return schedule_failure(status.error());
-  if (queued_bytes_ > limits_.max_queued_bytes) {
+  if (queued_bytes_ > max_queued_bytes_) {
     return schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queued_bytes_)});
   }
   // The header shares a record with the start of the message. The rest is sent without a copy.
@@ -43,29 +47,31 @@ void Link::send_message(std::string_view message) {
 
 void Link::finish_output() {
   is_finishing_output_ = true;
-  if (is_open() && is_established_) flush_queue();
+  if (is_open_ && stream_) flush_queue();
+  if (!stream_ && send_queue_.empty()) schedule_failure({ECANCELED, "the link was never used"});
 }
 
 void Link::schedule_failure(Error error) {
-  if (!is_open()) return;
+  if (!is_open_) return;
+  is_open_ = false;
   watch_.reset();
   scheduled_error_ = std::move(error);
   timer_->set_expiry(kImmediately);
 }
 
 void Link::close() {
+  is_open_ = false;
   watch_.reset();
   timer_.reset();
 }
 
 void Link::report_failure(const Error& error) {
   close();
-  observer_.handle_failure(*this, error);
+  observer_.handle_failure(id_, error);
 }
 
 void Link::handle_readiness(bool is_readable, bool is_writable) {
   const auto self = shared_from_this();
-  if (!is_established_) return continue_handshake();
   if (is_writable) flush_queue();
   if (is_readable) receive_messages();
 }
@@ -73,43 +79,28 @@ void Link::handle_readiness(bool is_readable, bool is_writable) {
 void Link::handle_timer() {
   const auto self = shared_from_this();
   if (scheduled_error_) return report_failure(*scheduled_error_);
-  if (is_established_) return receive_messages();
-  const std::chrono::duration<double> timeout = limits_.handshake_timeout;
-  report_failure({ETIMEDOUT, fmt::format("no TLS handshake within {} s", timeout.count())});
-}
-
-void Link::continue_handshake() {
-  const auto state = stream_.continue_handshake();
-  if (!state) return report_failure(state.error());
-  is_established_ = *state == HandshakeState::kComplete;
-  if (is_established_) {
-    timer_->set_expiry(stream_.has_buffered_input() ? kImmediately : kNever);
-    flush_queue();
-  } else {
-    watch_->set_interest(*state == HandshakeState::kNeedsRead, *state == HandshakeState::kNeedsWrite);
-  }
-  if (is_established_ || stream_.has_valid_hello()) observer_.handle_handshake_progress(*this);
+  receive_messages();
 }
 
 void Link::receive_messages() {
   std::array<char, kMaxRecordBytes> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   for (size_t record_count = 0; record_count < kMaxRecordsPerEvent; ++record_count) {
-    const auto size = stream_.read(record);
+    const auto size = stream_->read(record);
     if (!size) return report_failure(size.error());
     if (*size == 0) return;
     deliver_messages({record.data(), *size});
     // After a whole frame the socket is most likely empty, and the watch reports it if not.
-    if (!is_open() || (!decoder_.has_partial_frame() && !stream_.has_buffered_input())) return;
+    if (!is_open_ || (!decoder_.has_partial_frame() && !stream_->has_buffered_input())) return;
   }
   timer_->set_expiry(kImmediately);
 }
 
 void Link::deliver_messages(std::string_view input) {
-  while (is_open()) {
+  while (is_open_) {
     const auto message = decoder_.decode_message(input);
     if (!message) return report_failure(message.error());
     if (!message->has_value()) return;
-    observer_.handle_message(*this, **message);
+    observer_.handle_message(id_, **message);
   }
 }
 
@@ -117,21 +108,21 @@ void Link::deliver_messages(std::string_view input) {
 // connection, and then fails.
 std::string_view Link::write_bytes(std::string_view data) {
   while (!data.empty() && !has_write_failed_) {
-    const auto size = stream_.write(data);
+    const auto size = stream_->write(data);
     if (size == 0U) return data;
     has_write_failed_ = !size;
     data.remove_prefix(size.value_or(0));
   }
-  if (has_write_failed_) shutdown(stream_.get_descriptor(), SHUT_RDWR);
+  if (has_write_failed_) shutdown(stream_->get_descriptor(), SHUT_RDWR);
   return {};
 }
 
 void Link::send_bytes(std::string_view data) {
-  if (is_established_ && send_queue_.empty()) data = write_bytes(data);
+  if (stream_ && send_queue_.empty()) data = write_bytes(data);
   if (data.empty()) return;
   send_queue_.emplace_back(data);
   queued_bytes_ += data.size();
-  if (is_established_) watch_->set_interest(true, true);
+  if (stream_) watch_->set_interest(true, true);
 }
 
 void Link::flush_queue() {
@@ -145,7 +136,7 @@ void Link::flush_queue() {
     sent_prefix_bytes_ = 0;
   }
   watch_->set_interest(true, !send_queue_.empty());
-  if (is_finishing_output_ && send_queue_.empty()) shutdown(stream_.get_descriptor(), SHUT_WR);
+  if (is_finishing_output_ && send_queue_.empty()) shutdown(stream_->get_descriptor(), SHUT_WR);
 }
 
 }  // namespace tgfs

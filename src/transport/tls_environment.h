@@ -5,21 +5,19 @@
 #include <memory>
 
 #include "common/environment.h"
-#include "transport/link.h"
+#include "transport/acceptor.h"
 #include "transport/socket_address.h"
 
 namespace tgfs {
 
 struct TransportConfig {
   SocketAddress listen_address;
-  LinkLimits link_limits;
-  // The limits on accepted connections in their handshake, before and after a valid hello. Each is reduced to
-  // a quarter of the descriptor limit. Beyond a limit, the oldest connection of that stage is closed.
-  size_t max_anonymous_connection_count = 256;
-  size_t max_verified_handshake_count = 4096;
+  HandshakeConfig handshake;
+  // A message that finds more than this in its link's send queue closes the link with ENOBUFS.
+  size_t max_queued_bytes = kMaxMessageBytes;
   // How long request_exit waits for the peers to take the remaining messages.
   Duration exit_timeout = std::chrono::seconds(1);
-  // Optional. Called when the handshake of a link from open_link completes or fails.
+  // Optional. Called when a link from open_link is authenticated or cannot be, possibly inside open_link.
   std::function<void(const Status&)> on_connect_result;
 };
 

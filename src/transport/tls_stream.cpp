@@ -2,7 +2,9 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
+#include <array>
 #include <new>
 
 namespace tgfs {
@@ -87,6 +89,14 @@ Result<HandshakeState> TlsStream::get_retry_condition(int return_value) const {
     return make_system_error("connection failed");
   }
   return make_error(ECONNRESET, "connection closed by the peer");
+}
+
+void warm_up_tls(const TlsContext& context) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()) != 0) return;
+  TlsStream client(context, FileDescriptor(sockets[0]), TlsSide::kClient);
+  TlsStream server(context, FileDescriptor(sockets[1]), TlsSide::kServer);
+  for (TlsStream* stream : {&client, &server, &client, &server}) stream->continue_handshake();
 }
 
 }  // namespace tgfs

@@ -44,4 +44,8 @@ class TlsStream {
   std::unique_ptr<SSL, void (*)(SSL*)> connection_;
 };
 
+// Runs a handshake within this process. OpenSSL builds its algorithm tables during the first one, so
+// processes that are forked afterwards need not.
+void warm_up_tls(const TlsContext& context);
+
 }  // namespace tgfs

@@ -129,7 +129,7 @@ TEST_F(TlsEnvironmentTest, ReportsFailedConnectionsAfterOpenLinkReturns) {
 }
 
 TEST_F(TlsEnvironmentTest, HandshakeTimesOutOnBothSides) {
-  Peer peer(*loop_, {.link_limits = {.handshake_timeout = 20ms}});
+  Peer peer(*loop_, {.handshake = {.timeout = 20ms}});
   const FileDescriptor silent_listener = create_listening_socket(get_loopback()).value();
   EXPECT_EQ(wait_for_error_code(peer, peer.send_to(get_local_address(silent_listener.get()), "a")),
             ETIMEDOUT);
@@ -147,7 +147,7 @@ TEST_F(TlsEnvironmentTest, ClosedLinkDeliversNoFurtherEvent) {
 }
 
 TEST_F(TlsEnvironmentTest, OversizedMessageOrFullQueueClosesTheLink) {
-  Peer client(*loop_, {.link_limits = {.max_queued_bytes = 1 << 20}});
+  Peer client(*loop_, {.max_queued_bytes = 1 << 20});
   const LinkId link = establish_link(client);
   for (int index = 0; index < 64; ++index) client.environment->send_message(link, std::string(1 << 20, 'x'));
   EXPECT_EQ(wait_for_error_code(client, link), ENOBUFS);
@@ -177,7 +177,7 @@ TEST_F(TlsEnvironmentTest, ReadyInputPrecedesTheWakeup) {
 TEST_F(TlsEnvironmentTest, KeylessConnectionsAreBoundedAndDoNotDisplaceOthers) {
   constexpr int kLimit = 16;
   constexpr int kConnectionCount = 100;
-  Peer server(*loop_, {.max_anonymous_connection_count = kLimit});
+  Peer server(*loop_, {.handshake = {.max_anonymous_count = kLimit}});
   client_.send_to(server.get_address(), "before");
   std::vector<FileDescriptor> connections;
   while (connections.size() < kConnectionCount)
@@ -188,6 +188,14 @@ TEST_F(TlsEnvironmentTest, KeylessConnectionsAreBoundedAndDoNotDisplaceOthers) {
     return std::count_if(connections.begin(), connections.end(), is_closed_by_peer) >=
            kConnectionCount - kLimit;
   }));
+}
+
+TEST_F(TlsEnvironmentTest, AcceptThreadsPassEveryLinkToTheEventLoop) {
+  constexpr size_t kLinkCount = 100;
+  Peer server(*loop_, {.handshake = {.accept_thread_count = 3}});
+  for (size_t index = 0; index < kLinkCount; ++index) client_.send_to(server.get_address(), "join");
+  EXPECT_TRUE(wait_for_messages(server, kLinkCount));
+  EXPECT_TRUE(client_.error_codes.empty());
 }
 
 TEST_F(TlsEnvironmentTest, AcceptsAgainAfterDescriptorExhaustion) {
