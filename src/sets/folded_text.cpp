@@ -15,7 +15,35 @@ void FoldedText::append_range_list(const NamePattern& pattern, std::string_view 
 
 std::string FoldedText::take_text() {
   if (pattern_ != nullptr) finish_term();
-  return std::move(text_);
+  return single_names_.size() > 1 ? fold_single_names() : std::move(text_);
+}
+
+std::string FoldedText::fold_single_names() const {
+  const std::string_view text = text_;
+  const auto split_at_prefix_number = [text](const SingleName& name) {
+    NameParts parts = split_name(text.substr(name.begin, name.prefix_size));
+    parts.suffix = {parts.suffix.data(), text.data() + name.end};
+    return parts;
+  };
+  const NamePattern number_pattern{.has_number = true};
+  std::string folded;
+  size_t copied_size = 0;
+  for (size_t begin = 0, end = 0; begin < single_names_.size(); begin = end) {
+    const NameParts first = split_at_prefix_number(single_names_[begin]);
+    FoldedText numbers;
+    for (; end < single_names_.size(); ++end) {
+      const NameParts parts = split_at_prefix_number(single_names_[end]);
+      const bool is_adjacent = end == begin || single_names_[end].begin == single_names_[end - 1].end + 1;
+      if (!is_adjacent || parts.prefix != first.prefix || parts.suffix != first.suffix) break;
+      numbers.append_range(number_pattern, parts.digit_count, parts.value, 1);
+    }
+    if (end - begin == 1) continue;
+    folded += fmt::format("{}{}[{}]{}", text.substr(copied_size, single_names_[begin].begin - copied_size),
+                          first.prefix, numbers.take_text(), first.suffix);
+    copied_size = single_names_[end - 1].end;
+  }
+  folded += text.substr(copied_size);
+  return folded;
 }
 
 void FoldedText::start_term(const NamePattern& pattern) {
@@ -46,6 +74,11 @@ void FoldedText::finish_term() {
     text_.replace(term_begin_, 1, "%61");
   } else if (has_range_syntax(term)) {
     text_.replace(text_.find('-', term_begin_), 1, "%2D");
+  } else if (single_names_.size() < kMaxExpandedRunCount && split_name(pattern_->prefix).digit_count > 0 &&
+             std::ranges::none_of(term, [](char character) {
+               return character == '%' || character == '/' || character == '[';
+             })) {
+    single_names_.push_back({term_begin_, pattern_->prefix.size(), text_.size()});
   }
 }
 

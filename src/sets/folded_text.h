@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <string>
+#include <vector>
 
 #include "sets/sorted_names.h"
 
@@ -73,12 +74,22 @@ class FoldedText {
   static constexpr uint64_t kNoValue = UINT64_MAX;
   static constexpr size_t kMaxRangeBytes = 2 * (kMaxDigitCount + 1);
 
+  // A term with one name whose prefix has a number too, such as `node12-ib0`.
+  struct SingleName {
+    size_t begin = 0;
+    size_t prefix_size = 0;
+    size_t end = 0;
+  };
+
+  // Returns the text with `node1-ib0,node2-ib0` folded into `node[1-2]-ib0`.
+  std::string fold_single_names() const;
   void start_term(const NamePattern& pattern);
   void finish_term();
   void grow_text();
 
   std::string text_;  // The bytes from `size_` on are scratch space.
   size_t size_ = 0;
+  std::vector<SingleName> single_names_;
   const NamePattern* pattern_ = nullptr;  // Of the current term.
   size_t term_begin_ = 0;
   size_t list_begin_ = 0;       // The offset of the comma before the term's first number.

@@ -12,8 +12,6 @@ namespace tgfs {
 namespace {
 
 constexpr size_t kMaxDimensionCount = 16;
-// Bounds the memory of `get_runs`, in which only the last number of a name stays folded.
-constexpr uint64_t kMaxExpandedRunCount = uint64_t{1} << 20;
 
 // A range list in brackets, and the text that follows it.
 struct Dimension {

@@ -12,6 +12,8 @@ namespace tgfs {
 
 // A longer sequence of digits is text, not a number.
 inline constexpr size_t kMaxDigitCount = 18;
+// Bounds the memory of NameSet::get_runs, in which only the last number of a name stays folded.
+inline constexpr uint64_t kMaxExpandedRunCount = uint64_t{1} << 20;
 
 inline constexpr auto kPowersOfTen = [] {
   std::array<uint64_t, kMaxDigitCount + 1> powers{1};

@@ -69,6 +69,12 @@ TEST(FoldNamesTest, PrintsAscendingRanges) {
   EXPECT_EQ(fold_names(expand_set("99999998-100000001")), "99999998-100000001");
 }
 
+TEST(FoldNamesTest, FoldsHostNamesThatEndInAConstantNumber) {
+  for (const char* text : {"a,node[1-12,15]-ib0,z1-ib0", "cn[001-128].site2.org", "10.0.[3-4].1"}) {
+    EXPECT_EQ(fold_names(expand_set(text)), text);
+  }
+}
+
 TEST(FoldNamesTest, EscapesNamesThatWouldBeMisread) {
   EXPECT_EQ(fold_names(Names{"all"}), "%61ll");
   EXPECT_EQ(fold_names(Names{"1-5"}), "1%2D5");
