@@ -8,7 +8,7 @@ export BUILD_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: all demo configure-tests build-tests test bench lint install dist clean
+.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
@@ -32,6 +32,10 @@ build-tests: configure-tests
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses=logical --maxprocesses=12 $(PYTEST_OPTIONS)
+
+# Runs each fuzz target for a few seconds under sanitizers. See docs/testing.md.
+fuzz:
+	scripts/fuzz
 
 # Runs the main benchmark. See docs/benchmarks.md for the others.
 bench: build-tests

@@ -8,6 +8,7 @@ endfunction()
 
 add_library(tgfs_fuzz_target OBJECT EXCLUDE_FROM_ALL fuzz_target.cpp)
 tgfs_add_fuzzer(filter_state tgfs_filter)
+tgfs_add_fuzzer(message tgfs_overlay)
 tgfs_add_fuzzer(name_set tgfs_sets)
 tgfs_add_fuzzer(path tgfs_path)
 tgfs_add_fuzzer(workload tgfs_simulated)

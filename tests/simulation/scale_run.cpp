@@ -1,5 +1,7 @@
 #include "scale_run.h"
 
+#include <malloc.h>
+
 #include "simulator/cluster.h"
 
 namespace tgfs::simulation {
@@ -106,6 +108,11 @@ class ScaleRun {
 
 }  // namespace
 
-RunResult run_at_scale(uint64_t seed, uint32_t node_count) { return ScaleRun(seed, node_count).run_phases(); }
+RunResult run_at_scale(uint64_t seed, uint32_t node_count) {
+  // With fast bins, glibc charges the front end for consolidating the memory that all other daemons have
+  // freed.
+  mallopt(M_MXFAST, 0);
+  return ScaleRun(seed, node_count).run_phases();
+}
 
 }  // namespace tgfs::simulation

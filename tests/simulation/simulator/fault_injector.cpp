@@ -19,6 +19,7 @@ FaultInjector::FaultInjector(Scheduler& scheduler, Cluster& cluster, History& hi
     if (scheduler.draw_percent(33)) return;
   }
   offer_daemon_faults(40, Role::kNode);
+  if (cluster.get_options().relay_count > 0) offer_fault(50, [this] { delay_requests(); });
   offer_fault(50, [this] { slow_down_process(); });
   offer_fault(50, [this] { replace_process(); });
   if (scheduler.draw_percent(40)) return;
@@ -67,6 +68,20 @@ void FaultInjector::crash_half_of_relays() {
   for (HostIndex host = 1; host < cluster_.get_node_host(0); ++host) {
     if (scheduler_.draw_percent(50)) crash_daemon(host);
   }
+}
+
+// Holds a relay's requests to a node, and then fails the relay, so that later requests overtake them.
+void FaultInjector::delay_requests() {
+  if (!cluster_.get_daemon(kFrontEndHost).is_alive()) return;
+  const HostIndex node = draw_host(Role::kNode);
+  const HostIndex parent = cluster_.get_parent_host(node);
+  if (cluster_.get_role(parent) != Role::kRelay) return;
+  const Duration duration = draw_fault_duration();
+  block_route(parent, node, duration);
+  record_impairment(node, duration);
+  DaemonProcess& relay = cluster_.get_daemon(parent);
+  scheduler_.schedule_after(duration / 4, [&relay] { relay.pause(); });
+  scheduler_.schedule_after(duration, [&relay] { relay.resume(); });
 }
 
 void FaultInjector::partition_network() {

@@ -24,6 +24,7 @@ class FaultInjector {
   void pause_daemon(HostIndex host);
   void isolate_host(HostIndex host);
   void crash_half_of_relays();
+  void delay_requests();
   void partition_network();
   void enable_message_faults();
   void slow_down_process();
