@@ -7,7 +7,7 @@ namespace {
 
 // Returns a row with the job's name, rank count and most frequent command line.
 std::string describe_job(client::Session& session, const std::string& job) {
-  auto file = session.open_file(fmt::format("jobs/{}/@all:format=json/cmdline", job));
+  auto file = session.open_file(fmt::format("jobs/{}/@all:format=json:timeout=2s/cmdline", job));
   const auto report = file.and_then(tools::read_report);
   const auto commands = report ? report->get_classes() : std::vector<tools::ContentClass>();
   if (commands.empty()) return fmt::format("\n  {}", job);

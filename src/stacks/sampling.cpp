@@ -52,7 +52,8 @@ void find_representatives(client::Session& session, const Options& options, Repo
   const std::string selection = options.format_selection(fmt::to_string(fmt::join(ranks, ",")));
   auto file = session.open_file(selection + ":format=json/status");
   const auto statuses = file.and_then(tools::read_report);
-  if (!statuses) return;
+  if (!statuses)
+    return print_diagnostic("cannot read the hosts and PIDs of the ranks: " + statuses.error().message);
 
   const RE2 host_pattern("(?m)^node: (.*)$");
   const RE2 pid_pattern("(?m)^pid: (\\d+)$");

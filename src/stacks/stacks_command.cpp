@@ -26,29 +26,38 @@ std::string render_report(const Report& report, const std::string& format) {
                               .has_color = is_terminal && std::getenv("NO_COLOR") == nullptr});
 }
 
-Result<ExitStatus> print_stacks(const std::string& session_directory, Options options) {
-  auto session = client::Session::connect(session_directory);
-  if (!session) return forward_error(session);
-  const auto job = select_job(*session, options.job);
-  if (!job) return forward_error(job);
-  options.job = *job;
-
+Result<ExitStatus> print_job(client::Session& session, const std::string& session_directory,
+                             const Options& options) {
   Result<Report> report;
-  const auto take_snapshot = [&] { report = sample_job(*session, options); };
+  const auto take_snapshot = [&] { report = sample_job(session, options); };
   Result<bool> is_control_complete = true;
   if (options.stops_job) {
-    is_control_complete = run_with_job_stopped(*session, session_directory, options, take_snapshot);
+    is_control_complete = run_with_job_stopped(session, session_directory, options, take_snapshot);
   } else {
     take_snapshot();
   }
   if (!is_control_complete) return forward_error(is_control_complete);
   if (!report) return forward_error(report);
 
-  if (options.format != "dot" && options.format != "folded") find_representatives(*session, options, *report);
+  if (options.format != "dot" && options.format != "folded") find_representatives(session, options, *report);
   if (options.format != "text") tools::print_problems(report->accounting.problems);
   return write_output(render_report(*report, options.format)).map([&] {
     return get_exit_status(report->is_complete() && *is_control_complete);
   });
+}
+
+Result<ExitStatus> print_stacks(const std::string& session_directory, Options options) {
+  auto session = client::Session::connect(session_directory);
+  if (!session) return forward_error(session);
+  // A job's exact name saves the listing, which reaches every node.
+  if (RE2::FullMatch(options.job, R"(\w[\w.-]*)")) {
+    auto status = print_job(*session, session_directory, options);
+    if (status || status.error().code != ENOENT) return status;
+  }
+  const auto job = select_job(*session, options.job);
+  if (!job) return forward_error(job);
+  options.job = *job;
+  return print_job(*session, session_directory, options);
 }
 
 bool is_session_absent(const std::string& session_directory) {
