@@ -92,7 +92,7 @@ void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callb
       {.operation_number = number,
        .body = OpenOperation{format_components(path), mode, path.options.where},
        .targets = context->targets,
-       .deadlines = coordinator.compute_deadlines(path.options.timeout),
+       .deadlines = coordinator.compute_deadlines(path.options.timeout - path.options.lookup_duration),
        .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
        .on_done = std::move(report_group)});
 }

@@ -38,6 +38,8 @@ struct GroupOptions {
   uint64_t max_bytes = uint64_t{64} << 20;
   ByteRange range;    // `offset`, `length` and `tail`.
   std::string where;  // Empty selects every member.
+  // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
+  Duration lookup_duration{};
 };
 
 inline constexpr Duration kMinTimeout = std::chrono::milliseconds(1);
