@@ -27,6 +27,16 @@ void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
   state.inodes.forget_lookups(id, 1);
 }
 
+void start_open(fuse_req_t request, const std::string& path, int flags,
+                std::function<void(OpenFilePointer)> reply) {
+  MountState& state = get_state(request);
+  const Duration lookup_duration =
+      state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, std::chrono::steady_clock::now());
+  state.file_system.open_file(path, flags,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, std::move(reply)),
+                              lookup_duration);
+}
+
 void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
   MountState& state = get_state(request);
   // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
@@ -35,8 +45,7 @@ void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
     const fuse_file_info opened = add_file(state, id, flags, std::move(file));
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, id, opened.fh);
   };
-  state.file_system.open_file(state.inodes.get_inode(id).path, flags,
-                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, reply));
+  start_open(request, state.inodes.get_inode(id).path, flags, reply);
 }
 
 void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
@@ -51,8 +60,7 @@ void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t
     remove_file(state, entry.ino, opened.fh);
     state.inodes.forget_lookups(entry.ino, 1);
   };
-  state.file_system.open_file(path, flags,
-                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, reply));
+  start_open(request, path, flags, reply);
 }
 
 void reply_chunks(fuse_req_t request, const Chunks& chunks) {

@@ -36,8 +36,16 @@ void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   }
   if (const auto attributes = state.file_system.predict_attributes(path))
     return reply_entry(request, path, {*attributes});
-  const auto reply = [request, path](const FileStatus& status) { reply_entry(request, path, status); };
-  state.file_system.stat_path(path, make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
+  const auto reply = make_callback<FileStatus>(
+      request, OnInterrupt::kFail,
+      [request, path](const FileStatus& status) { reply_entry(request, path, status); });
+  const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
+                                 thread = fuse_req_ctx(request)->pid,
+                                 start = std::chrono::steady_clock::now()](const Result<FileStatus>& status) {
+    if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
+    reply(status);
+  };
+  state.file_system.stat_path(path, record_and_reply);
 }
 
 void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {

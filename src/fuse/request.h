@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fuse/inode_table.h"
+#include "fuse/walk_timer.h"
 #include "namespace/file_system.h"
 
 namespace tgfs::fuse {
@@ -24,6 +25,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   FileSystem& file_system;
   fuse_session* session = nullptr;
   InodeTable inodes;
+  WalkTimer walk_timer;
   absl::flat_hash_map<uint64_t, FileHandle> files;
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;

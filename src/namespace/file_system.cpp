@@ -86,10 +86,13 @@ void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done
   });
 }
 
-void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done) {
+void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
+                           Duration lookup_duration) {
   if ((flags & O_EXCL) != 0) return on_done(make_error(EINVAL, "the flag O_EXCL is not supported"));
-  const Result<Route> route = route_path(path);
+  Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
+  // The nodes keep at least half of the timeout.
+  route->path.options.lookup_duration = std::min(lookup_duration, route->path.options.timeout / 2);
   route->subtree->open_file(route->path, flags, std::move(on_done));
 }
 

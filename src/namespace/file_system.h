@@ -28,8 +28,9 @@ class FileSystem {
   void stat_path(std::string_view path, Callback<FileStatus> on_done);
   // The names are path components: a leading `@` is doubled.
   void list_directory(std::string_view path, Callback<Listing> on_done);
-  // `flags` are those of open(2).
-  void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done);
+  // `flags` are those of open(2). The caller has already waited for `lookup_duration`.
+  void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
+                 Duration lookup_duration = {});
   Status make_directory(std::string_view path);
   Status remove_directory(std::string_view path);
 
