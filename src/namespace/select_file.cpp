@@ -15,11 +15,17 @@ class SelectFile final : public GeneratedFile {
   void write(uint64_t /*offset*/, std::string_view data, Callback<void> on_done) override {
     if (input_.size() + data.size() > kMaxSelectionBytes) {
       input_.clear();
-      return on_done(make_error(EFBIG, "a selection takes at most {} bytes", kMaxSelectionBytes));
+      status_ = make_error(EFBIG, "a selection takes at most {} bytes", kMaxSelectionBytes);
     }
+    if (!status_) return on_done(status_);
+    const bool is_continuation = !input_.empty();
     input_ += data;
     if (data.find('\n') == std::string_view::npos) return on_done({});
-    flush(std::move(on_done));
+    flush([this, self = shared_from_this(), is_continuation,
+           on_done = std::move(on_done)](const Status& status) {
+      if (is_continuation) status_ = status;
+      on_done(status);
+    });
   }
 
   void flush(Callback<void> on_done) override {
@@ -38,6 +44,9 @@ class SelectFile final : public GeneratedFile {
 
   std::shared_ptr<NamedGroup> group_;
   std::string input_;
+  // The error of a line that spanned writes is permanent. The kernel turns the failure of a split write's
+  // last part into a short count, and the client then resends only that part.
+  Status status_;
 };
 
 }  // namespace
