@@ -12,11 +12,11 @@ namespace {
 Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings) {
   const auto epoch = settings.session->increment_epoch();
   if (!epoch) return forward_error(epoch);
-  auto roster = settings.session->load_state(SessionState::kRoster);
+  auto roster = settings.session->load_state(SavedState::kRoster);
   if (!roster) return forward_error(roster);
   const auto save_roster = [&settings](std::string_view content) {
     if (settings.session->is_deleted()) return;  // Another session may have its path now.
-    const Status status = settings.session->save_state(SessionState::kRoster, content);
+    const Status status = settings.session->save_state(SavedState::kRoster, content);
     if (!status) write_log(settings.config.identity.name, status.error().message);
   };
   return FrontEndConfig{.epoch = *epoch,
@@ -30,10 +30,10 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
 Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& file_system,
                                                    const SessionDirectory& session,
                                                    const std::string& mount_point) {
-  const std::string previous_path = session.load_state(SessionState::kMountPoint).value_or("");
+  const std::string previous_path = session.load_state(SavedState::kMountPoint).value_or("");
   Status status = previous_path.empty() ? Status() : remove_dead_mount(previous_path);
   const std::string path = mount_point.empty() ? "" : std::filesystem::absolute(mount_point);
-  if (status) status = session.save_state(SessionState::kMountPoint, path);
+  if (status) status = session.save_state(SavedState::kMountPoint, path);
   if (!status) return forward_error(status);
   if (path.empty()) return nullptr;
   return create_fuse_mount(loop, file_system, path);
@@ -53,7 +53,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   const auto mount = mount_namespace(runtime.get_loop(), file_system, session, mount_point);
   if (!mount) return forward_error(mount);
   const DaemonIdentity& identity = runtime.get_config().identity;
-  if (Status status = session.save_state(SessionState::kAddress, identity.address); !status) return status;
+  if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
 
   startup.report_ready(identity.address);
   write_log(identity.name, fmt::format("tgfs {} listens on {}", TGFS_VERSION, identity.address));

@@ -64,7 +64,7 @@ class SettingsLoader {
 
   Status find_join_address() {
     const auto text =
-        settings_.session ? settings_.session->load_state(SessionState::kAddress) : options_.join_address;
+        settings_.session ? settings_.session->load_state(SavedState::kAddress) : options_.join_address;
     if (!text) return forward_error(text);
     if (text->empty()) {
       if (is_front_end()) return {};

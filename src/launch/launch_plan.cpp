@@ -36,7 +36,7 @@ void remove_plan(const SessionDirectory& session) {
 }
 
 bool has_saved_roster(const SessionDirectory& session) {
-  return !session.load_state(SessionState::kRoster).value_or("").empty();
+  return !session.load_state(SavedState::kRoster).value_or("").empty();
 }
 
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {

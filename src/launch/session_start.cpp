@@ -85,7 +85,7 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
   if (!plan.mount_point.empty()) summary += ", mounted on " + plan.mount_point;
   if (plan.kind == SessionKind::kFrontEndOnly) {
     summary += fmt::format("\naddress: {}\nkey_file: {}",
-                           session.load_state(SessionState::kAddress).value_or(""), session.get_key_path());
+                           session.load_state(SavedState::kAddress).value_or(""), session.get_key_path());
   }
   if (const Status written = write_output(summary + "\n"); !written) return forward_error(written);
   if (!failures.empty()) print_diagnostic("continuing without:" + format_messages(failures));

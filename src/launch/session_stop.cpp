@@ -95,7 +95,7 @@ Result<std::string> stop_session(const SessionDirectory& session, bool should_re
 }
 
 Status remove_stale_mount(const SessionDirectory& session) {
-  const std::string mount_point = session.load_state(SessionState::kMountPoint).value_or("");
+  const std::string mount_point = session.load_state(SavedState::kMountPoint).value_or("");
   return mount_point.empty() ? Status{} : remove_dead_mount(mount_point);
 }
 

@@ -95,7 +95,7 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   return SessionStatus{{{"status", topology->empty() ? "healthy" : "degraded"},
                         {"session", session->get_path()},
                         {"address", address},
-                        {"mount", session->load_state(SessionState::kMountPoint).value_or("")}},
+                        {"mount", session->load_state(SavedState::kMountPoint).value_or("")}},
                        *topology,
                        *counters};
 }

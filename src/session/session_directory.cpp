@@ -27,7 +27,7 @@ constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET
 
 std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
 
-std::string get_state_path(const std::string& directory, SessionState state) {
+std::string get_state_path(const std::string& directory, SavedState state) {
   constexpr std::array kFileNames = {"address", "epoch", "roster", "mount_point"};
   return fmt::format("{}/{}", directory, kFileNames.at(static_cast<size_t>(state)));
 }
@@ -111,31 +111,30 @@ std::optional<pid_t> SessionDirectory::find_front_end_pid() const {
   return lock.l_pid;
 }
 
-Result<std::string> SessionDirectory::load_state(SessionState state) const {
+Result<std::string> SessionDirectory::load_state(SavedState state) const {
   auto content = read_file(get_state_path(path_, state));
   if (!content && content.error().code == ENOENT) return std::string();
   return content;
 }
 
-Status SessionDirectory::save_state(SessionState state, std::string_view content) const {
+Status SessionDirectory::save_state(SavedState state, std::string_view content) const {
   return write_private_file(get_state_path(path_, state), content, IfExists::kReplace);
 }
 
 Result<uint64_t> SessionDirectory::increment_epoch() const {
-  const auto text = load_state(SessionState::kEpoch);
+  const auto text = load_state(SavedState::kEpoch);
   if (!text) return forward_error(text);
   uint64_t epoch = 0;
   if (!text->empty() && std::from_chars(text->data(), text->data() + text->size(), epoch).ec != std::errc()) {
-    return make_error(EINVAL, "{} does not hold a number", get_state_path(path_, SessionState::kEpoch));
+    return make_error(EINVAL, "{} does not hold a number", get_state_path(path_, SavedState::kEpoch));
   }
-  const Status status = save_state(SessionState::kEpoch, std::to_string(++epoch));
+  const Status status = save_state(SavedState::kEpoch, std::to_string(++epoch));
   if (!status) return forward_error(status);
   return epoch;
 }
 
 void SessionDirectory::clear_state() const {
-  for (const SessionState state :
-       {SessionState::kAddress, SessionState::kRoster, SessionState::kMountPoint}) {
+  for (const SavedState state : {SavedState::kAddress, SavedState::kRoster, SavedState::kMountPoint}) {
     unlink(get_state_path(path_, state).c_str());
   }
   unlink(get_key_path().c_str());

@@ -19,7 +19,7 @@ namespace tgfs {
 std::string resolve_session_path(const std::string& option);
 
 // The files that let a restarted front end continue its session.
-enum class SessionState : uint8_t {
+enum class SavedState : uint8_t {
   kAddress,     // The HOST:PORT that daemons join.
   kEpoch,       // The number of front ends that have started here.
   kRoster,      // FrontEndConfig::saved_roster.
@@ -53,9 +53,9 @@ class SessionDirectory {
   std::optional<pid_t> find_front_end_pid() const;
 
   // Returns an empty string if nothing is saved.
-  Result<std::string> load_state(SessionState state) const;
+  Result<std::string> load_state(SavedState state) const;
   // Replaces the file atomically.
-  Status save_state(SessionState state, std::string_view content) const;
+  Status save_state(SavedState state, std::string_view content) const;
   // Saves and returns the next epoch, starting at 1.
   Result<uint64_t> increment_epoch() const;
   // Removes the key and all state but the epoch, so that the next front end starts a new session. The front

@@ -49,10 +49,10 @@ TEST_F(SessionTest, RefusesMissingOrWorldWritableDirectory) {
 TEST_F(SessionTest, ClearingKeepsOnlyTheEpoch) {
   EXPECT_EQ(session_.increment_epoch(), 1U);
   ASSERT_TRUE(load_or_create_key(session_.get_key_path()));
-  ASSERT_TRUE(session_.save_state(SessionState::kRoster, "roster"));
-  EXPECT_EQ(session_.load_state(SessionState::kRoster), "roster");
+  ASSERT_TRUE(session_.save_state(SavedState::kRoster, "roster"));
+  EXPECT_EQ(session_.load_state(SavedState::kRoster), "roster");
   session_.clear_state();
-  EXPECT_EQ(session_.load_state(SessionState::kRoster), "");
+  EXPECT_EQ(session_.load_state(SavedState::kRoster), "");
   EXPECT_EQ(load_key(session_.get_key_path()).error().code, ENOENT);
   EXPECT_EQ(session_.increment_epoch(), 2U);
 }
