@@ -167,6 +167,10 @@ assert os.write(descriptor, b"step") == 4
 def test_mount_fails_after_a_front_end_crash_and_is_replaced(cluster):
     stacks = cluster.open_job_file("stack")
     cluster.kill_daemons(*cluster.get_daemons("front_end"))
+    # A request that arrives before the kernel has closed the dead process's descriptors is aborted.
+    with pytest.raises(OSError) as raised:
+        stacks.read_bytes()
+    assert raised.value.errno in (errno.ECONNABORTED, errno.ENOTCONN)
     for call in (stacks.read_bytes, lambda: cluster.open_job_file("stack")):
         with raises_errno(errno.ENOTCONN):
             call()
