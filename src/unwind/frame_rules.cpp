@@ -37,7 +37,8 @@ FrameRules make_frame_pointer_rules() {
     return Expression{{.atom = DW_OP_bregx, .number = kRbp, .number2 = offset}};
   };
   return {.frame_address = make_expression(16),
-          .saved_registers = {{kRbp, make_expression(0)}, {kRip, make_expression(8)}}};
+          .saved_registers = {{kRbp, make_expression(0)}, {kRip, make_expression(8)}},
+          .is_assumed = true};
 }
 
 Registers compute_caller_registers(const FrameRules& rules, const Registers& registers, Memory& memory) {

@@ -12,6 +12,7 @@ struct FrameRules {
   std::vector<std::pair<uint8_t, Expression>> saved_registers;  // Register numbers and their locations.
   bool is_outermost = false;                                    // The return address is undefined.
   bool is_signal_frame = false;
+  bool is_assumed = false;  // The code has no call frame information.
 };
 
 // Returns nothing if `frame_information` is null or does not cover `address`.

@@ -40,6 +40,16 @@ class FrameCollector {
   bool has_omitted_frames_ = false;
 };
 
+// Assembly code without call frame information, such as the end of glibc's `clone`, often has no frame
+// either. Returns its caller's registers if the top of the stack is a code address.
+std::optional<Registers> unwind_frameless_function(Registers registers, Memory& memory, CodeMap& code_map) {
+  const uint64_t stack_pointer = registers[kRsp].value_or(0);
+  registers[kRip] = memory.read_value<uint64_t>(stack_pointer);
+  if (!registers[kRip] || !code_map.find_code(*registers[kRip])) return std::nullopt;
+  registers[kRsp] = stack_pointer + sizeof(uint64_t);
+  return registers;
+}
+
 }  // namespace
 
 Stack unwind_stack(Registers registers, Memory& memory, CodeMap& code_map) {
@@ -54,7 +64,10 @@ Stack unwind_stack(Registers registers, Memory& memory, CodeMap& code_map) {
     collector.add_frame({*code, location});
     if (location->rules.is_outermost) return collector.build_stack(true);
 
-    const Registers caller = compute_caller_registers(location->rules, registers, memory);
+    Registers caller = compute_caller_registers(location->rules, registers, memory);
+    if (step == 0 && code->module && location->rules.is_assumed) {
+      caller = unwind_frameless_function(registers, memory, code_map).value_or(caller);
+    }
     is_return_address = !location->rules.is_signal_frame;
     // Only a signal frame can switch stacks. The innermost function may have popped its return address
     // (vfork).

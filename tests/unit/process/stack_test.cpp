@@ -81,6 +81,12 @@ TEST_F(StackTest, UnwindsThroughSignalFrameOnAlternateStack) {
               ContainsRegex("^_start\n.*\nraise_on_alternate_stack\n.*\\[signal frame\\]\nhandle_signal\n"));
 }
 
+TEST_F(StackTest, UnwindsAssemblyWithoutCallFrameInformation) {
+  const Target target = start_target("assembly");
+  EXPECT_THAT(read_until_suffix(target.get_path("stack"), "\nmain\nspin_in_assembly\n"),
+              StartsWith("_start\n"));
+}
+
 TEST_F(StackTest, KeepsEveryFrameOfDeepRecursion) {
   const std::string stack = read_spinning_stack(start_target("recurse 10000"));
   EXPECT_THAT(stack, StartsWith("_start\n"));

@@ -22,6 +22,11 @@ void report_ready(pid_t pid = getpid()) { dprintf(STDOUT_FILENO, "%d\n", pid); }
 
 extern "C" {
 
+// Has neither call frame information nor a frame.
+void spin_in_assembly();
+asm(".pushsection .text\nspin_in_assembly: jmp spin_in_assembly\n"
+    ".size spin_in_assembly, . - spin_in_assembly\n.popsection");
+
 [[gnu::noinline]] void spin_forever() {
   report_ready();
   while (is_running != 0) {
@@ -100,6 +105,10 @@ int main(int argument_count, char** arguments) {
   if (mode == "exit-main-thread") {
     std::thread(spin_forever).detach();
     pthread_exit(nullptr);
+  }
+  if (mode == "assembly") {
+    report_ready();
+    spin_in_assembly();
   }
   if (mode == "library") {
     void* function = dlsym(dlopen(arguments[2], RTLD_NOW), "call_from_library");
