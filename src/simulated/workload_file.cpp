@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
@@ -27,6 +28,15 @@ constexpr int64_t kMaxDelayMs = int64_t{24} * 3600 * 1000;
 struct SchemaError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
+
+// Accepts `8.0` and `1e6`, as far as a double holds integers exactly.
+bool is_int64(const Json& json) {
+  if (json.is_number_float()) {
+    const auto value = json.get<double>();
+    return std::trunc(value) == value && std::abs(value) < 0x1p53;
+  }
+  return json.is_number_unsigned() ? json.get<uint64_t>() <= INT64_MAX : json.is_number_integer();
+}
 
 // A JSON value with its location in the document. An accessor throws SchemaError if the value does not fit.
 class Value {
@@ -70,9 +80,7 @@ class Value {
   }
 
   int64_t get_integer(int64_t minimum = INT64_MIN, int64_t maximum = INT64_MAX) const {
-    const bool is_int64 =
-        json_->is_number_unsigned() ? json_->get<uint64_t>() <= INT64_MAX : json_->is_number_integer();
-    require_form(is_int64 && json_->get<int64_t>() >= minimum && json_->get<int64_t>() <= maximum,
+    require_form(is_int64(*json_) && json_->get<int64_t>() >= minimum && json_->get<int64_t>() <= maximum,
                  fmt::format("an integer from {} to {}", minimum, maximum));
     return json_->get<int64_t>();
   }
@@ -148,6 +156,7 @@ JobDescription parse_job(const Value& value, uint32_t node_count) {
   const Value name = value.get_member("name");
   job.name = name.get_string();
   if (const Status status = check_entry_name(job.name); !status) name.throw_error(status.error().message);
+  name.require_form(job.name.find('\n') == std::string::npos, "a name without a newline");
   job.rank_count = value.get_member("rank_count").get_integer(1, kMaxSimulatedRankCount);
   parse_placement(value.get_member("placement"), node_count, job);
   for (const Value& stack : value.get_member("stacks").get_items()) job.stacks.push_back(parse_stack(stack));

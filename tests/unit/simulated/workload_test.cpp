@@ -16,7 +16,7 @@ constexpr std::string_view kWorkload = R"({"node_count": 3, "initial_node_count"
   {"name": "a", "rank_count": 7, "placement": "block",
    "stacks": [{"ranks": "0-6/2", "frames": ["main", "even"]}, {"ranks": "1,3,5", "frames": ["odd_{rank}"]}],
    "fields": {"z": {"base": -5, "multiplier": -3, "modulus": 7},
-              "big": {"base": 0, "multiplier": 9223372036854775807, "modulus": 1000}},
+              "big": {"base": 0, "multiplier": 9223372036854775807, "modulus": 1e3}},
    "delays": [{"ranks": "4", "delay_ms": 250}]},
   {"name": "b", "rank_count": 5, "placement": "cyclic", "stacks": [{"ranks": "0-4", "frames": []}]},
   {"name": "c", "rank_count": 12, "placement": ["0-1,3-9", "2,10-11", ""],
