@@ -49,8 +49,9 @@ struct FilterFactory::State {
   };
 
   std::string plugin_directory;
+  PluginIsolation isolation;
   std::vector<CacheEntry> cache;  // Most recently used first.
-  std::map<std::string, std::shared_ptr<PluginProcess>> plugin_processes;
+  std::map<std::string, std::shared_ptr<PluginHost>> plugin_hosts;
 
   Result<std::shared_ptr<Filter>> load_plugin(const FilterSpec& spec) {
     if (plugin_directory.empty()) {
@@ -63,9 +64,9 @@ struct FilterFactory::State {
     if (::access(path.c_str(), R_OK) != 0) {
       return make_unknown_filter_error(spec.name, make_system_error(path).value().message);
     }
-    std::shared_ptr<PluginProcess>& process = plugin_processes[spec.name];
-    if (!process) process = std::make_shared<PluginProcess>(path);
-    return create_plugin_filter(process, spec);
+    std::shared_ptr<PluginHost>& host = plugin_hosts[spec.name];
+    if (!host) host = std::make_shared<PluginHost>(path, isolation);
+    return create_plugin_filter(host, spec);
   }
 
   Result<std::shared_ptr<Filter>> create_filter(const FilterSpec& spec) {
@@ -86,8 +87,8 @@ bool is_builtin_filter(std::string_view name) {
   return std::ranges::find(kBuiltinFilters, name, &BuiltinFilter::name) != kBuiltinFilters.end();
 }
 
-FilterFactory::FilterFactory(std::string plugin_directory)
-    : state_(std::make_unique<State>(State{std::move(plugin_directory)})) {}
+FilterFactory::FilterFactory(std::string plugin_directory, PluginIsolation isolation)
+    : state_(std::make_unique<State>(State{std::move(plugin_directory), isolation})) {}
 
 FilterFactory::~FilterFactory() = default;
 
@@ -105,7 +106,7 @@ Result<std::shared_ptr<Filter>> FilterFactory::get_filter(const FilterSpec& spec
 }
 
 void FilterFactory::stop_idle_plugins(TimePoint now) {
-  for (const auto& [name, process] : state_->plugin_processes) process->stop_if_idle(now);
+  for (const auto& [name, host] : state_->plugin_hosts) host->stop_if_idle(now);
 }
 
 }  // namespace tgfs

@@ -10,8 +10,8 @@ namespace {
 
 class PluginFilter final : public Filter {
  public:
-  PluginFilter(std::shared_ptr<PluginProcess> process, FilterSpec spec)
-      : process_(std::move(process)), spec_(std::move(spec)) {}
+  PluginFilter(std::shared_ptr<PluginHost> host, FilterSpec spec)
+      : host_(std::move(host)), spec_(std::move(spec)) {}
 
   Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
                                   std::vector<RetainedContent>& /*retained*/) override {
@@ -37,7 +37,7 @@ class PluginFilter final : public Filter {
   std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override;
 
   Result<PluginReply> send_request(PluginRequest::Body body) {
-    auto reply = process_->send_request({spec_, std::move(body)});
+    auto reply = host_->send_request({spec_, std::move(body)});
     if (!reply) return add_plugin_name(reply.error());
     return reply;
   }
@@ -47,7 +47,7 @@ class PluginFilter final : public Filter {
   }
 
  private:
-  std::shared_ptr<PluginProcess> process_;
+  std::shared_ptr<PluginHost> host_;
   FilterSpec spec_;
 };
 
@@ -129,9 +129,8 @@ std::unique_ptr<Collector> PluginFilter::create_collector(const MemberTable& mem
 
 }  // namespace
 
-Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginProcess> process,
-                                                     FilterSpec spec) {
-  auto filter = std::make_shared<PluginFilter>(std::move(process), std::move(spec));
+Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec) {
+  auto filter = std::make_shared<PluginFilter>(std::move(host), std::move(spec));
   const auto reply = filter->send_request(PluginCheckRequest{});
   if (!reply) return make_error(EINVAL, "{}", reply.error().message);
   return filter;

@@ -4,11 +4,11 @@
 #include <memory>
 
 #include "filter/filter.h"
-#include "filter/plugin_process.h"
+#include "filter/plugin_host.h"
 
 namespace tgfs {
 
 // Returns EINVAL if the plug-in does not load, or refuses the options of `spec`.
-Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginProcess> process, FilterSpec spec);
+Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec);
 
 }  // namespace tgfs

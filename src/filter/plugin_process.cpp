@@ -10,22 +10,28 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "filter/plugin_server.h"
+#include "filter/plugin_library.h"
 
 namespace tgfs {
 namespace {
 
-constexpr Duration kIdleTimeout = std::chrono::seconds(5);
 // For a plug-in that blocks SIGALRM or stops its process.
 constexpr timeval kSocketTimeout{3 * kPluginTimeout.count(), 0};
 
-// Returns whether a tenth of the host's PIDs are free. A large simulated cluster has too few for a lasting
-// plug-in process beside every daemon; see journal/plugin-isolation.md.
-bool has_spare_pids() {
-  static const long max_pid_count = std::atol(read_file("/proc/sys/kernel/pid_max").value_or("").c_str());
-  const std::string load = read_file("/proc/loadavg").value_or("");
-  const long task_count = std::atol(&load[load.find('/') + 1]);
-  return task_count <= max_pid_count - max_pid_count / 10;
+// Answers requests until the daemon closes `socket`. SIGALRM ends a plug-in that exceeds its time.
+void serve_plugin(const std::string& path, int socket) noexcept {
+  ::alarm(kPluginTimeout.count());
+  const PluginLibrary library(path);
+  ::alarm(0);
+  std::string buffer;
+  while (
+      const auto request =
+          receive_plugin_message(socket, buffer, buffer.max_size()).and_then(decode_value<PluginRequest>)) {
+    ::alarm(kPluginTimeout.count());
+    const PluginReply reply = library.handle_request(*request);
+    ::alarm(0);
+    if (!send_plugin_message(socket, encode_value(reply))) return;
+  }
 }
 
 // Runs after fork(2). glibc reinitializes the locks of malloc, stdio and the dynamic loader in the child, so
@@ -43,50 +49,45 @@ bool has_spare_pids() {
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  // If the plug-in calls exit(3), the daemon's static destructors must not run.
+  ::on_exit([](int status, void* /*argument*/) { ::_exit(status); }, nullptr);
   serve_plugin(path, kSocketDescriptor);
   ::_exit(EXIT_SUCCESS);
 }
 
-tl::unexpected<Error> explain_failure(const Error& transfer_error, int wait_status) {
-  if (transfer_error.code == EAGAIN || (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGALRM)) {
-    return make_error(ETIMEDOUT, "exceeded the time limit of {} s", kPluginTimeout.count());
-  }
-  if (transfer_error.code != EPIPE && transfer_error.code != ECONNRESET)
-    return tl::unexpected(transfer_error);
+}  // namespace
+
+tl::unexpected<Error> make_termination_error(int wait_status) {
   if (WIFEXITED(wait_status))
     return make_error(EOWNERDEAD, "exited with status {}", WEXITSTATUS(wait_status));
+  if (WTERMSIG(wait_status) == SIGALRM) {
+    return make_error(ETIMEDOUT, "exceeded the time limit of {} s", kPluginTimeout.count());
+  }
   return make_error(EOWNERDEAD, "crashed: {}", ::strsignal(WTERMSIG(wait_status)));
 }
 
-}  // namespace
+bool PluginProcess::is_running() const {
+  pollfd hangup{socket_.get()};
+  return socket_ && ::poll(&hangup, 1, 0) <= 0;
+}
 
 Result<PluginReply> PluginProcess::send_request(const PluginRequest& request) {
-  idle_since_.reset();
-  // A process that was killed while idle is replaced.
-  if (pollfd hangup{socket_.get()}; ::poll(&hangup, 1, 0) > 0) stop_process();
-  const bool should_keep_process = socket_ || has_spare_pids();
-  if (!socket_) {
-    if (const Status status = start_process(); !status) return forward_error(status);
-  }
   buffer_.clear();
   ByteWriter(buffer_).write(request);
   auto reply =
       send_plugin_message(socket_.get(), buffer_)
           .and_then([&] { return receive_plugin_message(socket_.get(), buffer_, 2 * kMaxPluginResultBytes); })
           .and_then(decode_value<PluginReply>);
-  if (!reply) return explain_failure(reply.error(), stop_process());
-  // After an error, the next request loads the file again, which its author may have rebuilt.
-  if (reply->error || !should_keep_process) stop_process();
-  if (reply->error) return tl::unexpected(*reply->error);
+  if (reply) return reply;
+  const int wait_status = stop_process();
+  const int code = reply.error().code;
+  if (code == EAGAIN) return make_termination_error(W_EXITCODE(0, SIGALRM));
+  if (code == EPIPE || code == ECONNRESET) return make_termination_error(wait_status);
   return reply;
 }
 
-void PluginProcess::stop_if_idle(TimePoint now) {
-  if (!idle_since_) idle_since_ = now;
-  if (now - *idle_since_ >= kIdleTimeout) stop_process();
-}
-
-Status PluginProcess::start_process() {
+Status PluginProcess::start_process(const std::string& path) {
+  stop_process();
   int descriptors[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors) != 0) {
     return make_system_error("cannot create a socket");
@@ -98,7 +99,7 @@ Status PluginProcess::start_process() {
   }
   pid_ = ::fork();
   if (pid_ < 0) return make_system_error("cannot start a process");
-  if (pid_ == 0) run_child(path_, child_socket.get());
+  if (pid_ == 0) run_child(path, child_socket.get());
   socket_ = std::move(parent_socket);
   return {};
 }

@@ -119,7 +119,7 @@ NodeResult describe_members(const Entries& members, OpenRecord record) {
 OperationRunner::OperationRunner(CallScheduler& scheduler, NodeTree tree, std::string plugin_directory)
     : scheduler_(scheduler),
       tree_(std::make_shared<const NodeTree>(std::move(tree))),
-      filters_(std::move(plugin_directory)) {}
+      filters_(std::move(plugin_directory), PluginIsolation::kProcessUnlessPidsAreScarce) {}
 
 void OperationRunner::run_operation(const OperationContext& context, LookupOperation operation,
                                     Completion on_done) {

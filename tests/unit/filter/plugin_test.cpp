@@ -38,6 +38,7 @@ TEST(Plugin, NamesEachFailure) {
       {"faulty:check_options=crash", "EINVAL: plug-in 'faulty': crashed"},
       {"faulty:map=crash", "EOWNERDEAD: plug-in 'faulty': crashed: Segmentation fault"},
       {"faulty:map=exit", "EOWNERDEAD: plug-in 'faulty': exited with status 7"},
+      {"faulty:map=library_exit", "exited with status 8"},
       {"faulty:map=hang", "ETIMEDOUT: plug-in 'faulty': exceeded the time limit of 1 s"},
       {"faulty:merge=error", "EDOM: plug-in 'faulty': injected error"},
       {"faulty:merge=oversize", "EMSGSIZE: plug-in 'faulty': merge wrote more than 1048576 bytes"},
@@ -70,6 +71,26 @@ TEST(Plugin, ProcessRestartsAfterACrashAndAfterIdling) {
   factory.stop_idle_plugins(TimePoint(std::chrono::minutes(1)));
   EXPECT_FALSE(has_child_process());
   EXPECT_TRUE(map_contents(*healthy, {{std::string(size_t{4} << 20, 'x')}}));
+}
+
+TEST(Plugin, FaultGuardRecoversRepeatedlyWithoutAChildProcess) {
+  FilterFactory factory(PLUGIN_DIRECTORY, PluginIsolation::kFaultGuard);
+  const auto healthy = factory.get_filter({"faulty", {}}).value();
+  const std::pair<std::string, std::string> cases[] = {{"crash", "Segmentation fault"},
+                                                       {"library_exit", "status 8"},
+                                                       {"abort", "Aborted"},
+                                                       {"hang", "time limit"},
+                                                       {"crash", "Segmentation fault"},
+                                                       {"library_exit", "status 8"},
+                                                       {"abort", "Aborted"}};
+  for (const auto& [fault, expected] : cases) {
+    const auto failed = map_contents(*factory.get_filter({"faulty", {{"map", fault}}}).value(), {kStacks});
+    ASSERT_FALSE(failed) << fault;
+    EXPECT_THAT(failed.error().message, HasSubstr(expected));
+    const LocalRead read = map_contents(*healthy, {kStacks}).value();
+    EXPECT_EQ(read.render_states(read.get_node_states(), Format::kJson).value(), "4");
+    EXPECT_FALSE(has_child_process());
+  }
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ static int inject_fault(tgfs_filter_call* call, const char* function) {
   static char filler[TGFS_FILTER_MAX_STATE_BYTES];
   if (has_fault(call, function, "crash")) raise(SIGSEGV);
   if (has_fault(call, function, "exit")) _exit(7);
+  if (has_fault(call, function, "library_exit")) exit(8);
+  if (has_fault(call, function, "abort")) abort();
   while (has_fault(call, function, "hang")) pause();
   for (int count = 0; count < 17 && has_fault(call, function, "oversize"); ++count) {
     call->write_bytes(call, filler, sizeof filler);

@@ -1,7 +1,6 @@
-#include "filter/plugin_server.h"
+#include "filter/plugin_library.h"
 
 #include <dlfcn.h>
-#include <unistd.h>
 
 #include <span>
 
@@ -13,8 +12,7 @@ namespace {
 
 tgfs_filter_bytes to_plugin_bytes(std::string_view bytes) { return {bytes.data(), bytes.size()}; }
 
-Result<const tgfs_filter*> load_plugin(const std::string& path) {
-  void* library = ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+Result<const tgfs_filter*> find_plugin(void* library) {
   const void* symbol = library != nullptr ? ::dlsym(library, "tgfs_filter_plugin") : nullptr;
   if (symbol == nullptr) return make_error(ELIBBAD, "{}", ::dlerror());
   const auto* plugin = static_cast<const tgfs_filter*>(symbol);
@@ -83,34 +81,19 @@ struct RequestHandler {
   }
 };
 
-PluginReply handle_request(const Result<const tgfs_filter*>& plugin, std::string_view message) {
-  if (!plugin) return {plugin.error()};
-  const auto request = decode_value<PluginRequest>(message);
-  if (!request) return {request.error()};
+}  // namespace
+
+PluginLibrary::PluginLibrary(const std::string& path)
+    : handle_(::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL), ::dlclose),
+      plugin_(find_plugin(handle_.get())) {}
+
+PluginReply PluginLibrary::handle_request(const PluginRequest& request) const {
+  if (!plugin_) return {plugin_.error()};
   PluginReply reply;
-  auto output = std::visit(RequestHandler{**plugin, request->spec, reply}, request->body);
+  auto output = std::visit(RequestHandler{**plugin_, request.spec, reply}, request.body);
   if (!output) return {output.error()};
   reply.output = std::move(*output);
   return reply;
-}
-
-template <typename Function>
-auto call_with_timeout(Function function) {
-  ::alarm(kPluginTimeout.count());
-  auto result = function();
-  ::alarm(0);
-  return result;
-}
-
-}  // namespace
-
-void serve_plugin(const std::string& path, int socket) noexcept {
-  const auto plugin = call_with_timeout([&] { return load_plugin(path); });
-  std::string buffer;
-  while (const auto message = receive_plugin_message(socket, buffer, buffer.max_size())) {
-    const PluginReply reply = call_with_timeout([&] { return handle_request(plugin, *message); });
-    if (!send_plugin_message(socket, encode_value(reply))) return;
-  }
 }
 
 }  // namespace tgfs
