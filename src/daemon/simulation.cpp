@@ -5,7 +5,7 @@
 
 #include "daemon/simulation_plan.h"
 #include "daemon/supervisor.h"
-#include "transport/tls_stream.h"
+#include "transport/tls_negotiation.h"
 
 namespace tgfs {
 namespace {

@@ -42,7 +42,7 @@ class LoopAcceptor final : public Acceptor {
         if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause_accepting();
         return;
       }
-      start_handshake(TlsStream(listener_.tls_context, std::move(socket), TlsSide::kServer));
+      start_handshake(TlsNegotiation(listener_.tls_context, std::move(socket), TlsSide::kServer));
     }
   }
 
@@ -53,10 +53,10 @@ class LoopAcceptor final : public Acceptor {
     retry_timer_->set_expiry(std::chrono::steady_clock::now() + kAcceptRetryDelay);
   }
 
-  void start_handshake(TlsStream stream) {
+  void start_handshake(TlsNegotiation negotiation) {
     const uint64_t number = ++connection_count_;
     anonymous_.try_emplace(
-        number, loop_, std::move(stream), listener_.config.timeout,
+        number, loop_, std::move(negotiation), listener_.config.timeout,
         [this, number](Result<TlsStream> result) { finish_handshake(number, std::move(result)); },
         [this, number] { mark_verified(number); });
     if (anonymous_.size() > listener_.config.max_anonymous_count) anonymous_.erase(anonymous_.begin());

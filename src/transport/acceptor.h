@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "transport/event_loop.h"
-#include "transport/tls_stream.h"
+#include "transport/tls_negotiation.h"
 
 namespace tgfs {
 

@@ -5,15 +5,15 @@
 #include <memory>
 
 #include "transport/event_loop.h"
-#include "transport/tls_stream.h"
+#include "transport/tls_negotiation.h"
 
 namespace tgfs {
 
 // Destruction cancels it. The callbacks run from the event loop, and may destroy it.
 class Handshake {
  public:
-  // `on_valid_hello` is optional, and runs when the handshake waits after TlsStream::has_valid_hello.
-  Handshake(EventLoop& loop, TlsStream stream, Duration timeout,
+  // `on_valid_hello` is optional, and runs when the handshake waits after TlsNegotiation::has_valid_hello.
+  Handshake(EventLoop& loop, TlsNegotiation negotiation, Duration timeout,
             std::function<void(Result<TlsStream>)> on_done, std::function<void()> on_valid_hello = {});
   Handshake(const Handshake&) = delete;
   Handshake& operator=(const Handshake&) = delete;
@@ -22,7 +22,7 @@ class Handshake {
   void continue_handshake();
   void finish_handshake(const Status& status);
 
-  TlsStream stream_;
+  TlsNegotiation negotiation_;
   std::function<void(Result<TlsStream>)> on_done_;
   std::function<void()> on_valid_hello_;
   std::unique_ptr<DescriptorWatch> watch_;

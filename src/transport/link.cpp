@@ -5,20 +5,9 @@
 #include <algorithm>
 
 namespace tgfs {
-namespace {
-
-// A link yields to the others after this much input.
-constexpr size_t kMaxRecordsPerEvent = 16;
-constexpr TimePoint kImmediately{};
-
-}  // namespace
 
 Link::Link(LinkId id, EventLoop& loop, size_t max_queued_bytes, LinkObserver& observer)
-    : id_(id),
-      loop_(loop),
-      max_queued_bytes_(max_queued_bytes),
-      observer_(observer),
-      timer_(loop.create_timer([this] { handle_timer(); })) {}
+    : id_(id), loop_(loop), max_queued_bytes_(max_queued_bytes), observer_(observer) {}
 
 void Link::attach_stream(TlsStream stream) {
   if (!is_open_) return;
@@ -26,7 +15,6 @@ void Link::attach_stream(TlsStream stream) {
   watch_ = loop_.watch_descriptor(stream_->get_descriptor(), [this](bool is_readable, bool is_writable) {
     handle_readiness(is_readable, is_writable);
   });
-  if (stream_->has_buffered_input()) timer_->set_expiry(kImmediately);
   flush_queue();
 }
 
@@ -37,8 +25,8 @@ void Link::send_message(std::string_view message) {
   if (queued_bytes_ > max_queued_bytes_) {
     return schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queued_bytes_)});
   }
-  // The header shares a record with the start of the message. The rest is sent without a copy.
-  std::array<char, kMaxRecordBytes> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  // The header shares a record with the start of the message.
+  std::array<char, kMaxPlaintextBytes> record;
   std::copy_n(encode_frame_header(message.size()).begin(), kFrameHeaderBytes, record.begin());
   const size_t copied_size = message.copy(&record[kFrameHeaderBytes], record.size() - kFrameHeaderBytes);
   send_bytes({record.data(), kFrameHeaderBytes + copied_size});
@@ -53,16 +41,15 @@ void Link::finish_output() {
 
 void Link::schedule_failure(Error error) {
   if (!is_open_) return;
-  is_open_ = false;
-  watch_.reset();
-  scheduled_error_ = std::move(error);
-  timer_->set_expiry(kImmediately);
+  close();
+  failure_timer_ = loop_.create_timer([this, cause = std::move(error)] { report_failure(cause); });
+  failure_timer_->set_expiry(TimePoint());
 }
 
 void Link::close() {
   is_open_ = false;
   watch_.reset();
-  timer_.reset();
+  failure_timer_.reset();
 }
 
 void Link::report_failure(const Error& error) {
@@ -76,23 +63,12 @@ void Link::handle_readiness(bool is_readable, bool is_writable) {
   if (is_readable) receive_messages();
 }
 
-void Link::handle_timer() {
-  const auto self = shared_from_this();
-  if (scheduled_error_) return report_failure(*scheduled_error_);
-  receive_messages();
-}
-
+// Reads once, so that a large message does not delay the other links.
 void Link::receive_messages() {
-  std::array<char, kMaxRecordBytes> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  for (size_t record_count = 0; record_count < kMaxRecordsPerEvent; ++record_count) {
-    const auto size = stream_->read(record);
-    if (!size) return report_failure(size.error());
-    if (*size == 0) return;
-    deliver_messages({record.data(), *size});
-    // After a whole frame the socket is most likely empty, and the watch reports it if not.
-    if (!is_open_ || (!decoder_.has_partial_frame() && !stream_->has_buffered_input())) return;
-  }
-  timer_->set_expiry(kImmediately);
+  TlsStream::ReadBuffer buffer;
+  const auto input = stream_->read(buffer);
+  if (!input) return report_failure(input.error());
+  deliver_messages(*input);
 }
 
 void Link::deliver_messages(std::string_view input) {

@@ -40,7 +40,6 @@ class Link : public std::enable_shared_from_this<Link> {
 
  private:
   void handle_readiness(bool is_readable, bool is_writable);
-  void handle_timer();
   void receive_messages();
   void deliver_messages(std::string_view input);
   // Returns the part of `data` that the socket did not take.
@@ -62,8 +61,7 @@ class Link : public std::enable_shared_from_this<Link> {
   size_t sent_prefix_bytes_ = 0;  // Of the queue's first element.
   size_t queued_bytes_ = 0;
   std::unique_ptr<DescriptorWatch> watch_;
-  std::unique_ptr<Timer> timer_;  // For a scheduled failure, or for input that is left in the stream.
-  std::optional<Error> scheduled_error_;
+  std::unique_ptr<Timer> failure_timer_;
 };
 
 }  // namespace tgfs

@@ -51,9 +51,10 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     auto socket = SocketAddress::parse(address).and_then(
         [this](const SocketAddress& peer) { return start_connection(peer, config_.listen_address); });
     if (socket) {
-      handshakes_.try_emplace(
-          id, loop_, TlsStream(tls_context_, std::move(*socket), TlsSide::kClient), config_.handshake.timeout,
-          [this, id](Result<TlsStream> stream) { finish_connecting(id, std::move(stream)); });
+      handshakes_.try_emplace(id, loop_, TlsNegotiation(tls_context_, std::move(*socket), TlsSide::kClient),
+                              config_.handshake.timeout, [this, id](Result<TlsStream> stream) {
+                                finish_connecting(id, std::move(stream));
+                              });
     } else {
       finish_connecting(id, forward_error(socket));
     }

@@ -1,102 +1,47 @@
 #include "transport/tls_stream.h"
 
-#include <openssl/err.h>
-#include <openssl/ssl.h>
 #include <sys/socket.h>
 
-#include <array>
-#include <new>
+#include <algorithm>
 
 namespace tgfs {
-namespace {
 
-tl::unexpected<Error> make_key_error() {
-  return make_error(EKEYREJECTED, "the peer has a different session key");
+Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
+  const size_t prefix_size = received_record_prefix_.copy(buffer.data(), buffer.size());
+  const ssize_t size = recv(socket_.get(), &buffer[prefix_size], buffer.size() - prefix_size, 0);
+  if (size > 0) return decrypt_records(std::span(buffer).first(prefix_size + size));
+  if (size == 0) return make_error(ECONNRESET, "connection closed by the peer");
+  if (errno != EAGAIN) return make_system_error("connection failed");
+  return std::string_view();
 }
 
-tl::unexpected<Error> make_version_error() {
-  return make_error(EPROTONOSUPPORT, "version mismatch: the peer does not run tgfs {}", TGFS_VERSION);
-}
-
-tl::unexpected<Error> convert_tls_error(unsigned long code) {  // NOLINT(google-runtime-int): OpenSSL's type.
-  switch (ERR_GET_REASON(code)) {
-    case SSL_R_BINDER_DOES_NOT_VERIFY:
-    case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:  // The alert for a bad binder depends on OpenSSL's version.
-    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
-    case SSL_R_CERTIFICATE_VERIFY_FAILED:
-      return make_key_error();
-    case SSL_R_NO_APPLICATION_PROTOCOL:
-    case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
-      return make_version_error();
-    default:
-      const char* reason = ERR_reason_error_string(code);
-      return make_error(EPROTO, "TLS error: {}", reason != nullptr ? reason : "unknown");
+Result<std::string_view> TlsStream::decrypt_records(std::span<char> input) {
+  char* const plaintext_begin = input.data();
+  char* plaintext_end = plaintext_begin;
+  while (input.size() >= kRecordHeaderBytes) {
+    const size_t record_size = decode_record_size(input);
+    if (record_size > kMaxRecordBytes)
+      return make_error(EPROTO, "a TLS record has {} bytes, more than {}", record_size, kMaxRecordBytes);
+    if (record_size > input.size()) break;
+    const auto plaintext = read_cipher_.decrypt_record(input.first(record_size));
+    if (!plaintext) return plaintext;
+    plaintext_end = std::copy(plaintext->begin(), plaintext->end(), plaintext_end);
+    input = input.subspan(record_size);
   }
+  received_record_prefix_.assign(input.data(), input.size());
+  return std::string_view(plaintext_begin, plaintext_end);
 }
-
-}  // namespace
-
-TlsStream::TlsStream(const TlsContext& context, FileDescriptor socket, TlsSide side)
-    : socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
-  if (!connection_ || SSL_set_fd(connection_.get(), socket_.get()) != 1) throw std::bad_alloc();
-  if (side == TlsSide::kServer) {
-    SSL_set_accept_state(connection_.get());
-    return;
-  }
-  SSL_set_connect_state(connection_.get());
-  // The trust store is empty, so a server that presents a certificate instead of the PSK is rejected.
-  SSL_set_verify(connection_.get(), SSL_VERIFY_PEER, nullptr);
-}
-
-Result<HandshakeState> TlsStream::continue_handshake() {
-  const int return_value = SSL_do_handshake(connection_.get());
-  if (return_value != 1) return get_retry_condition(return_value);
-  if (!has_valid_hello()) return make_key_error();
-  const unsigned char* protocol = nullptr;
-  unsigned protocol_size = 0;
-  SSL_get0_alpn_selected(connection_.get(), &protocol, &protocol_size);
-  if (protocol_size == 0) return make_version_error();
-  return HandshakeState::kComplete;
-}
-
-// OpenSSL treats an external PSK as a resumed session.
-bool TlsStream::has_valid_hello() const { return SSL_session_reused(connection_.get()) == 1; }
-
-Result<size_t> TlsStream::read(std::span<char> buffer) {
-  size_t size = 0;
-  if (SSL_read_ex(connection_.get(), buffer.data(), buffer.size(), &size) == 1) return size;
-  return get_retry_condition(0).map([](HandshakeState) { return size_t{0}; });
-}
-
-bool TlsStream::has_buffered_input() const { return SSL_has_pending(connection_.get()) == 1; }
 
 Result<size_t> TlsStream::write(std::string_view data) {
-  size_t size = 0;
-  if (SSL_write_ex(connection_.get(), data.data(), data.size(), &size) == 1) return size;
-  return get_retry_condition(0).map([](HandshakeState) { return size_t{0}; });
-}
-
-Result<HandshakeState> TlsStream::get_retry_condition(int return_value) const {
-  const int system_code = errno;
-  const int category = SSL_get_error(connection_.get(), return_value);
-  if (category == SSL_ERROR_WANT_READ) return HandshakeState::kNeedsRead;
-  if (category == SSL_ERROR_WANT_WRITE) return HandshakeState::kNeedsWrite;
-  const auto tls_code = ERR_get_error();
-  ERR_clear_error();  // SSL_get_error needs an empty queue before the next call on any connection.
-  if (category == SSL_ERROR_SSL) return convert_tls_error(tls_code);
-  if (category == SSL_ERROR_SYSCALL && system_code != 0) {
-    errno = system_code;
-    return make_system_error("connection failed");
-  }
-  return make_error(ECONNRESET, "connection closed by the peer");
-}
-
-void warm_up_tls(const TlsContext& context) {
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()) != 0) return;
-  TlsStream client(context, FileDescriptor(sockets[0]), TlsSide::kClient);
-  TlsStream server(context, FileDescriptor(sockets[1]), TlsSide::kServer);
-  for (TlsStream* stream : {&client, &server, &client, &server}) stream->continue_handshake();
+  data = data.substr(0, kMaxPlaintextBytes);
+  std::array<char, kMaxRecordBytes> buffer;
+  const auto record = unsent_record_suffix_.empty() ? write_cipher_.encrypt_record(data, buffer)
+                                                    : std::string_view(unsent_record_suffix_);
+  if (!record) return forward_error(record);
+  const ssize_t size = send(socket_.get(), record->data(), record->size(), MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) return make_system_error("connection failed");
+  unsent_record_suffix_ = record->substr(std::max<ssize_t>(size, 0));
+  return unsent_record_suffix_.empty() ? data.size() : 0;
 }
 
 }  // namespace tgfs

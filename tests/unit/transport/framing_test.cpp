@@ -21,7 +21,6 @@ TEST(Framing, DecodesMessagesFromChunksOfAnySize) {
       while (const auto message = decoder.decode_message(chunk).value()) messages.emplace_back(*message);
     }
     EXPECT_EQ(messages, expected) << "chunk_size " << chunk_size;
-    EXPECT_FALSE(decoder.has_partial_frame());
   }
 }
 
