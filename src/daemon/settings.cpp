@@ -47,6 +47,10 @@ class SettingsLoader {
     if (options_.plugin_directory.empty()) return {};
     std::error_code error;
     settings_.config.plugin_directory = std::filesystem::absolute(options_.plugin_directory, error);
+    // Another host may lack the directory: its members then fail only the reads that name a plug-in.
+    if (is_front_end() && !std::filesystem::is_directory(options_.plugin_directory, error) && !error) {
+      error = std::make_error_code(std::errc::not_a_directory);
+    }
     if (!error) return {};
     return make_error(error.value(), "--plugin-directory {}: {}", options_.plugin_directory, error.message());
   }

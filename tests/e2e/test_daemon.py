@@ -1,0 +1,198 @@
+"""`tgfsd` started by hand: readiness, keys, peers without the key, restarts and self-termination."""
+
+import contextlib
+import json
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+
+import psutil
+import pytest
+
+from tgfs_testing import TGFSD_PROGRAM, wait_until
+from tgfs_testing.processes import run_target
+
+TIMEOUT_S = 60
+SIMULATION = ("--simulate", 8, "--fan-out", 2)
+
+
+class DaemonProcess(subprocess.Popen):
+    def read_address(self):
+        line = self.stdout.readline()
+        assert line.startswith("ready "), self.stderr.read()
+        return line.split()[1]
+
+    def read_failure(self):
+        assert self.wait(TIMEOUT_S) == 1
+        return self.stderr.read()
+
+    def list_descendants(self):
+        return psutil.Process(self.pid).children(recursive=True)
+
+
+@pytest.fixture
+def start_daemon(session):
+    with contextlib.ExitStack() as stack:
+
+        def start(role, *arguments, stdin=""):
+            command = [TGFSD_PROGRAM, "--role", role, *map(str, arguments)]
+            pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+            process = stack.enter_context(DaemonProcess(command, env=session.environment, text=True, **pipes))
+            stack.callback(process.kill)
+            process.stdin.write(stdin)
+            process.stdin.close()
+            return process
+
+        yield start
+
+
+@pytest.fixture
+def front_end(start_daemon, session):
+    process = start_daemon("front_end")
+    process.address = process.read_address()
+    process.key_file = session.session_directory / "key"
+    process.join_options = ("--join", process.address, "--key-file", process.key_file)
+    return process
+
+
+def split_address(address):
+    host, port = address.rsplit(":", 1)
+    return host, int(port)
+
+
+def read_answering_nodes(session):
+    session.wait_until_healthy()
+    return json.loads(session.run("read", "nodes/@all:format=json/system/loadavg").stdout)["members"]["ok"]
+
+
+def test_daemons_started_by_hand_form_a_tree(session, start_daemon, front_end):
+    start_daemon("relay", "--name", "rack", *front_end.join_options).read_address()
+    options = ("--join", front_end.address, "--key-file", "-", "--parent", "rack")
+    start_daemon("node", "--name", "n1", *options, stdin=front_end.key_file.read_text()).read_address()
+    detached = start_daemon("node", "--name", "n2", "--parent", "rack", "--detach")
+    assert detached.wait(TIMEOUT_S) == 0
+    assert detached.stdout.read().startswith("ready 127.0.0.1:")
+    assert read_answering_nodes(session) == "n[1-2]"
+    assert {node.parent for node in session.get_daemons("node")} == {"rack"}
+
+
+def test_local_session_is_private(session, start_daemon, front_end):
+    start_daemon("simulation", *SIMULATION).read_address()
+    assert session.session_directory.stat().st_mode & 0o777 == 0o700
+    assert front_end.key_file.stat().st_mode & 0o777 == 0o600
+    for daemon in session.get_topology().values():
+        hosts = [connection.laddr.ip for connection in psutil.Process(daemon.pid).connections("tcp")]
+        assert {host.split(".")[0] for host in hosts} == {"127"}
+
+
+@pytest.mark.parametrize("role", [("node",), ("simulation", *SIMULATION)], ids=["node", "simulation"])
+@pytest.mark.parametrize(
+    ("content", "mode", "message"),
+    [
+        (None, 0, "No such file"),
+        ("ab" * 32, 0o600, "different session key"),
+        ("ab" * 32, 0o644, "mode 0644"),
+        ("secret", 0o600, "64 hexadecimal digits"),
+    ],
+    ids=["missing", "wrong", "public", "malformed"],
+)
+def test_bad_key_fails_without_retrying(session, start_daemon, front_end, role, content, mode, message):
+    key_file = session.directory / "other_key"
+    if content:
+        key_file.write_text(content)
+        key_file.chmod(mode)
+    options = ("--join", front_end.address, "--key-file", key_file, "--join-timeout", "1h", "--detach")
+    assert message in start_daemon(*role, *options).read_failure()
+    assert list(session.get_topology()) == ["front_end"]
+
+
+def test_unreachable_front_end_is_named(start_daemon, front_end):
+    front_end.terminate()
+    front_end.wait(TIMEOUT_S)
+    message = start_daemon("node", *front_end.join_options, "--join-timeout", "1s").read_failure()
+    assert front_end.address in message
+    assert "Connection refused" in message
+
+
+@pytest.mark.parametrize("role", ["front_end", "node"])
+def test_peer_without_the_key_gets_no_data(session, start_daemon, front_end, role):
+    node_address = start_daemon("node", "--name", "n1").read_address()
+    address = split_address(node_address if role == "node" else front_end.address)
+    with socket.create_connection(address, TIMEOUT_S) as connection:
+        connection.sendall(b"GET /")
+        assert connection.recv(1024)[:1] in (b"", b"\x15")  # At most a TLS alert.
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    with (
+        socket.create_connection(address, TIMEOUT_S) as connection,
+        pytest.raises(ssl.SSLError, match="alert"),
+    ):
+        context.wrap_socket(connection, server_hostname="localhost")
+    assert read_answering_nodes(session) == "n1"
+
+
+def test_stalled_handshakes_do_not_use_up_descriptors(session, start_daemon, front_end):
+    psutil.Process(front_end.pid).rlimit(psutil.RLIMIT_NOFILE, (400, 400))
+    with contextlib.ExitStack() as stack:
+        for _ in range(600):
+            stack.enter_context(socket.create_connection(split_address(front_end.address))).sendall(b"\x16")
+        start_daemon("node", "--name", "n1").read_address()
+        assert read_answering_nodes(session) == "n1"
+        assert psutil.Process(front_end.pid).num_fds() < 320
+
+
+def test_restarted_front_end_keeps_its_address_and_daemons(session, start_daemon, front_end):
+    start_daemon("node", "--name", "n1", *front_end.join_options).read_address()
+    session.wait_until_healthy()
+    assert f"PID {front_end.pid}" in start_daemon("front_end").read_failure()
+    front_end.terminate()
+    assert front_end.wait(TIMEOUT_S) == 0
+    assert start_daemon("front_end").read_address() == front_end.address
+    assert read_answering_nodes(session) == "n1"
+    assert json.loads(session.run("status", "--format", "json").stdout)["counters"]["epoch"] == 2
+
+
+@pytest.mark.parametrize("cause", ["signal", "deleted_session", "orphan_timeout"])
+def test_ending_node_resumes_stopped_processes(session, start_daemon, front_end, cause):
+    node = start_daemon("node", "--name", "n1", *front_end.join_options, "--orphan-timeout", "5s")
+    node.read_address()
+    wait_until(lambda: session.get_daemons("node"), "the node's join")
+    session.wait_until_healthy()
+    with run_target("sh", "-c", "echo; exec sleep 300") as target:
+        session.run("write", f"nodes/n1/proc/{target.pid}/ctl", stdin="stop\n")
+        wait_until(lambda: target.status() == psutil.STATUS_STOPPED, "the stop")
+        if cause == "deleted_session":
+            shutil.rmtree(session.session_directory)
+        else:
+            (node if cause == "signal" else front_end).terminate()
+        assert node.wait(TIMEOUT_S) == (1 if cause == "orphan_timeout" else 0)
+        assert target.status() != psutil.STATUS_STOPPED
+
+
+def test_daemons_without_a_front_end_end_with_their_directory(session, start_daemon, front_end):
+    daemons = [start_daemon("node"), start_daemon("simulation", *SIMULATION)]
+    for daemon in daemons:
+        daemon.read_address()
+    descendants = daemons[1].list_descendants()
+    front_end.kill()
+    front_end.wait(TIMEOUT_S)
+    shutil.rmtree(session.session_directory)
+    assert [daemon.wait(TIMEOUT_S) for daemon in daemons] == [0, 0]
+    assert not any(process.is_running() for process in descendants)
+
+
+@pytest.mark.usefixtures("front_end")
+@pytest.mark.parametrize("node_count", [8, 1100])
+def test_simulation_reaps_its_daemons_and_ends_them(start_daemon, node_count):
+    simulation = start_daemon("simulation", "--simulate", node_count)
+    simulation.read_address()
+    descendants = simulation.list_descendants()
+    assert len(descendants) >= node_count
+    assert {process.num_threads() for process in descendants} == {1}
+    descendants[-1].kill()
+    wait_until(lambda: not descendants[-1].is_running(), "the reaping of a killed daemon")
+    descendants[0].suspend()
+    simulation.send_signal(signal.SIGINT)
+    assert simulation.wait(TIMEOUT_S) == 0
+    assert not any(process.is_running() for process in descendants)
