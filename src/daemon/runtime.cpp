@@ -30,6 +30,7 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
   session_ = settings.session ? &*settings.session : nullptr;
 
   TransportConfig transport = {.listen_address = settings.listen_address,
+                               .worker_limits = settings.worker_limits,
                                .on_connect_result = std::move(on_connect_result)};
   if (settings.config.identity.role == Role::kFrontEnd)
     transport.handshake.accept_thread_count = kFrontEndAcceptThreadCount;

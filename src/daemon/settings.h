@@ -10,6 +10,7 @@
 #include "session/session_directory.h"
 #include "transport/socket_address.h"
 #include "transport/tls_context.h"
+#include "transport/worker_pool.h"
 
 namespace tgfs {
 
@@ -17,6 +18,7 @@ struct DaemonSettings {
   DaemonConfig config;  // Its identity has no PID, address or incarnation yet.
   SocketAddress listen_address;
   Duration join_timeout{};
+  WorkerPoolLimits worker_limits;
   std::shared_ptr<const TlsContext> tls_context;
   std::optional<SessionDirectory> session;    // The daemon ends when this is deleted.
   std::shared_ptr<SessionLock> session_lock;  // Only for the front end.

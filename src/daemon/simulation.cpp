@@ -37,6 +37,8 @@ struct Simulation {
     own_settings.config.identity.preferred_parent = daemon.preferred_parent;
     own_settings.listen_address = choose_listen_address(settings.listen_address, daemon);
     own_settings.session.reset();  // The first supervisor checks it.
+    // An idle thread in each of thousands of node servers would use up this machine's PIDs.
+    own_settings.worker_limits.idle_timeout = {};
     if (daemon.role == Role::kRelay) run_relay(own_settings, on_readiness);
     run_node_server(own_settings, *create_simulated_provider(workload, daemon.node_index), files,
                     on_readiness);

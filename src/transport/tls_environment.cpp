@@ -72,7 +72,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
-    if (!workers_) workers_.emplace(loop_);
+    if (!workers_) workers_.emplace(loop_, config_.worker_limits);
     workers_->submit_job(std::move(work), [this, callback = std::move(on_done)] {
       if (machine_ != nullptr) callback();
     });

@@ -7,12 +7,14 @@
 #include "common/environment.h"
 #include "transport/acceptor.h"
 #include "transport/socket_address.h"
+#include "transport/worker_pool.h"
 
 namespace tgfs {
 
 struct TransportConfig {
   SocketAddress listen_address;
   HandshakeConfig handshake;
+  WorkerPoolLimits worker_limits;
   // A message that finds more than this in its link's send queue closes the link with ENOBUFS.
   size_t max_queued_bytes = kMaxMessageBytes;
   // How long request_exit waits for the peers to take the remaining messages.
