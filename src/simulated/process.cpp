@@ -6,15 +6,10 @@
 #include <csignal>
 #include <iterator>
 
+#include "common/lines.h"
+
 namespace tgfs {
 namespace {
-
-// Removes the first line of `text` with its newline, and returns it without.
-std::string_view take_line(std::string_view& text) {
-  const std::string_view line = text.substr(0, text.find('\n'));
-  text.remove_prefix(line.size() + 1);
-  return line;
-}
 
 void append_steps(std::string& history, uint64_t step_count) {
   for (uint64_t index = 0; index < step_count; ++index) history += "step\n";

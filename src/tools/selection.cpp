@@ -50,15 +50,16 @@ std::string escape_literal_path(const std::string& path) {
 
 Result<std::string> build_export_path(const Selection& selection, std::string_view tree,
                                       const std::string& file, std::string_view options) {
-  if (!is_group_path(file)) {
+  const std::vector<std::string> parts = absl::StrSplit(file, absl::MaxSplits('/', 3));
+  const bool is_node_file = parts.size() == 4 && parts[0] == "nodes" && parts[2] == "files";
+  if (!is_node_file && !is_group_path(file)) {
     return fmt::format("{}/{}/{}", selection.format_nodes(options), tree, escape_literal_path(file));
   }
-  const std::vector<std::string> parts = absl::StrSplit(file, absl::MaxSplits('/', 3));
-  if (parts.size() < 4 || parts[0] != "nodes" || parts[2] != "files" ||
-      find_selector_end("/" + parts[3]) != std::string::npos) {
+  if (!is_node_file || find_selector_end("/" + parts[3]) != std::string::npos) {
     return make_error(EINVAL, "expected EXPORT/PATH or nodes/@SET/files/EXPORT/PATH, got {:?}", file);
   }
-  return add_options(selection, fmt::format("nodes/{}/{}/{}", parts[1], tree, parts[3]), options);
+  const std::string selector = parts[1].starts_with('@') ? parts[1] : "@" + parts[1];
+  return add_options(selection, fmt::format("nodes/{}/{}/{}", selector, tree, parts[3]), options);
 }
 
 Result<client::File> open_group(client::Session& session, const std::string& path, const std::string& file,

@@ -1,9 +1,10 @@
 #include "tools/unified_diff.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <dtl/dtl.hpp>
 #include <span>
-#include <unordered_set>
 
 #include "tools/display.h"
 
@@ -19,7 +20,8 @@ struct Edit {
 };
 
 Lines select_shared_lines(LineSpan lines, LineSpan other_lines) {
-  const std::unordered_set<std::string_view> others(other_lines.begin(), other_lines.end());
+  const absl::flat_hash_set<std::string_view, std::hash<std::string_view>> others(other_lines.begin(),
+                                                                                  other_lines.end());
   Lines shared;
   std::ranges::copy_if(lines, std::back_inserter(shared),
                        [&](std::string_view line) { return others.contains(line); });

@@ -52,6 +52,7 @@ def test_grep_folds_lines_and_names_nodes_without_the_file(cluster, directories)
     assert (process.returncode, process.stderr) == (3, "tgfs: sim7: no such file or directory (ENOENT)\n")
     assert cluster.run("grep", "-vc", "ok", "views/debug/log/@all").stdout == "14\n"
     assert cluster.run("grep", "-l", "sim[3-5]", "ro/log", "-w", "sim[0-4]").stdout == "sim[3-4]\n"
+    assert cluster.run("grep", "ok", "nodes/sim1/files/ro/log").stdout == "sim1: ok\n"
     assert "ro, rw" in cluster.run("grep", "ok", "/var/log/syslog", check=False).stderr
     assert "missing )" in cluster.run("grep", "(", "ro/log", check=False).stderr
 
