@@ -1,0 +1,72 @@
+# The cost of one message in a daemon
+
+## Problem
+
+A read wakes every node server once, with cold caches. The first version already made the fewest system calls
+that an event loop can (`epoll_wait`, one read and one write, by `strace`), yet a read took 68 us of CPU in a
+node server and 36 us a child in its relay. At 16,000 nodes on 32 cores that alone is 52 ms.
+
+## Method
+
+Two clusters of 1,024 nodes ran side by side, one with the change, and took turns at 15 reads for 6 to 10
+rounds. The figure is CPU time a read, from `/proc/PID/schedstat`. The machine (32 virtual cores, AMD EPYC) ran
+other work throughout, so latencies varied by a factor of two, while paired CPU times repeated within about 2%.
+It has no hardware counters. A cell with several values has one for each pair of clusters.
+
+## Each change by itself
+
+| change | node server | relay | kept |
+| --- | --- | --- | --- |
+| No encryption at all, as a bound | -17%, -16% | -22%, -24% | |
+| **Records protected outside libssl** | **-13%, -13%, -10%** | **-22%, -20%, -19%** | yes |
+| ChaCha20-Poly1305 instead of AES-128-GCM | -2% | +1% | no |
+| libssl without read-ahead (two reads a record) | -2% | -2% | |
+| `SSL_MODE_RELEASE_BUFFERS` | +7% | +1% | no |
+| `poll` instead of `epoll` | +2% | +1% | no |
+| Reno instead of BBR | -1%, -1%, -2% | +1%, 0%, -4% | no |
+| Not position-independent, `-z now` | 0%, +1%, -2% | -1%, +1%, -1% | no: loses ASLR |
+| glibc linked statically too | -3% | -2% | no: `dlopen` and name lookup then need the build's glibc |
+| LTO | 0%, 0%, +2% | +2%, -3%, +1% | no |
+| The 600 hottest functions ordered first (gold) | -1%, -1%, -1% | 0%, +1%, 0% | no |
+| Text on huge pages (`MADV_COLLAPSE`) | -9% | -2% | no: 6 MB resident, cheap only where daemons share a machine |
+| The heap's free chunks filled before `fork` | 0% | -1% | no |
+| `malloc` without its thread cache | -3%, -2%, +2% | 0%, +1%, +2% | no |
+| `SCHED_BATCH` | -4% | -9% | no: see below |
+
+`--gc-sections` and static libraries other than glibc were on throughout, and were not measured separately.
+
+**The wrong guess** was that the number of touched pages decides the cost. A read touched 26 heap pages;
+filling the free chunks made that 19 and changed nothing, and neither did any layout of the code. The evidence
+against it came from the relay, where libssl cost 8 us a child although its code is hot there. That leaves
+dependent cache misses on each link's state: the `SSL` object, its BIO, two buffers and two cipher contexts.
+
+## Records outside libssl
+
+libssl does the handshake and is then freed. A link keeps two keys, two initialization vectors and two sequence
+numbers, 80 bytes, and all links share one cipher context that gets a new key for each record. The bytes on
+the wire are still TLS 1.3, and `tests/unit/transport/tls_stream_test.cpp` exchanges them with libssl in both
+directions. The price is about 150 lines of security-relevant code, with no support for KeyUpdate, which no tgfs
+daemon sends. Kernel TLS makes the same split, but this kernel does not offer it, and a cluster's need not.
+
+`alternatives/libssl-records.patch` goes back to `SSL_read` and `SSL_write`.
+
+## Scheduling policy
+
+`SCHED_BATCH` keeps a woken child from preempting its parent in the middle of the fan-out. The policy was switched
+in a running cluster, three times in turn:
+
+| | normal | batch | normal with a 100 us slice |
+| --- | --- | --- | --- |
+| 16,000 nodes on one machine, read p50 | 76.7 ms | 69.5 ms (nodes only: 68.5; relays only: 72.2) | not run |
+| 4 nodes, each on a core with a spinning process, p50 / p99 | 1.4 / 6.4 ms | 3.6 / 9.2 ms | 1.6 / 7.8 ms |
+
+The second row is the real case, a hung job, so the policy stays as inherited. The gain in the first exists only
+because the daemons share a machine.
+
+## What remains
+
+A node server takes 56 us at 2,048 nodes and 63-65 us at 16,000: 45% in the kernel, 5% in OpenSSL, 5% in digests,
+and 9% in the first two user functions after the wakeup. A relay takes 27-29 us a child, 74% of it in the kernel.
+
+An idle simulated node server has 0.32 MB PSS and uses 0.006% of a core. A node server that shares its program
+with no other process but a front end has 4.0 MB PSS, of which 1.1 MB is anonymous and the rest is clean file pages.
