@@ -1,0 +1,1 @@
+"""Records what concurrent clients send and receive, and checks it against docs/guarantees.md."""

@@ -1,0 +1,46 @@
+"""Checks of each call's duration and error."""
+
+from collections.abc import Iterator
+
+from tgfs_history.events import Event, Fault, History, Violation
+
+
+def _compute_overlap(faults: list[Fault], kind: str, start: float, end: float) -> float:
+    """Return for how long the front end had a fault of `kind` between `start` and `end`."""
+    matching = (fault for fault in faults if (fault.role, fault.kind) == ("front_end", kind))
+    return sum(max(0, min(end, fault.end) - max(start, fault.start)) for fault in matching)
+
+
+def check_deadlines(history: History, tolerance_s: float) -> Iterator[Violation]:
+    """The front end enforces deadlines, so the time for which it was paused does not count."""
+    for event in history.events:
+        excess_s = event.end - event.start - event.timeout_s - tolerance_s
+        if event.timeout_s and excess_s > _compute_overlap(history.faults, "pause", event.start, event.end):
+            yield Violation("promise 5", f"{event}: returned after {event.end - event.start:.3f} s")
+
+
+def _is_documented_error(event: Event) -> bool:
+    if event.kind == "write":
+        return event.error == "EIO" and bool(event.report)
+    if event.kind == "open" and event.path.startswith("groups/") and event.error == "ENOENT":
+        return True  # The group is not selected yet, is removed, or has none of the ranks.
+    return event.kind in ("open", "select") and event.error == "EHOSTUNREACH"
+
+
+def check_errors(history: History) -> Iterator[Violation]:
+    """Only a front-end crash since the client connected turns a result into an error."""
+    connection_times: dict[int, float] = {}
+    for event in history.events:
+        if event.kind == "connect":
+            connection_times[event.client] = event.start
+        if not event.error or _is_documented_error(event):
+            continue
+        if not _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
+            yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")
+
+
+def check_completeness(history: History) -> Iterator[Violation]:
+    for event in history.events:
+        if event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
+            cause = event.message or event.report["errors"] or f"missing {event.report['missing_nodes']}"
+            yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")

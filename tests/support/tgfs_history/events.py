@@ -1,0 +1,86 @@
+"""The records of a history, and their files. Times are seconds of CLOCK_MONOTONIC."""
+
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tgfs_testing import Json
+
+FAULTS_FILE_NAME = "faults.json"
+SIGNAL_COUNTS_FILE_NAME = "signal_counts.json"
+
+
+@dataclass
+class Event:
+    """One call of one client.
+
+    `kind` is connect, manage (mkdir, rmdir, listing or close), select, open, read or write.
+    `report` is the JSON result. In a read of `history`, each `content` is replaced by the identifier of a
+    list of marks, and `new_contents` defines each new identifier as (that of a prefix, the further marks).
+    """
+
+    kind: str
+    client: int
+    start: float = 0
+    end: float = 0
+    timeout_s: float = 0
+    group: str = ""  # The descriptors of a named group share it.
+    descriptor: str = ""
+    path: str = ""
+    selection: str = ""  # A range list; empty for `@all` in a named group.
+    quorum: int = 0
+    command: str = ""
+    error: str = ""  # The name of the errno value.
+    message: str = ""
+    members: str = ""  # The `members` file after a select.
+    report: Json = field(default_factory=dict)
+    new_contents: dict[str, tuple[str, list[str]]] = field(default_factory=dict)
+
+    def __str__(self) -> str:
+        call = " ".join(filter(None, (self.kind, self.path[:120], self.command)))
+        return f"client {self.client}, start {self.start:.6f}: {call}"
+
+    def format_json(self) -> str:
+        values = {name: value for name, value in vars(self).items() if value or name == "client"}
+        return json.dumps(values, separators=(",", ":"))
+
+
+@dataclass
+class Fault:
+    """`kind` is kill, pause or cut. `end` is the time at which the restart, resume or repair returned."""
+
+    kind: str
+    role: str
+    target: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    message: str
+
+
+@dataclass
+class History:
+    """`signal_counts[RANK][COMMAND]` is how many signals of that command a real process received."""
+
+    events: list[Event]
+    faults: list[Fault] = field(default_factory=list)
+    signal_counts: list[dict[str, int]] = field(default_factory=list)
+
+
+def load_history(directory: Path) -> History:
+    """Return the history in `directory`, with the events in the order of their starts."""
+    history = History([])
+    for path in directory.glob("client*.jsonl.gz"):
+        with gzip.open(path, "rt") as lines:
+            history.events += (Event(**json.loads(line)) for line in lines)
+    history.events.sort(key=lambda event: event.start)
+    if (path := directory / FAULTS_FILE_NAME).exists():
+        history.faults = [Fault(**values) for values in json.loads(path.read_text())]
+    if (path := directory / SIGNAL_COUNTS_FILE_NAME).exists():
+        history.signal_counts = json.loads(path.read_text())
+    return history

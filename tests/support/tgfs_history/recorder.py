@@ -1,0 +1,55 @@
+"""Runs the clients, each in its own process so that none delays another's time measurements."""
+
+import contextlib
+import gzip
+import json
+import multiprocessing
+import random
+import secrets
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+
+from tgfs_history.client import Client
+from tgfs_history.interfaces import LibraryInterface
+from tgfs_history.options import Job, RecorderOptions
+from tgfs_history.rank_sets import count_ranks
+from tgfs_testing import Json
+
+
+def read_rank_sum(options: RecorderOptions) -> Json:
+    path = f"jobs/{options.job}/@all:format=json:filter=sum:field=rank/status"
+    with LibraryInterface(options.session) as session:
+        report: Json = json.loads(session.read_bytes(path))
+    return report
+
+
+def _describe_job(options: RecorderOptions) -> Job:
+    report = read_rank_sum(options)
+    rank_count = report["member_count"] + count_ranks(report["missing_members"])
+    generator = random.Random(options.seed)
+    bounds = [sorted(generator.choices(range(rank_count), k=2)) for _ in range(4)]
+    first, last = bounds.pop()
+    selections = [
+        f"{first}-{min(last, first + 200)}/3",
+        str(last),
+        *(f"{low}-{high}" for low, high in bounds),
+    ]
+    return Job(f"h{secrets.token_hex(2)}", rank_count, selections)
+
+
+def _run_client(index: int, options: RecorderOptions, job: Job) -> None:
+    with gzip.open(options.output_directory / f"client{index}.jsonl.gz", "xt", compresslevel=3) as output:
+        Client(index, options, job, output).run_until(time.monotonic() + options.duration_s)
+
+
+@contextlib.contextmanager
+def run_clients(options: RecorderOptions) -> Iterator[Callable[[], bool]]:
+    """Start the clients, yield a function that says whether any still runs, and wait for them."""
+    job = _describe_job(options)
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    with ProcessPoolExecutor(options.client_count, multiprocessing.get_context("spawn")) as executor:
+        clients = [executor.submit(_run_client, index, options, job) for index in range(options.client_count)]
+        yield lambda: not all(client.done() for client in clients)
+        for client in clients:
+            client.result()
