@@ -11,7 +11,7 @@ namespace tgfs {
 // Where plug-ins run. journal/plugin-isolation.md compares the options.
 enum class PluginIsolation : uint8_t {
   kProcess,  // In a child process.
-  // In the daemon, under signal handlers. This needs no PID and halves the time of a read, but does not
+  // In the daemon, under signal handlers. This needs no PID and is faster, but does not
   // contain memory corruption, so use it only where a child process is not possible.
   kFaultGuard,
   // For node servers: those of a large simulated cluster cannot each have a child within kernel.pid_max.

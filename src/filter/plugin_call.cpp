@@ -94,7 +94,7 @@ void PluginCall::append_formatted(tgfs_filter_call* call, const char* format, ..
   char* text = nullptr;
   const int size = ::vasprintf(&text, format, arguments);
   va_end(arguments);
-  if (size < 0) std::abort();  // Ends only the plug-in process.
+  if (size < 0) std::abort();  // Reported as a crash of the plug-in.
   get_call(call).append_output({text, static_cast<size_t>(size)});
   std::free(text);
 }
