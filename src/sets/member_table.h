@@ -19,7 +19,7 @@ struct MemberId {
   NodeId node = 0;
   uint32_t index = 0;
 
-  auto operator<=>(const MemberId&) const = default;
+  auto operator<=>(const MemberId&) const = default;  // NOLINT(modernize-use-nullptr)
   TGFS_FIELDS(node, index)
 };
 
