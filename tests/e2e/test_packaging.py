@@ -42,14 +42,22 @@ def install_debian_package(directory):
 
 
 def build_clients(prefix):
-    """Return the commands of clients that use the CMake package, the pkg-config file and the Python package."""
-    run_command("cmake", "-S", CLIENT_DIRECTORY, "-B", "client", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    """Return the commands of clients that use the CMake package, pkg-config and the Python package."""
+    run_command(
+        "cmake", "-S", CLIENT_DIRECTORY, "-B", "client", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}"
+    )
     run_command("cmake", "--build", "client")
     [config_directory] = prefix.glob("**/pkgconfig")
-    flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", "tgfs", PKG_CONFIG_PATH=config_directory))
+    flags = shlex.split(
+        run_command("pkg-config", "--cflags", "--libs", "tgfs", PKG_CONFIG_PATH=config_directory)
+    )
     run_command("cc", CLIENT_DIRECTORY / "read_group.c", *flags, f"-Wl,-rpath,{config_directory.parent}")
     script = "import sys, tgfs; sys.stdout.buffer.write(tgfs.Session().read_bytes(sys.argv[1]))"
-    return [["client/read_group"], ["./a.out"], ["env", f"PYTHONPATH={prefix}/lib/python3/dist-packages", "python3", "-c", script]]
+    return [
+        ["client/read_group"],
+        ["./a.out"],
+        ["env", f"PYTHONPATH={prefix}/lib/python3/dist-packages", "python3", "-c", script],
+    ]
 
 
 @pytest.mark.parametrize("install", [install_with_cmake, install_tarball, install_debian_package])
@@ -90,7 +98,9 @@ def test_bash_completes_commands_options_and_paths(start_cluster):
         script = """source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1))
             _tgfs_complete tgfs "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[*]}" """
         completion_path = SOURCE_DIRECTORY / "packaging/completion.bash"
-        return run_command("bash", "-c", script, completion_path, *line.split(" "), **cluster.environment).split()
+        return run_command(
+            "bash", "-c", script, completion_path, *line.split(" "), **cluster.environment
+        ).split()
 
     assert complete_line("tgfs topo") == ["topology"]
     assert complete_line("tgfs sim sta") == ["start"]
