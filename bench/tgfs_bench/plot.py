@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator
 
 SERIES_LABELS = {"open_read": "open plus read", "read": "read", "stop": "stop", "floor": "floor"}
 
@@ -16,13 +17,13 @@ def plot_latencies(input_path: Path, output_path: Path) -> None:
     axes = figure.subplots()
     for key, label in SERIES_LABELS.items():
         if all(key in row for row in rows):
-            medians = [row[key]["p50_ms"] for row in rows]
-            axes.loglog(node_counts, medians, marker="o", label=label)
-            axes.fill_between(node_counts, medians, [row[key]["p99_ms"] for row in rows], alpha=0.12)
-    axes.set(xlabel="node servers", ylabel="latency (ms): p50, shaded up to p99")
+            [line] = axes.loglog(node_counts, [row[key]["p50_ms"] for row in rows], "o-", label=label)
+            axes.loglog(node_counts, [row[key]["p99_ms"] for row in rows], ":", color=line.get_color())
+    axes.set(xlabel="node servers", ylabel="latency (ms): p50 solid, p99 dotted")
     axes.set_xticks(node_counts, [f"{count:,}" for count in node_counts])
-    axes.set_xticks([], minor=True)
+    axes.minorticks_off()
+    axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
     axes.yaxis.set_major_formatter("{x:g}")
-    axes.grid(which="both", alpha=0.25)
+    axes.grid(alpha=0.25)
     axes.legend()
     figure.savefig(output_path)
