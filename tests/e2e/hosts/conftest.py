@@ -1,8 +1,5 @@
-import os
-import subprocess
-
 import pytest
-from host_network import HOSTS, HostNetwork
+from host_network import HOSTS, HostNetwork, can_create_hosts
 
 from tgfs_testing import wait_until
 from tgfs_testing.locations import TGFS_PROGRAM
@@ -10,7 +7,7 @@ from tgfs_testing.locations import TGFS_PROGRAM
 
 @pytest.fixture(scope="module")
 def module_network():
-    if os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "--net", "true"]).returncode != 0:
+    if not can_create_hosts():
         pytest.skip("creating hosts needs root and Linux namespaces")
     network = HostNetwork(TGFS_PROGRAM.parent, HOSTS)
     yield network

@@ -39,6 +39,10 @@ PartitionName=main Nodes=ALL Default=YES
 """
 
 
+def can_create_hosts():
+    return os.geteuid() == 0 and subprocess.run(["unshare", "--mount", "--net", "true"]).returncode == 0
+
+
 class HostNetwork:
     def __init__(self, binary_directory, hosts):
         self.hosts = hosts

@@ -12,6 +12,7 @@ from tgfs_history.checker import check_history
 from tgfs_history.events import Fault, load_history
 from tgfs_history.options import RecorderOptions
 from tgfs_history.recorder import run_clients
+from tgfs_history.scenarios import SCENARIOS, record_scenario
 from tgfs_history.summary import format_timeline, format_verdict
 
 
@@ -46,6 +47,9 @@ def parse_arguments() -> argparse.Namespace:
     attach.add_argument("--mount", type=Path, help="the session's mount, which half of the clients then use")
     attach.add_argument("--job", help="the job's name (default: sim)")
     attach.set_defaults(run_command=attach_to_session)
+    run = commands.add_parser("run", parents=parents, help="start a system, inject faults, record and check")
+    run.add_argument("scenario", choices=SCENARIOS)
+    run.set_defaults(run_command=run_scenario)
     check = commands.add_parser("check", parents=parents[:1], help="check an existing record")
     check.add_argument("directory", type=Path)
     check.set_defaults(run_command=lambda arguments: check_record(arguments.directory, arguments))
@@ -73,6 +77,13 @@ def attach_to_session(arguments: argparse.Namespace) -> bool:
     options = get_recorder_options(arguments)
     with run_clients(options):
         print(f"recording into {options.output_directory} from Unix time {time.time():.1f}", flush=True)
+    return check_record(options.output_directory, arguments)
+
+
+def run_scenario(arguments: argparse.Namespace) -> bool:
+    options = get_recorder_options(arguments)
+    print(f"recording into {options.output_directory}", flush=True)
+    record_scenario(arguments.scenario, options)
     return check_record(options.output_directory, arguments)
 
 

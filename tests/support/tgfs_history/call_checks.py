@@ -37,10 +37,3 @@ def check_errors(history: History) -> Iterator[Violation]:
             continue
         if not _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
             yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")
-
-
-def check_completeness(history: History) -> Iterator[Violation]:
-    for event in history.events:
-        if event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
-            cause = event.message or event.report["errors"] or f"missing {event.report['missing_nodes']}"
-            yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")

@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator
 
-from tgfs_history.call_checks import check_completeness, check_deadlines, check_errors
+from tgfs_history.call_checks import check_deadlines, check_errors
 from tgfs_history.effect_checks import MarkChecker, check_signal_counts
 from tgfs_history.events import Event, History, Violation
+from tgfs_history.liveness_checks import check_absences, check_completeness
 from tgfs_history.rank_sets import RankMasks
 from tgfs_history.result_checks import check_memberships, check_result
 
@@ -29,6 +30,8 @@ def check_history(history: History, tolerance_s: float = 0, expect_complete: boo
     violations += (
         check_signal_counts(history) if history.signal_counts else MarkChecker(events, masks).check_marks()
     )
+    if history.faults:
+        violations += dict.fromkeys(check_absences(history))
     if expect_complete:
         violations += check_completeness(history)
     if not any(history.signal_counts) and not any(event.new_contents for event in events):

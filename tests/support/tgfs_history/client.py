@@ -55,6 +55,8 @@ class Client:
             # The first two descriptors stay open, so that their groups span every fault.
             for file_name in (self._get_classes_file_name(), "ctl"):
                 self._open_file(file_name, "all", max(self._options.timeouts_s))
+            for descriptor in reversed(self._descriptors):
+                self._run_operation(descriptor)
             actions = (self._use_descriptor, self._open_plain_file, self._open_named_file, self._select_group)
             while time.monotonic() < end_time:
                 self._random.choices(actions, weights=(30, 5, 4, 1))[0]()
@@ -160,9 +162,11 @@ class Client:
 
     def _use_descriptor(self) -> None:
         if self._descriptors:
-            descriptor = self._random.choice(self._descriptors)
-            is_control_file = descriptor.open_event.path.endswith("/ctl")
-            (self._write_command if is_control_file else self._read_result)(descriptor)
+            self._run_operation(self._random.choice(self._descriptors))
+
+    def _run_operation(self, descriptor: Descriptor) -> None:
+        is_control_file = descriptor.open_event.path.endswith("/ctl")
+        (self._write_command if is_control_file else self._read_result)(descriptor)
 
     def _record_operation(
         self, kind: str, descriptor: Descriptor

@@ -48,7 +48,7 @@ class Event:
 
 @dataclass
 class Fault:
-    """`kind` is kill, pause or cut. `end` is the time at which the restart, resume or repair returned."""
+    """`kind` is kill, pause or a network fault. `end` is when the restart, resume or repair returned."""
 
     kind: str
     role: str

@@ -9,12 +9,13 @@ import secrets
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 from tgfs_history.client import Client
 from tgfs_history.interfaces import LibraryInterface
 from tgfs_history.options import Job, RecorderOptions
 from tgfs_history.rank_sets import count_ranks
-from tgfs_testing import Json
+from tgfs_testing import Json, wait_until
 
 
 def read_rank_sum(options: RecorderOptions) -> Json:
@@ -38,8 +39,8 @@ def _describe_job(options: RecorderOptions) -> Job:
     return Job(f"h{secrets.token_hex(2)}", rank_count, selections)
 
 
-def _run_client(index: int, options: RecorderOptions, job: Job) -> None:
-    with gzip.open(options.output_directory / f"client{index}.jsonl.gz", "xt", compresslevel=3) as output:
+def _run_client(index: int, options: RecorderOptions, job: Job, path: Path) -> None:
+    with gzip.open(path, "xt", compresslevel=3) as output:
         Client(index, options, job, output).run_until(time.monotonic() + options.duration_s)
 
 
@@ -49,7 +50,13 @@ def run_clients(options: RecorderOptions) -> Iterator[Callable[[], bool]]:
     job = _describe_job(options)
     options.output_directory.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(options.client_count, multiprocessing.get_context("spawn")) as executor:
-        clients = [executor.submit(_run_client, index, options, job) for index in range(options.client_count)]
+        paths = [
+            options.output_directory / f"client{index}.jsonl.gz" for index in range(options.client_count)
+        ]
+        clients = [
+            executor.submit(_run_client, index, options, job, path) for index, path in enumerate(paths)
+        ]
+        wait_until(lambda: all(path.exists() for path in paths), "the start of every client")
         yield lambda: not all(client.done() for client in clients)
         for client in clients:
             client.result()

@@ -1,0 +1,31 @@
+"""Short recordings of concurrent clients under random faults. scripts/check-history runs longer ones."""
+
+import os
+import subprocess
+
+import pytest
+from host_network import can_create_hosts
+
+from tgfs_history.scenarios import SCENARIOS
+from tgfs_testing import SOURCE_DIRECTORY
+
+
+def check_history(*arguments):
+    # The tolerance is for clients that the other tests keep from running.
+    options = ["--clients", 3, "--interval", 0.02, "--tolerance", 2]
+    command = [SOURCE_DIRECTORY / "scripts/check-history", *arguments, *options]
+    subprocess.run(list(map(str, command)), check=True)
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_promises_hold_under_faults(scenario, tmp_path):
+    if scenario in ("network", "real_processes") and not can_create_hosts():
+        pytest.skip("creating hosts needs root and Linux namespaces")
+    check_history("run", scenario, "--duration", 8, "--timeouts", 5, 0.3, "--output-directory", tmp_path)
+
+
+def test_recordings_attach_to_one_session_in_turn(cluster, tmp_path):
+    options = ["--session", cluster.session_directory, "--mount", cluster.mount, "--duration", 2]
+    for name in ("first", "second"):
+        check_history("attach", *options, "--expect-complete", "--output-directory", tmp_path / name)
+    assert not os.listdir(cluster.mount / "groups")

@@ -1,0 +1,43 @@
+"""Checks that healthy members contribute. A system that names every member as absent keeps all promises."""
+
+from collections.abc import Iterator
+
+from tgfs_history.events import Event, Fault, History, Violation
+from tgfs_testing import expand_names
+
+MIN_TIMEOUT_S = 4
+NODE_RECOVERY_S = 3
+NETWORK_RECOVERY_S = 15
+
+
+def check_completeness(history: History) -> Iterator[Violation]:
+    for event in history.events:
+        if event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
+            cause = event.message or event.report["errors"] or f"missing {event.report['missing_nodes']}"
+            yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")
+
+
+def _explains_absence(fault: Fault, node: str, event: Event, group_open: Event) -> bool:
+    if fault.start > event.end:
+        return False
+    if fault.role == "front_end" or fault.kind not in ("kill", "pause"):
+        return fault.end + NETWORK_RECOVERY_S > event.start
+    start = group_open.start if fault.kind == "kill" else event.start
+    return fault.target == node and fault.end + NODE_RECOVERY_S > start
+
+
+def check_absences(history: History) -> Iterator[Violation]:
+    """Each absent node needs a fault of its own, of the network or of the front end; never of a relay."""
+    group_opens: dict[str, Event] = {}
+    for event in history.events:
+        if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group):
+            group_opens[event.group] = event
+    for event in history.events:
+        if not event.report:
+            continue
+        group_open = group_opens[event.group]
+        absences = [(event, error["nodes"], error["message"]) for error in event.report["errors"]]
+        for call, nodes, cause in (*absences, (group_open, event.report["missing_nodes"], "missing")):
+            for node in expand_names(nodes) if call.timeout_s >= MIN_TIMEOUT_S else ():
+                if not any(_explains_absence(fault, node, call, group_open) for fault in history.faults):
+                    yield Violation("liveness", f"{call}: the healthy node {node} is absent: {cause}")

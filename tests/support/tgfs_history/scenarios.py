@@ -1,0 +1,51 @@
+"""Recordings that start their own system and inject its faults."""
+
+import contextlib
+import dataclasses
+import json
+import shutil
+
+from tgfs_history.events import FAULTS_FILE_NAME, SIGNAL_COUNTS_FILE_NAME
+from tgfs_history.fault_injector import ROLE_WEIGHTS, FaultInjector
+from tgfs_history.host_system import HostSystem
+from tgfs_history.local_system import LocalSystem
+from tgfs_history.options import RecorderOptions
+from tgfs_history.recorder import run_clients
+from tgfs_testing import Session, wait_until
+
+SCENARIOS = ("relays", "daemons", "network", "real_processes")
+
+
+def _wait_until_complete(session: Session) -> None:
+    commands = (["status"], ["read", "jobs/sim/@all:filter=count/status"])
+    wait_until(
+        lambda: all(session.run(*command, check=False).returncode == 0 for command in commands),
+        "a healthy tree and a complete result",
+    )
+
+
+def record_scenario(scenario: str, options: RecorderOptions) -> None:
+    """Record into `options.output_directory`. Raise TimeoutError unless the system recovers at the end."""
+    directory = options.output_directory
+    with contextlib.ExitStack() as stack:
+        system: LocalSystem | HostSystem
+        if scenario in ("relays", "daemons"):
+            system = LocalSystem(stack, options.seed)
+        else:
+            system = HostSystem(stack, has_real_processes=scenario == "real_processes")
+        session = system.session
+        stack.callback(shutil.copytree, session.session_directory / "logs", directory / "logs")
+        options = dataclasses.replace(
+            options,
+            session=session.session_directory,
+            mount=session.mount if system.has_mount else None,
+            has_real_processes=system.has_real_processes,
+        )
+        roles = ["relay"] if scenario == "relays" else list(ROLE_WEIGHTS)
+        _wait_until_complete(session)
+        with run_clients(options) as is_running:
+            faults = FaultInjector(system, roles, options.seed, options.duration_s / 2).run_while(is_running)
+        (directory / FAULTS_FILE_NAME).write_text(json.dumps([vars(fault) for fault in faults]))
+        _wait_until_complete(session)
+        if isinstance(system, HostSystem):
+            (directory / SIGNAL_COUNTS_FILE_NAME).write_text(json.dumps(system.collect_signal_counts()))

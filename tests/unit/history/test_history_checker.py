@@ -1,0 +1,230 @@
+"""The history checker accepts legal histories and rejects forged ones."""
+
+import itertools
+
+import pytest
+
+from tgfs_history.checker import check_history
+from tgfs_history.events import Event, Fault, History
+from tgfs_history.mark_encoder import MarkEncoder
+from tgfs_history.rank_sets import count_ranks
+
+
+class ForgedHistory(History):
+    """Sequential calls on the ranks 0-7. The groups `a` and `b` are open, and all ranks have `mark 0`."""
+
+    def __init__(self):
+        super().__init__([])
+        self.numbers, self.encoder = itertools.count(1), MarkEncoder("0", "mark")
+        self.add_event("connect")
+        self.open_group("a")
+        self.open_group("b")
+        self.write_mark("a", 0)
+        self.read_marks("a", {"0-7": "0"})
+
+    def add_event(self, kind, group="", **fields):
+        start = 100 * next(self.numbers)
+        self.events.append(Event(kind, 0, start, start + 1, 5, group, group, **fields))
+        return self.events[-1]
+
+    def create_report(self, ok="0-7", missing="", **absent):
+        members = {"ok": ok, "failed": "", "timed_out": "", "unknown": "", "omitted": ""} | absent
+        return {
+            "operation": next(self.numbers),
+            "status": "partial" if absent or missing else "complete",
+            "member_count": sum(map(count_ranks, members.values())),
+            "members": members,
+            "errors": [{"members": ranks, "nodes": "sim1", "message": ""} for ranks in absent.values()],
+            "missing_nodes": "",
+            "missing_members": missing,
+        }
+
+    def open_group(self, group):
+        return self.add_event("open", group, selection="0-7", quorum=1)
+
+    def write_mark(self, group, mark, **outcomes):
+        report = self.create_report(**outcomes)
+        error = "EIO" if report["errors"] else ""
+        return self.add_event("write", group, command=f"mark {mark}", report=report, error=error)
+
+    def read_sum(self, group, value, **outcomes):
+        report = self.create_report(**outcomes) | {"filter": "sum", "result": {"value": value}}
+        return self.add_event("read", group, report=report)
+
+    def read_marks(self, group, marks_by_ranks):
+        """Each character of a value of `marks_by_ranks` is one mark."""
+        classes = [
+            {
+                "members": ranks,
+                "count": count_ranks(ranks),
+                "content": "".join(f"mark {mark}\n" for mark in marks),
+            }
+            for ranks, marks in marks_by_ranks.items()
+        ]
+        report = self.create_report() | {"filter": "classes", "result": classes}
+        new_contents = self.encoder.encode_classes(classes)
+        return self.add_event("read", group, path="/history", report=report, new_contents=new_contents)
+
+    def expect_violation(self, promise, text):
+        violations = check_history(self)
+        assert any(item.promise == promise and text in item.message for item in violations), violations
+
+
+@pytest.fixture
+def history():
+    history = ForgedHistory()
+    assert check_history(history) == []
+    return history
+
+
+@pytest.mark.parametrize(
+    ("value", "outcomes", "promise", "text"),
+    [
+        (35, {}, "promise 1", "the sum is 35, expected 28"),
+        (28, {"ok": "0-6", "timed_out": "7"}, "promise 1", "the sum is 28, expected 21"),
+        (28, {"failed": "7"}, "promise 1", "two outcomes"),
+        (35, {"ok": "0-7,7"}, "promise 1", "two outcomes"),
+        (12, {"ok": "0-6/2"}, "promise 1", "differ from the selection at rank 1"),
+        (36, {"ok": "0-8"}, "promise 1", "differ from the selection at rank 8"),
+    ],
+)
+def test_wrong_accounting_is_rejected(history, value, outcomes, promise, text):
+    history.read_sum("b", value, **outcomes)
+    history.expect_violation(promise, text)
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "promise"),
+    [
+        ("status", "complete", "promise 5"),
+        ("member_count", 7, "promise 1"),
+        ("errors", [], "promise 1"),
+        ("operation", 1, "promise 4"),
+    ],
+)
+def test_wrong_envelope_is_rejected(history, key, value, promise):
+    report = history.read_sum("a", 21, ok="0-6", timed_out="7").report
+    assert check_history(history) == []
+    report[key] = value
+    history.expect_violation(promise, key)
+
+
+def test_changed_membership_is_rejected(history):
+    history.read_sum("b", 21, ok="0-6", missing="7")
+    assert check_history(history) == []
+    history.read_sum("b", 28)
+    history.expect_violation("promise 3", "previous result")
+
+
+def test_file_outside_its_named_group_is_rejected(history):
+    history.add_event("select", "named", selection="0-7", members="0-6")
+    history.open_group("named")
+    history.read_sum("named", 28)
+    history.expect_violation("promise 3", "named group")
+
+
+def test_open_without_its_quorum_is_rejected(history):
+    history.open_group("c").quorum = 8
+    history.read_sum("c", 21, ok="0-6", missing="7")
+    history.expect_violation("promise 5", "quorum=8")
+
+
+@pytest.mark.parametrize(
+    ("marks_by_ranks", "promise", "text"),
+    [
+        ({"0-4": "012", "5": "0112", "6-7": "02"}, "promise 2", "applied twice"),
+        ({"0-4": "012", "5-7": "02"}, "promise 2", "lack a write that is ok"),
+        ({"0-7": "012"}, "promise 2", "neither ok nor unknown"),
+        ({"0-5": "012", "6-7": "029"}, "promise 2", "no client wrote"),
+        ({"0-5": "012", "6": "021", "7": "02"}, "promise 4", "after the later `mark 2`"),
+        ({"0-5": "012", "6-7": "023"}, "promise 4", "have a later write"),
+        ({"0-6": "012", "6-7": "02"}, "promise 1", "do not partition"),
+        ({"0-6": "012"}, "promise 1", "do not partition"),
+    ],
+)
+def test_wrong_effects_are_rejected(history, marks_by_ranks, promise, text):
+    history.write_mark("a", 1, ok="0-5", unknown="6", failed="7")
+    history.write_mark("b", 2)
+    history.read_marks("b", marks_by_ranks)
+    history.write_mark("b", 3)
+    history.expect_violation(promise, text)
+
+
+def test_unknown_write_may_apply_late_but_not_disappear(history):
+    history.write_mark("a", 1, ok="", unknown="0-7")
+    history.read_marks("b", {"0-7": "0"})
+    history.read_marks("b", {"0-6": "0", "7": "01"})
+    assert check_history(history) == []
+    history.read_marks("b", {"0-7": "0"})
+    history.expect_violation("promise 4", "rank 7 applied it")
+
+
+def test_write_after_a_later_read_of_its_group_is_rejected(history):
+    history.write_mark("a", 1, ok="", unknown="0-7")
+    history.read_marks("a", {"0-7": "0"})
+    history.read_marks("b", {"0-6": "0", "7": "01"})
+    history.expect_violation("promise 4", "rank 7 applied it")
+
+
+def test_concurrent_writes_are_ordered_only_within_a_group(history):
+    first, second = history.write_mark("a", 1), history.write_mark("b", 2)
+    second.start, second.end = first.start, first.end
+    history.read_marks("a", {"0-3": "012", "4-7": "021"})
+    assert check_history(history) == []
+    second.group = "a"
+    history.expect_violation("promise 4", "after the later `mark 2`")
+
+
+def test_restarted_process_is_only_in_new_groups(history):
+    history.open_group("c")
+    history.write_mark("c", 1)
+    history.read_marks("c", {"0-6": "01", "7": "1"})
+    assert check_history(history) == []
+    history.write_mark("a", 2)
+    history.read_marks("c", {"0-6": "012", "7": "12"})
+    history.expect_violation("promise 2", "lack a write that is ok")
+
+
+def test_success_of_a_partial_write_is_rejected(history):
+    history.write_mark("a", 1, ok="0-6", unknown="7").error = ""
+    history.expect_violation("promise 2", "return value")
+
+
+def test_only_a_paused_front_end_extends_a_deadline(history):
+    read = history.read_sum("a", 28)
+    read.end = read.start + 6
+    history.faults = [Fault("pause", "relay", "relay0", read.start, read.start + 2)]
+    history.expect_violation("promise 5", "returned after 6.000 s")
+    history.faults[0].role = "front_end"
+    assert check_history(history) == []
+
+
+def test_only_a_front_end_crash_loses_a_report(history):
+    write = history.add_event("write", "a", command="mark 1", error="ENOTCONN")
+    history.read_marks("b", {"0-6": "0", "7": "01"})
+    history.expect_violation("promise 5", "ENOTCONN")
+    history.faults = [Fault("kill", "front_end", "front_end", write.start, write.end)]
+    assert check_history(history) == []
+
+
+def test_relay_fault_does_not_explain_an_absent_node(history):
+    read = history.read_sum("a", 21, ok="0-6", timed_out="7")
+    history.faults = [Fault("pause", "node", "sim1", read.start, read.end)]
+    assert check_history(history) == []
+    assert [violation.promise for violation in check_history(history, expect_complete=True)] == ["liveness"]
+    history.faults = [Fault("pause", "relay", "relay0", read.start, read.end)]
+    history.expect_violation("liveness", "sim1 is absent")
+
+
+def test_history_without_effects_is_rejected():
+    assert [violation.promise for violation in check_history(History([]))] == ["liveness"]
+
+
+@pytest.mark.parametrize(("rank", "legal_counts"), [(5, [1]), (6, [0, 1]), (7, [0])])
+def test_signal_counts_must_agree_with_the_reports(history, rank, legal_counts):
+    history.events = history.events[:3]
+    history.write_mark("a", 1, ok="0-5", unknown="6", failed="7").command = "signal RTMIN+1"
+    history.signal_counts = [{"signal RTMIN+1": int(index < 6)} for index in range(8)]
+    for count in range(3):
+        history.signal_counts[rank]["signal RTMIN+1"] = count
+        assert (check_history(history) == []) == (count in legal_counts)
