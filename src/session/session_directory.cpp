@@ -32,6 +32,19 @@ std::string get_state_path(const std::string& directory, SavedState state) {
   return fmt::format("{}/{}", directory, kFileNames.at(static_cast<size_t>(state)));
 }
 
+std::string get_marker_path(const std::string& directory) { return directory + "/.tgfs-session"; }
+
+// A session replaces and removes these files, so they must not be the user's.
+Status check_no_foreign_files(const std::string& directory) {
+  for (const char* name : {"address", "key", "mount_point", "roster", "socket"}) {
+    if (access(fmt::format("{}/{}", directory, name).c_str(), F_OK) != 0) continue;
+    if (access(get_marker_path(directory).c_str(), F_OK) == 0) return {};
+    return make_error(EEXIST, "{} is not a session directory, and a session would remove its file '{}'",
+                      directory, name);
+  }
+  return {};
+}
+
 // `read_status` is stat or lstat.
 Result<struct stat> get_owned_status(const std::string& path, int (*read_status)(const char*, struct stat*)) {
   struct stat status {};
@@ -65,6 +78,7 @@ Result<SessionDirectory> SessionDirectory::open(const std::string& option) {
     return make_error(EACCES, "session directory {} has mode {:04o}, which lets other users write to it",
                       path, status->st_mode & ALLPERMS);
   }
+  if (const Status checked = check_no_foreign_files(path); !checked) return forward_error(checked);
   return SessionDirectory(std::move(path));
 }
 
@@ -81,7 +95,7 @@ Result<SessionDirectory> SessionDirectory::create(const std::string& option) {
   if (mkdir(directory->get_log_directory().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_system_error("cannot create " + directory->get_log_directory());
   }
-  return directory;
+  return write_private_file(get_marker_path(path), "", IfExists::kKeep).and_then([&] { return directory; });
 }
 
 SessionDirectory::SessionDirectory(std::string path)

@@ -35,8 +35,8 @@ class SessionLock {
 class SessionDirectory {
  public:
   // Both take the value of `--session`, and return EACCES for a directory that another user owns or that is
-  // world-writable. `open` returns ENOENT for a missing directory; `create` makes it and its parents, and
-  // sets mode 0700.
+  // world-writable, and EEXIST for one that no session has used but that has a file such as `key`. `open`
+  // returns ENOENT for a missing directory; `create` makes it and its parents, and sets mode 0700.
   static Result<SessionDirectory> open(const std::string& option);
   static Result<SessionDirectory> create(const std::string& option);
 

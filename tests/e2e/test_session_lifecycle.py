@@ -238,3 +238,12 @@ def test_missing_or_wrong_key_is_named(session, register_session):
     key_file.write_text("ab" * 32)
     assert "key" in machine.run(*command, check=False, timeout_s=30).stderr
     assert {node.state for node in session.get_daemons("node")} == {"down"}
+
+
+@pytest.mark.parametrize("command", ["up", "down"])
+def test_files_of_a_directory_that_is_not_a_session_are_kept(session, tmp_path, command):
+    (tmp_path / "key").write_text("the user's own")
+    process = session.run(command, "--session", tmp_path, check=False)
+    assert process.returncode == 1
+    assert "not a session directory" in process.stderr
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"key": "the user's own"}
