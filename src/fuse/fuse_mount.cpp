@@ -37,7 +37,8 @@ std::string diagnose_mount_failure(const std::string& mount_point) {
 
 class SessionMount final : public FuseMount {
  public:
-  explicit SessionMount(FileSystem& file_system) : state_(std::make_shared<fuse::MountState>(file_system)) {}
+  SessionMount(EventLoop& loop, FileSystem& file_system)
+      : state_(std::make_shared<fuse::MountState>(loop, file_system)) {}
 
   ~SessionMount() override {
     watch_.reset();
@@ -91,7 +92,7 @@ Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
   if (error) return make_error(error.value(), "cannot mount on {}: {}", mount_point, error.message());
-  auto mount = std::make_unique<SessionMount>(file_system);
+  auto mount = std::make_unique<SessionMount>(loop, file_system);
   if (const Status status = mount->mount(loop, directory); !status) return forward_error(status);
   return mount;
 }

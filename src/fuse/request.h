@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fuse/inode_table.h"
+#include "fuse/interrupt_monitor.h"
 #include "fuse/walk_timer.h"
 #include "namespace/file_system.h"
 
@@ -20,11 +21,13 @@ struct DirectoryHandle {
 };
 
 struct MountState : std::enable_shared_from_this<MountState> {
-  explicit MountState(FileSystem& served_file_system) : file_system(served_file_system) {}
+  MountState(EventLoop& loop, FileSystem& served_file_system)
+      : file_system(served_file_system), interrupts(loop) {}
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
   InodeTable inodes;
+  InterruptMonitor interrupts;
   WalkTimer walk_timer;
   absl::flat_hash_map<uint64_t, FileHandle> files;
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
@@ -48,17 +51,11 @@ enum class OnInterrupt : uint8_t { kFail, kContinue };
 // it. The callback does nothing once the request has failed with EINTR or the mount is gone.
 template <typename Value, typename Handler>
 Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value) {
-  const auto is_interrupted = std::make_shared<bool>(false);
-  if (on_interrupt == OnInterrupt::kFail) {
-    const auto fail_request = [](fuse_req_t interrupted_request, void* flag) {
-      *static_cast<bool*>(flag) = true;
-      fuse_reply_err(interrupted_request, EINTR);
-    };
-    fuse_req_interrupt_func(request, fail_request, is_interrupted.get());
-  }
-  return [request, is_interrupted, state = get_state(request).weak_from_this(),
+  MountState& state = get_state(request);
+  auto watch = on_interrupt == OnInterrupt::kFail ? state.interrupts.watch_request(request) : nullptr;
+  return [request, watch = std::move(watch), weak_state = state.weak_from_this(),
           on_value = std::move(on_value)](Result<Value> result) {
-    if (*is_interrupted || state.expired()) return;
+    if (weak_state.expired() || (watch && std::exchange(watch->request, nullptr) == nullptr)) return;
     if (!result) return reply_status(request, forward_error(result));
     if constexpr (std::is_void_v<Value>) {
       on_value();

@@ -14,14 +14,11 @@ from pathlib import Path
 import pytest
 
 from tgfs_testing import generate_workload, raises_errno, wait_until
+from tgfs_testing.processes import wait_until_blocked_in_mount
 
 
 def read_histories(cluster, ranks="all"):
     return {entry["content"]: entry["members"] for entry in cluster.read_job_file("history", ranks)["result"]}
-
-
-def wait_until_blocked_in_mount(pid):
-    wait_until(lambda: Path(f"/proc/{pid}/wchan").read_text() == "request_wait_answer", "a pending request")
 
 
 def test_ordinary_programs_read_the_whole_result(cluster, tmp_path):

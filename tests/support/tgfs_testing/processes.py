@@ -6,12 +6,14 @@ import os
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import ParamSpec
 
 import psutil
 import pytest
 
 from tgfs_testing.locations import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from tgfs_testing.waiting import wait_until
 
 STACK_TARGET_PROGRAM = BUILD_DIRECTORY / "tests/bin/stack_target"
 Parameters = ParamSpec("Parameters")
@@ -34,6 +36,10 @@ def run_target(*command: object, job: str = "", rank: int = 0) -> Iterator[psuti
         finally:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
+
+
+def wait_until_blocked_in_mount(pid: int) -> None:
+    wait_until(lambda: Path(f"/proc/{pid}/wchan").read_text() == "request_wait_answer", "a pending request")
 
 
 def run_in_pid_namespace(test: Callable[Parameters, None]) -> Callable[Parameters, None]:

@@ -1,0 +1,66 @@
+"""Signals that reach a thread while it waits for the mount."""
+
+import errno
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from tgfs_testing import generate_workload
+from tgfs_testing.processes import run_target, wait_until_blocked_in_mount
+
+# Calls the C library, because Python repeats a call after EINTR.
+READ_SCRIPT = """
+import ctypes, os, signal, sys
+for number in (signal.SIGALRM, signal.SIGCHLD, signal.SIGPROF, signal.SIGWINCH):
+    signal.signal(number, lambda *_: None)
+library = ctypes.CDLL(None, use_errno=True)
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+print(flush=True)
+sys.exit(0 if library.read(descriptor, ctypes.create_string_buffer(1), 1) == 1 else ctypes.get_errno())
+"""
+
+
+def signal_pending_read(start_cluster, delay_ms, signal_numbers):
+    """Return the exit status of a reader that gets the signals during a read of `delay_ms`."""
+    cluster = start_cluster(generate_workload(2, 1, delays_ms={1: delay_ms}))
+    path = cluster.mount / "jobs/sim/@all:timeout=200s/stack"
+    with run_target(sys.executable, "-c", READ_SCRIPT, path) as reader:
+        wait_until_blocked_in_mount(reader.pid)
+        for number in signal_numbers:
+            reader.send_signal(number)
+            cluster.run("status")  # Lets the front end handle this signal before the next one.
+        return reader.wait(30)
+
+
+@pytest.mark.parametrize(
+    "signal_numbers", [[signal.SIGSTOP, signal.SIGCONT], [signal.SIGCHLD, signal.SIGPROF, signal.SIGWINCH]]
+)
+def test_job_control_and_notifications_do_not_fail_a_read(start_cluster, signal_numbers):
+    assert signal_pending_read(start_cluster, 500, signal_numbers) == 0
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "expected_status"), [(signal.SIGALRM, errno.EINTR), (signal.SIGKILL, -signal.SIGKILL)]
+)
+def test_second_signal_ends_a_read(start_cluster, signal_number, expected_status):
+    assert signal_pending_read(start_cluster, 600_000, [signal.SIGCHLD, signal_number]) == expected_status
+
+
+def test_signal_during_a_deferred_lookup_keeps_the_front_end_running(start_cluster, tmp_path, monkeypatch):
+    # Makes a use of freed memory crash the front end.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165")
+    (tmp_path / "log").write_text("content")
+    cluster = start_cluster(generate_workload(1, 1), "--export", f"data={tmp_path}:rw")
+    path = cluster.mount / "nodes/sim0/files/data/log"
+    with path.open("w"):  # Lookups of `path` wait for the truncation at the close.
+        cluster.pause_daemons("sim0")
+    with subprocess.Popen(["stat", path]) as process:
+        wait_until_blocked_in_mount(process.pid)
+        cluster.run("status")  # Lets the walk reach its last component.
+        process.terminate()
+        cluster.run("status")
+        cluster.resume_daemons()
+    cluster.wait_until_healthy()
+    assert path.read_text() == ""
