@@ -1,5 +1,6 @@
 #include "fuse/fuse_mount.h"
 
+#include <linux/magic.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/statfs.h>
@@ -33,6 +34,16 @@ std::string diagnose_mount_failure(const std::string& mount_point) {
   }
   if (::access(mount_point.c_str(), W_OK) != 0) return "the directory is not writable";
   return "FUSE is unavailable: fusermount3 is missing or refused the mount (install the package `fuse3`)";
+}
+
+bool is_fuse_mount_point(const std::filesystem::path& directory) {
+  struct statfs file_system {};
+  struct stat status {};
+  struct stat parent_status {};
+  return ::statfs(directory.c_str(), &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC &&
+         ::stat(directory.c_str(), &status) == 0 &&
+         ::stat(directory.parent_path().c_str(), &parent_status) == 0 &&
+         status.st_dev != parent_status.st_dev;
 }
 
 class SessionMount final : public FuseMount {
@@ -92,6 +103,11 @@ Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
   if (error) return make_error(error.value(), "cannot mount on {}: {}", mount_point, error.message());
+  // An unmount takes a path, so the owner of the lower mount would detach the upper one.
+  if (is_fuse_mount_point(directory)) {
+    return make_error(EBUSY, "cannot mount on {}: another session or FUSE file system is mounted there",
+                      mount_point);
+  }
   auto mount = std::make_unique<SessionMount>(loop, file_system);
   if (const Status status = mount->mount(loop, directory); !status) return forward_error(status);
   return mount;

@@ -180,3 +180,10 @@ def test_mount_fails_after_a_front_end_crash_and_is_replaced(cluster):
 def test_session_survives_an_unmount(cluster):
     subprocess.run(["fusermount3", "-u", cluster.mount], check=True)
     cluster.model.check_stacks(json.loads(cluster.run("read", cluster.get_job_path("stack")).stdout))
+
+
+def test_mount_point_of_another_session_is_refused(cluster, session):
+    process = session.run("up", "--simulate", 1, "--mount", cluster.mount, check=False)
+    assert process.returncode == 1
+    assert "is mounted there" in process.stderr
+    cluster.model.check_stacks(cluster.read_job_file("stack"))
