@@ -13,6 +13,8 @@ inline constexpr uint64_t kMaxReadBytes = uint64_t{64} << 20;
 // The most that one write takes. It is below the size at which the kernel splits a FUSE write.
 inline constexpr uint64_t kMaxWriteBytes = uint64_t{512} << 10;
 
+inline constexpr uint32_t kDefaultPermissions = 0666;
+
 enum class FileType : uint8_t { kFile, kDirectory };
 
 struct Attributes {
@@ -45,8 +47,9 @@ struct WriteRequest {
   std::string data;
   WriteMode mode = WriteMode::kReplace;
   uint64_t offset = 0;
+  uint32_t creation_permissions = kDefaultPermissions;  // Of a new file, before the node server's umask.
 
-  TGFS_FIELDS(data, mode, offset)
+  TGFS_FIELDS(data, mode, offset, creation_permissions)
 };
 
 enum class OpenMode : uint8_t {

@@ -48,8 +48,8 @@ class RegularFile final : public ExportedEntry {
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (!get_lookup().is_writable) return make_read_only_error();
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    if (request.mode == WriteMode::kReplace) return replace_content(request.data);
-    if (Status status = inode_ ? Status() : create_file(); !status) return status;
+    if (request.mode == WriteMode::kReplace) return replace_content(request);
+    if (Status status = inode_ ? Status() : create_file(request.creation_permissions); !status) return status;
     const bool is_append = request.mode == WriteMode::kAppend;
     Result<FileDescriptor> file = inode_->open_file(O_WRONLY | (is_append ? O_APPEND : 0), blocking);
     if (!file) return forward_error(file);
@@ -68,19 +68,19 @@ class RegularFile final : public ExportedEntry {
     return {};
   }
 
-  Status create_file() {
+  Status create_file(mode_t permissions) {
     const Location& target = *get_lookup().target;
     const int directory = target.parent->inode->get_descriptor();
     const FileDescriptor file(
-        openat(directory, target.name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kDefaultFileMode));
+        openat(directory, target.name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions));
     if (!file && errno != EEXIST) return make_system_error("create");
     return pin_inode(Inode::pin_path(directory, target.name, O_NOFOLLOW, Blocking::kAllowed));
   }
 
-  Status replace_content(std::string_view data) {
-    const auto staged = StagedFile::create_for(get_lookup().target, kDefaultFileMode);
+  Status replace_content(const WriteRequest& request) {
+    const auto staged = StagedFile::create_for(get_lookup().target, request.creation_permissions);
     if (!staged) return forward_error(staged);
-    if (Status status = (*staged)->append_data(data); !status) return status;
+    if (Status status = (*staged)->append_data(request.data); !status) return status;
     return pin_inode((*staged)->install_file());
   }
 

@@ -9,8 +9,6 @@
 
 namespace tgfs {
 
-inline constexpr mode_t kDefaultFileMode = 0666;
-
 // Writes all of `data`. Returns EINPROGRESS if only a part was written.
 Status write_at_offset(int descriptor, std::string_view data, uint64_t offset);
 

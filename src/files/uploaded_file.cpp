@@ -11,7 +11,7 @@ namespace {
 
 struct UploadHeader {
   uint64_t size = 0;
-  mode_t mode = kDefaultFileMode;
+  mode_t mode = kDefaultPermissions;
 };
 
 // Removes the header line from `data`.

@@ -48,12 +48,13 @@ void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
   start_open(request, state.inodes.get_inode(id).path, flags, reply);
 }
 
-void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
-                 fuse_file_info* info) {
+void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
   const int flags = info->flags & ~O_EXCL;  // The kernel's lookup has just checked it.
-  const auto reply = [&state, request, path, flags](OpenFilePointer file) {
+  const auto reply = [&state, request, path, flags, mode](OpenFilePointer file) {
+    // The kernel has applied the caller's umask. A node server opens the file again for each write.
+    file->set_creation_permissions((mode & ACCESSPERMS) | S_IWUSR);
     const fuse_entry_param entry = add_entry(state, path, {{FileType::kFile, true}, 0});
     const fuse_file_info opened = add_file(state, entry.ino, flags, std::move(file));
     if (fuse_reply_create(request, &entry, &opened) == 0) return;

@@ -41,6 +41,8 @@ class MemberFile final : public GeneratedFile {
     write_parts(offset, make_bytes(std::string(data)), std::move(on_done));
   }
 
+  void set_creation_permissions(uint32_t permissions) override { creation_permissions_ = permissions; }
+
   void truncate(Callback<void> on_done) override {
     if (!may_be_real()) return on_done({});
     should_replace_ = true;
@@ -100,6 +102,7 @@ class MemberFile final : public GeneratedFile {
     const bool is_append = has_real_file_flag(O_APPEND);
     const bool is_truncation_only = should_replace_ && offset != 0 && !is_append;
     WriteRequest request{std::string(data.view.substr(0, is_truncation_only ? 0 : kMaxWriteBytes))};
+    request.creation_permissions = creation_permissions_;
     if (!should_replace_) {
       request.mode = is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
       request.offset = offset;
@@ -139,6 +142,7 @@ class MemberFile final : public GeneratedFile {
   bool should_replace_;        // O_TRUNC is deferred, so that the first write replaces each file atomically.
   bool needs_write_at_close_;  // O_TRUNC or O_CREAT, and no write yet.
   bool is_complete_ = true;
+  uint32_t creation_permissions_ = kDefaultPermissions;
   std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.
   std::optional<Error> failure_;           // Of that write.
   std::optional<uint64_t> report_cursor_;  // Set until a read has returned the end of `report_`.

@@ -19,6 +19,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void write(uint64_t /*offset*/, std::string_view /*data*/, Callback<void> on_done) {
     on_done(make_error(EBADF, "the file is not open for writing"));
   }
+  // Applies to the real files that a later write creates.
+  virtual void set_creation_permissions(uint32_t /*permissions*/) {}
   // Empties a real file.
   virtual void truncate(Callback<void> on_done) { on_done({}); }
   // Called at each close of a descriptor, whose duplicates may still be open.

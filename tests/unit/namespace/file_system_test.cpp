@@ -95,14 +95,14 @@ TEST_F(FileSystemTest, TruncationJoinsTheFirstWrite) {
   write_file(file, "ab");
   write_file(file, "c", 2);
   file->finish([](const Status&) {});
-  EXPECT_THAT(service_.writes,
-              ElementsAre(FieldsAre("ab", WriteMode::kReplace, 0), FieldsAre("c", WriteMode::kAtOffset, 2)));
+  EXPECT_THAT(service_.writes, ElementsAre(FieldsAre("ab", WriteMode::kReplace, 0, kDefaultPermissions),
+                                           FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions)));
 }
 
 TEST_F(FileSystemTest, TruncationPrecedesAWriteAtALaterOffset) {
   write_file(open_file(kExportedGroup, O_WRONLY | O_TRUNC), "c", 2);
-  EXPECT_THAT(service_.writes,
-              ElementsAre(FieldsAre("", WriteMode::kReplace, 0), FieldsAre("c", WriteMode::kAtOffset, 2)));
+  EXPECT_THAT(service_.writes, ElementsAre(FieldsAre("", WriteMode::kReplace, 0, kDefaultPermissions),
+                                           FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions)));
 }
 
 TEST_F(FileSystemTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {
