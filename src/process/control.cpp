@@ -28,6 +28,10 @@ Result<int> get_signal_number(const ControlCommand& command) {
   }
 }
 
+bool is_stop_signal(int number) {
+  return number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
+}
+
 // A ptrace stop does not count: the tracer decides when it ends.
 Result<bool> is_stopped(const Process& process) {
   const auto thread_ids = process.list_threads();
@@ -68,12 +72,12 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   if (*signal_number != SIGCONT && process->is_tgfs_daemon()) {
     return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
   }
+  // A process that another program stopped is not recorded, so it stays stopped after the session.
+  if (is_stop_signal(*signal_number) && is_stopped(*process).value_or(false)) return {};
   return *signal_number == SIGSTOP ? stop_process(process) : send_signal(process, *signal_number);
 }
 
 Status ProcessController::stop_process(const ProcessPointer& process) {
-  // A process that another program stopped is not recorded, so it stays stopped after the session.
-  if (is_stopped(*process).value_or(false)) return {};
   for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
     if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));
         !status) {
@@ -85,8 +89,9 @@ Status ProcessController::stop_process(const ProcessPointer& process) {
 
 Status ProcessController::send_signal(const ProcessPointer& process, int signal_number) {
   const std::lock_guard lock(mutex_);
+  if (is_stop_signal(signal_number) && is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
   if (Status status = process->send_signal(signal_number); !status) return status;
-  if (signal_number == SIGSTOP) {
+  if (is_stop_signal(signal_number)) {
     // Releases the descriptors of processes that were killed while stopped.
     std::erase_if(stopped_processes_, [](const auto& entry) { return !entry.second->send_signal(0); });
     stopped_processes_[process->get_key()] = process;
@@ -100,6 +105,7 @@ void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
   for (const auto& [key, process] : stopped_processes_) std::ignore = process->send_signal(SIGCONT);
   stopped_processes_.clear();
+  is_shut_down_ = true;
 }
 
 }  // namespace tgfs::process

@@ -14,6 +14,7 @@ class ProcessController {
   // Returns EINPROGRESS if SIGSTOP was sent but the process has not stopped yet. Any other error means that
   // the command had no effect.
   Status apply_command(const ProcessPointer& process, std::string_view text);
+  // Later stops fail: a worker thread may still be applying one, and nothing would resume it.
   void resume_stopped_processes();
 
  private:
@@ -21,6 +22,7 @@ class ProcessController {
   Status send_signal(const ProcessPointer& process, int signal_number);
 
   std::mutex mutex_;
+  bool is_shut_down_ = false;
   std::map<uint64_t, ProcessPointer> stopped_processes_;  // By process key.
 };
 

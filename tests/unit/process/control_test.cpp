@@ -36,6 +36,21 @@ TEST_F(ControlTest, ResumesOnlyProcessesThatItStopped) {
   EXPECT_EQ(stopped_by_user.get_state(), 'T');
 }
 
+TEST_F(ControlTest, ResumesProcessAfterTerminalStopSignal) {
+  const Target target = start_target("sleep");
+  ASSERT_EQ(write_path(target.get_path("ctl"), "signal TSTP"), "ok");
+  ASSERT_TRUE(target.wait_for_state('T'));
+  provider_->resume_stopped_processes();
+  EXPECT_NE(target.get_state(), 'T');
+}
+
+TEST_F(ControlTest, RefusesStopAfterFinalResume) {
+  const Target target = start_target("sleep");
+  provider_->resume_stopped_processes();
+  EXPECT_THAT(write_path(target.get_path("ctl"), "stop"), StartsWith("ESHUTDOWN"));
+  EXPECT_NE(target.get_state(), 'T');
+}
+
 TEST_F(ControlTest, RefusesCommandsToZombie) {
   const Target target = start_target("sleep");
   ASSERT_EQ(write_path(target.get_path("ctl"), "signal TERM"), "ok");

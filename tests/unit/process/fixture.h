@@ -24,6 +24,7 @@ class Target {
     group_id_ = fork();
     if (group_id_ == 0) {
       setpgid(0, 0);
+      std::signal(SIGTSTP, SIG_DFL);  // A shell ignores it in a command substitution.
       dup2(descriptors[1], STDOUT_FILENO);
       execl("/bin/sh", "sh", "-c", command.c_str(), nullptr);
       _exit(127);
