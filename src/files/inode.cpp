@@ -78,6 +78,13 @@ bool Inode::is_same_file(const Inode& other) const {
   return status_.st_dev == other.status_.st_dev && status_.st_ino == other.status_.st_ino;
 }
 
+Result<InodePointer> Inode::pin_child(const std::string& name, Blocking blocking) const {
+  Result<InodePointer> child = pin_path(descriptor_.get(), name, O_NOFOLLOW, blocking);
+  if (!child || (*child)->is_local_ || !S_ISDIR((*child)->status_.st_mode)) return child;
+  // Without O_DIRECTORY, O_PATH pins the empty directory under an automount point.
+  return pin_path(descriptor_.get(), name, O_NOFOLLOW | O_DIRECTORY, blocking);
+}
+
 Result<FileDescriptor> Inode::open_file(int flags, Blocking blocking) const {
   if (!S_ISREG(status_.st_mode))
     return make_error(EINVAL, "is a {}, not a regular file", get_type_name(status_.st_mode));

@@ -22,7 +22,7 @@ using InodePointer = std::shared_ptr<const Inode>;
 // nothing to a server.
 class Inode {
  public:
-  // Pins `path`, relative to `directory_descriptor`. `flags` is O_NOFOLLOW or O_DIRECTORY.
+  // Pins `path`, relative to `directory_descriptor`. `flags` has O_NOFOLLOW, O_DIRECTORY or both.
   static Result<InodePointer> pin_path(int directory_descriptor, const std::string& path, int flags,
                                        Blocking blocking);
 
@@ -36,6 +36,8 @@ class Inode {
   const struct stat& get_status() const { return status_; }
   bool is_same_file(const Inode& other) const;
 
+  // Pins `name` in this directory. Follows no symbolic link, and triggers an automount.
+  Result<InodePointer> pin_child(const std::string& name, Blocking blocking) const;
   // Opens the pinned file, even if it has since been renamed or removed. Refuses all but regular files.
   Result<FileDescriptor> open_file(int flags, Blocking blocking) const;
 

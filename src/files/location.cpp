@@ -26,8 +26,7 @@ class Resolver {
     if (name.empty() || name == ".") return directory;
     if (name == "..")
       return directory->parent ? Result<LocationPointer>(directory->parent) : make_escape_error();
-    const Result<InodePointer> inode =
-        Inode::pin_path(directory->inode->get_descriptor(), name, O_NOFOLLOW, blocking_);
+    const Result<InodePointer> inode = directory->inode->pin_child(name, blocking_);
     if (!inode && inode.error().code != ENOENT) return forward_error(inode);
     if (inode && S_ISLNK((*inode)->get_status().st_mode)) return resolve_link(directory, **inode);
     return std::make_shared<const Location>(Location{directory, name, inode.value_or(nullptr)});

@@ -1,11 +1,13 @@
 import json
 import os
 import random
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from tgfs_testing import generate_workload, run_docs_page, wait_until
+from tgfs_testing.processes import run_in_pid_namespace
 
 
 @pytest.fixture(params=["mount", "library"])
@@ -132,3 +134,13 @@ def test_new_file_gets_the_requested_mode(cluster, directories, flags):
     os.write(descriptor, b"secret")
     os.close(descriptor)
     assert {(path / "private").stat().st_mode & 0o777 for path in directories.paths} == {0o700}
+
+
+@run_in_pid_namespace
+def test_lookup_triggers_an_automount(session, tmp_path):
+    """debugfs mounts tracefs on `tracing` on demand, as autofs mounts a home directory."""
+    subprocess.run(["mount", "-t", "debugfs", "none", tmp_path], check=False)
+    if tmp_path / "tracing" not in tmp_path.iterdir():
+        pytest.skip("debugfs has no automount point")
+    session.start("--simulate", 1, "--export", f"debug={tmp_path}", mount=False)
+    assert "README" in session.run("ls", "nodes/sim0/files/debug/tracing").stdout.split()
