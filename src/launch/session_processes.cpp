@@ -180,6 +180,15 @@ std::optional<pid_t> find_live_front_end(const SessionDirectory& session) {
   return session.find_front_end_pid();
 }
 
+Status check_front_end_is_local(const SessionDirectory& session) {
+  const std::optional<pid_t> pid = session.find_front_end_pid();
+  if (!pid || read_process_file(*pid, "comm") == "tgfsd\n" || session.find_front_end_pid() != pid) return {};
+  return make_error(
+      EREMOTE,
+      "the front end of the session in {} is not a process of this host; run `tgfs down` where `tgfs up` ran",
+      session.get_path());
+}
+
 void kill_front_end(const SessionDirectory& session) {
   const std::optional<pid_t> pid = find_live_front_end(session);
   if (!pid) return;

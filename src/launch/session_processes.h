@@ -39,6 +39,8 @@ void cancel_job_steps(const std::string& tag);
 void kill_session_process(const std::string& tag, pid_t pid);
 // Returns the PID of the front end, unless it exits within a moment, as one that was just killed does.
 std::optional<pid_t> find_live_front_end(const SessionDirectory& session);
+// Returns EREMOTE if another host or container holds the session's lock, whose PID means nothing here.
+Status check_front_end_is_local(const SessionDirectory& session);
 // Kills the front end, however it was started, and waits for its exit.
 void kill_front_end(const SessionDirectory& session);
 

@@ -75,7 +75,10 @@ Result<std::string> stop_session(const SessionDirectory& session, bool should_re
   const bool was_any_stopped = continue_session_processes(tag);
   Result<ShutdownOutcome> outcome =
       request_shutdown(session, should_resume, was_any_stopped && plan.kind != SessionKind::kSimulated);
-  if (!outcome) outcome = shut_down_with_new_front_end(session, plan, should_resume);
+  if (!outcome) {
+    if (const Status status = check_front_end_is_local(session); !status) return forward_error(status);
+    outcome = shut_down_with_new_front_end(session, plan, should_resume);
+  }
 
   kill_front_end(session);
   // Each step runs even if an earlier one has failed.
