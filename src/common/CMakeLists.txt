@@ -15,3 +15,6 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # GCC 12 warns about its own AVX-512 intrinsics.
   tgfs_add_digest_kernel(avx512f -mavx512f -Wno-uninitialized)
 endif()
+
+# libgcc follows this library on the link line, so its reference alone would not select find_object.cpp.
+target_link_options(tgfs_common INTERFACE LINKER:--undefined=_dl_find_object)

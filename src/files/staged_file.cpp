@@ -1,6 +1,5 @@
 #include "files/staged_file.h"
 
-#include <random>
 #include <tuple>
 
 namespace tgfs {
@@ -48,8 +47,9 @@ Result<std::unique_ptr<StagedFile>> StagedFile::create_for(LocationPointer targe
   const InodePointer original = target->inode;
   if (const Status status = original ? check_replaceable(*target) : Status(); !status)
     return forward_error(status);
-  std::random_device random;  // Nodes on different hosts may share the directory.
-  std::string name = fmt::format(".tgfs-{:08x}{:08x}", random(), random());
+  uint64_t random_number = 0;  // Nodes on different hosts may share the directory.
+  if (getentropy(&random_number, sizeof random_number) != 0) return make_system_error("getentropy");
+  std::string name = fmt::format(".tgfs-{:016x}", random_number);
   FileDescriptor file(openat(target->parent->inode->get_descriptor(), name.c_str(),
                              O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, original ? S_IRUSR | S_IWUSR : mode));
   if (!file) return make_system_error("create a temporary file");

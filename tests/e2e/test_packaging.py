@@ -69,6 +69,8 @@ def test_installed_copy_runs_the_main_job(install, tmp_path, monkeypatch, regist
         assert "PATH" not in dynamic_section
         for library in re.findall(r"NEEDED.*\[(.*)\]", dynamic_section):
             assert library.startswith(("libc.so", "libm.so", "ld-linux")), path
+        versions = re.findall(r"GLIBC_2\.(\d+)", run_command("readelf", "--version-info", path))
+        assert max(map(int, versions)) <= 34, path
     cluster = register_session(SimulatedCluster(generate_workload(), prefix / "bin/tgfs"))
     cluster.environment["PATH"] = f"{prefix}/bin:{SYSTEM_ENVIRONMENT['PATH']}"
     cluster.start_workload("--fan-out", 4)
