@@ -1,6 +1,7 @@
 #include "launch/srun_launcher.h"
 
 #include <absl/strings/str_split.h>
+#include <re2/re2.h>
 
 #include <set>
 
@@ -16,6 +17,21 @@ using Clock = std::chrono::steady_clock;
 // SLURM_PROCID, node servers do not mistake the step's processes for ranks.
 constexpr const char* kTaskScript =
     R"(unset SLURM_PROCID; printf '%s ' "$SLURMD_NODENAME"; exec "$1" agent 2>&1)";
+
+// Returns an `env` command without the variables that srun takes as options. Inside a job they describe the
+// user's tasks, such as SLURM_GPUS_PER_TASK. Those that locate the cluster or authenticate the user remain.
+std::vector<std::string> build_unset_command() {
+  static const RE2 kOption("((?:SLURM|SRUN)_[^=]*)=");
+  static const RE2 kConnection("SLURM_(CONF.*|CLUSTERS|WORKING_CLUSTER|JWT|SACK_.*)");
+  std::vector<std::string> arguments = {"env"};
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    re2::StringPiece assignment(*variable);
+    std::string name;
+    if (RE2::Consume(&assignment, kOption, &name) && !RE2::FullMatch(name, kConnection))
+      arguments.push_back("-u" + name);
+  }
+  return arguments;
+}
 
 // Slurm aborts a whole step if one of its nodes is unreachable. So the agents get their request only after
 // every node has answered, and otherwise a new step starts on the nodes that did.
@@ -63,6 +79,8 @@ class SrunLauncher {
       // The step shares the job's CPUs and memory, and takes none from its other steps.
       arguments.insert(arguments.end(), {"--jobid=" + request_.remote.slurm_job, "--overlap", "--whole",
                                          "--mem=0", "--gres=none"});
+      const std::vector<std::string> prefix = build_unset_command();
+      arguments.insert(arguments.begin(), prefix.begin(), prefix.end());
     }
     arguments.insert(arguments.end(), {"/bin/sh", "-c", kTaskScript, "sh", request_.remote.tgfs_path});
     return start_session_process(request_.session_tag,

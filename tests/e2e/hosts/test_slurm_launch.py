@@ -72,3 +72,9 @@ def test_unknown_job_and_foreign_host_are_refused(network, job_id):
         "tgfs", "up", "--slurm-job", job_id, "--hosts", "cn[5-7]", expected_status=1
     )
     assert "and not cn7" in process.stderr
+
+
+def test_srun_options_in_the_environment_of_a_job_are_ignored(network, job_id):
+    variables = ["SLURM_GPUS_PER_TASK=1", "SRUN_CPUS_PER_TASK=99", "SLURM_EXACT=1", "SLURM_LABELIO=1"]
+    network.run_command(*variables, "tgfs", "up", "--slurm-job", job_id)
+    assert network.get_responding_nodes() == set(HOSTS)
