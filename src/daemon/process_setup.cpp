@@ -45,6 +45,9 @@ Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_s
   sigemptyset(&signals);
   for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
   for (const int number : other_signals) sigaddset(&signals, number);
+  // The kernel queues a blocked signal even if it is ignored, as SIGHUP is under `nohup`.
+  struct sigaction hangup {};
+  if (sigaction(SIGHUP, nullptr, &hangup) == 0 && hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   FileDescriptor descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!descriptor) return make_system_error("cannot create a signalfd");

@@ -14,8 +14,8 @@ void print_error(std::string_view message);
 // Writes a line with the time and `daemon_name` to standard error.
 void write_log(std::string_view daemon_name, std::string_view message);
 
-// Blocks SIGTERM, SIGINT and `other_signals`, and returns a non-blocking signalfd for them. Must be called
-// before any thread starts.
+// Blocks SIGTERM, SIGINT, SIGHUP and `other_signals`, and returns a non-blocking signalfd for them. Must be
+// called before any thread starts.
 Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_signals = {});
 // Returns the next pending signal, or 0.
 int read_signal(const FileDescriptor& signal_descriptor);

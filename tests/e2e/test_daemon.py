@@ -37,7 +37,7 @@ def start_daemon(session):
     with contextlib.ExitStack() as stack:
 
         def start(role, *arguments, stdin=""):
-            command = [TGFSD_PROGRAM, "--role", role, *map(str, arguments)]
+            command = ["env", "--default-signal=HUP", TGFSD_PROGRAM, "--role", role, *map(str, arguments)]
             pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
             process = stack.enter_context(DaemonProcess(command, env=session.environment, text=True, **pipes))
             stack.callback(process.kill)
@@ -153,7 +153,7 @@ def test_restarted_front_end_keeps_its_address_and_daemons(session, start_daemon
     assert json.loads(session.run("status", "--format", "json").stdout)["counters"]["epoch"] == 2
 
 
-@pytest.mark.parametrize("cause", ["signal", "deleted_session", "orphan_timeout"])
+@pytest.mark.parametrize("cause", ["signal", "hangup", "deleted_session", "orphan_timeout"])
 def test_ending_node_resumes_stopped_processes(session, start_daemon, front_end, cause):
     node = start_daemon("node", "--name", "n1", *front_end.join_options, "--orphan-timeout", "5s")
     node.read_address()
@@ -164,6 +164,8 @@ def test_ending_node_resumes_stopped_processes(session, start_daemon, front_end,
         wait_until(lambda: target.status() == psutil.STATUS_STOPPED, "the stop")
         if cause == "deleted_session":
             shutil.rmtree(session.session_directory)
+        elif cause == "hangup":
+            node.send_signal(signal.SIGHUP)
         else:
             (node if cause == "signal" else front_end).terminate()
         assert node.wait(TIMEOUT_S) == (1 if cause == "orphan_timeout" else 0)
