@@ -20,6 +20,7 @@ void raise_descriptor_limit() {
 
 Status run_daemon(const DaemonOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A write beyond `ulimit -f` then fails with EFBIG.
   raise_descriptor_limit();
   Startup startup;
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;

@@ -1,5 +1,6 @@
 """Hosts that differ from a workstation: shared directories, resource limits and older kernels."""
 
+import subprocess
 import sys
 
 from tgfs_testing.processes import run_target
@@ -14,3 +15,11 @@ def test_down_keeps_a_session_that_another_host_runs(session):
         assert "not a process of this host" in session.run("down", check=False).stderr
         assert holder.poll() is None
         assert (session.session_directory / "key").exists()
+
+
+def test_write_beyond_the_file_size_limit_keeps_the_node_up(session, tmp_path):
+    command = ["prlimit", "--fsize=65536", "tgfs", "up", "--simulate=1", f"--export=data={tmp_path}:rw"]
+    subprocess.run(command, env=session.environment, check=True)
+    process = session.run("write", "nodes/sim0/files/data/large", stdin="x" * 100_000, check=False)
+    assert "File too large" in process.stderr
+    assert session.get_daemons("node")[0].state == "up"
