@@ -1,9 +1,14 @@
 """Hosts that differ from a workstation: shared directories, resource limits and older kernels."""
 
+import shutil
 import subprocess
 import sys
 
+import psutil
+
+from tgfs_testing import wait_until
 from tgfs_testing.processes import run_target
+from tgfs_testing.session import is_process_alive
 
 
 def test_down_keeps_a_session_that_another_host_runs(session):
@@ -23,3 +28,10 @@ def test_write_beyond_the_file_size_limit_keeps_the_node_up(session, tmp_path):
     process = session.run("write", "nodes/sim0/files/data/large", stdin="x" * 100_000, check=False)
     assert "File too large" in process.stderr
     assert session.get_daemons("node")[0].state == "up"
+
+
+def test_daemon_without_standard_input_ends_with_its_directory(session):
+    subprocess.run("tgfsd --role front_end --detach <&-", shell=True, env=session.environment, check=True)
+    [front_end] = session.get_daemons("front_end")
+    shutil.rmtree(session.session_directory)
+    wait_until(lambda: not is_process_alive(front_end.pid), "the front end's exit")

@@ -125,7 +125,7 @@ class Session:
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         self._paused_pids = {name: pid for name, pid in self._paused_pids.items() if pid not in pids}
-        wait_until(lambda: not any(map(_is_alive, pids)), f"the exit of PIDs {pids}")
+        wait_until(lambda: not any(map(is_process_alive, pids)), f"the exit of PIDs {pids}")
 
     def pause_daemons(self, *targets: str | Daemon) -> None:
         for daemon in self._resolve_daemons(targets):
@@ -177,7 +177,7 @@ class Session:
                 subprocess.run(["fusermount3", "-uzq", mount_point], check=False)
 
 
-def _is_alive(pid: int) -> bool:
+def is_process_alive(pid: int) -> bool:
     try:
         return psutil.Process(pid).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
     except psutil.NoSuchProcess:
