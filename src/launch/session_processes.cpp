@@ -13,6 +13,8 @@
 #include <optional>
 
 #include "common/time.h"
+#include "process/polling.h"
+#include "process/process.h"
 
 namespace tgfs {
 namespace {
@@ -36,20 +38,29 @@ struct SessionProcess {
 // Refers to one process, even after its PID is reused. Check the process's identity after construction.
 class ProcessHandle {
  public:
-  explicit ProcessHandle(pid_t pid) : descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {}
+  explicit ProcessHandle(pid_t pid) : descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {
+    if (!descriptor_ && errno == ENOSYS) process_ = process::Process::open(pid).value_or(nullptr);
+  }
 
   void send_signal(int number) const {
-    syscall(SYS_pidfd_send_signal, descriptor_.get(), number, nullptr, 0);
+    if (descriptor_) syscall(SYS_pidfd_send_signal, descriptor_.get(), number, nullptr, 0);
+    if (process_) std::ignore = process_->send_signal(number);
   }
 
   void wait_for_exit(TimePoint deadline) const {
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
     pollfd request{descriptor_.get(), POLLIN};
     if (descriptor_ && timeout > 0ms) poll(&request, 1, static_cast<int>(timeout.count()));
+    if (!process_) return;
+    process::wait_until(timeout, [this] {
+      const auto stat = process_->read_stat();
+      return !stat || stat->is_zombie();
+    });
   }
 
  private:
   FileDescriptor descriptor_;
+  process::ProcessPointer process_;  // Replaces `descriptor_` before Linux 5.3.
 };
 
 std::string format_tag_variable(const std::string& tag) { return "TGFS_SESSION_TAG=" + tag; }

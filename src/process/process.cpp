@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <csignal>
 
 namespace tgfs::process {
 namespace {
@@ -64,7 +65,11 @@ bool Process::has_thread(pid_t thread_id) const {
 
 Status Process::send_signal(int signal_number) const {
   if (syscall(SYS_pidfd_send_signal, directory_.get(), signal_number, nullptr, 0) == 0) return {};
-  return tl::unexpected(translate_error(make_system_error("pidfd_send_signal").value()));
+  if (errno == ENOSYS) {  // Before Linux 5.1. The PID could be reused only between the next two calls.
+    if (!has_thread(pid_)) return make_exited_error();
+    if (kill(pid_, signal_number) == 0) return {};
+  }
+  return tl::unexpected(translate_error(make_system_error("cannot send the signal").value()));
 }
 
 bool Process::is_tgfs_daemon() const {

@@ -3,11 +3,12 @@
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 
 from tgfs_testing import wait_until
-from tgfs_testing.processes import run_target
+from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_target
 from tgfs_testing.session import is_process_alive
 
 
@@ -35,3 +36,24 @@ def test_daemon_without_standard_input_ends_with_its_directory(session):
     [front_end] = session.get_daemons("front_end")
     shutil.rmtree(session.session_directory)
     wait_until(lambda: not is_process_alive(front_end.pid), "the front end's exit")
+
+
+def test_session_works_with_the_system_calls_of_linux_4_18(session, tmp_path):
+    script = Path(__file__).with_name("without_new_system_calls.py")
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{script}" "{session.program}" "$@"\n')
+    wrapper.chmod(0o755)
+    session.program = wrapper
+    session.start("--export", f"data={tmp_path}", mount=False)
+    [node] = session.get_daemons("node")
+    [front_end] = session.get_daemons("front_end")
+    assert session.run("read", f"nodes/{node.name}/files/data/wrapper").stdout == wrapper.read_text()
+    with run_target(STACK_TARGET_PROGRAM, "spin") as target:
+        directory = f"nodes/{node.name}/proc/{target.pid}"
+        session.run("write", f"{directory}/ctl", stdin="stop\n")
+        assert target.status() == psutil.STATUS_STOPPED
+        assert "main" in session.run("read", f"{directory}/stack").stdout
+        (session.session_directory / "socket").unlink()  # Makes `tgfs down` kill and replace the front end.
+        session.run("down")
+        assert target.status() != psutil.STATUS_STOPPED
+    assert not is_process_alive(front_end.pid)
