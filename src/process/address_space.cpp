@@ -76,8 +76,9 @@ std::optional<uint64_t> AddressSpace::find_base_address(const Mapping& mapping) 
 
 ModuleCache::ModulePointer AddressSpace::find_file_module(const Mapping& mapping) {
   if (mapping.inode == 0) return nullptr;
-  // A cached module keeps its file open, so no other file can get its inode number.
-  return modules_.find_or_load(fmt::format("{}:{}", mapping.device, mapping.inode), [&] {
+  // A cached module keeps its file open, so no later file can get its inode number. The layers of an
+  // overlayfs and the subvolumes of a btrfs share one device here, and repeat inode numbers.
+  return modules_.find_or_load(fmt::format("{}:{}:{}", mapping.device, mapping.inode, mapping.path), [&] {
     // `exe` and `map_files` reach deleted files; `map_files` needs privileges.
     for (const std::string& name :
          {fmt::format("task/{}/root{}", thread_id_, mapping.path), fmt::format("task/{}/exe", thread_id_),

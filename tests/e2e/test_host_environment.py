@@ -8,7 +8,7 @@ from pathlib import Path
 import psutil
 
 from tgfs_testing import wait_until
-from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_target
+from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
 from tgfs_testing.session import is_process_alive
 
 
@@ -57,3 +57,18 @@ def test_session_works_with_the_system_calls_of_linux_4_18(session, tmp_path):
         session.run("down")
         assert target.status() != psutil.STATUS_STOPPED
     assert not is_process_alive(front_end.pid)
+
+
+@run_in_pid_namespace
+def test_programs_with_one_inode_number_in_an_overlay_keep_their_symbols(session, tmp_path):
+    script = f"""mkdir first second merged
+        mount -t tmpfs none first && cp '{STACK_TARGET_PROGRAM}' first/target
+        mount -t tmpfs none second && cp /bin/sh second/sh
+        mount -t overlay -o lowerdir=first:second,xino=off none merged"""
+    subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
+    session.start(mount=False)
+    processes = f"nodes/{session.get_daemons('node')[0].name}/proc"
+    with run_target(tmp_path / "merged/sh", "-c", "echo; read line") as shell:
+        session.run("read", f"{processes}/{shell.pid}/stack")
+    with run_target(tmp_path / "merged/target", "spin") as target:
+        assert "main" in session.run("read", f"{processes}/{target.pid}/stack").stdout.split()
