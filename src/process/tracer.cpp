@@ -19,7 +19,8 @@ constexpr std::array kInterruptedSystemCalls = {
     SYS_epoll_wait, SYS_epoll_pwait,  SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,
     SYS_semtimedop, SYS_io_getevents, SYS_accept,       SYS_accept4,         SYS_recvfrom,
     SYS_recvmsg,    SYS_recvmmsg,     SYS_sendto,       SYS_sendmsg,         SYS_sendmmsg,
-    SYS_read,       SYS_readv,        SYS_write,        SYS_writev};
+    SYS_read,       SYS_readv,        SYS_write,        SYS_writev,          SYS_preadv2,
+    SYS_pwritev2,   SYS_sendfile,     SYS_splice,       SYS_connect,         SYS_io_uring_enter};
 
 // Makes the kernel restart a system call that only the tracer interrupted.
 void restart_system_call(pid_t thread_id, const user_regs_struct& registers) {

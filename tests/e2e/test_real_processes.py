@@ -172,3 +172,25 @@ def test_refused_trace_names_cause(session):
             Path("/proc/sys/kernel/yama").mkdir()
             Path("/proc/sys/kernel/yama/ptrace_scope").write_text("1\n")
             assert "kernel.yama.ptrace_scope is 1" in read_stack(process)
+
+
+BLOCKED_CONNECT_SCRIPT = """
+import ctypes, socket, struct
+listener, first, second = (socket.socket(socket.AF_UNIX) for _ in range(3))
+listener.bind("")
+listener.listen(0)
+first.connect(listener.getsockname())
+second.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", 600, 0))
+address = struct.pack("H", socket.AF_UNIX) + listener.getsockname()
+print(flush=True)
+ctypes.CDLL(None).connect(second.fileno(), address, len(address))
+"""
+
+
+def test_read_does_not_fail_a_connect_with_a_timeout(session):
+    session.start()
+    with run_target(sys.executable, "-c", BLOCKED_CONNECT_SCRIPT) as process:
+        path = session.mount / get_process_list_path(session) / f"{process.pid}/registers"
+        for _ in range(2):
+            wait_until(lambda: process.status() in (psutil.STATUS_SLEEPING, psutil.STATUS_ZOMBIE))
+            assert "rip" in path.read_text()
