@@ -19,5 +19,8 @@ instructions = [
 code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *fields) for fields in instructions))
 prctl = ctypes.CDLL(None).prctl
 assert prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0
-assert prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, struct.pack("HP", len(instructions), ctypes.addressof(code))) == 0
+assert (
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, struct.pack("HP", len(instructions), ctypes.addressof(code)))
+    == 0
+)
 os.execv(sys.argv[1], sys.argv[1:])

@@ -130,7 +130,9 @@ def test_documented_commands(session, page, expected):
 
 @pytest.mark.parametrize("flags", [0, os.O_TRUNC, os.O_APPEND])
 def test_new_file_gets_the_requested_mode(cluster, directories, flags):
-    descriptor = os.open(cluster.mount / "nodes/@all/files/rw/private", os.O_WRONLY | os.O_CREAT | flags, 0o700)
+    descriptor = os.open(
+        cluster.mount / "nodes/@all/files/rw/private", os.O_WRONLY | os.O_CREAT | flags, 0o700
+    )
     os.write(descriptor, b"secret")
     os.close(descriptor)
     assert {(path / "private").stat().st_mode & 0o777 for path in directories.paths} == {0o700}
