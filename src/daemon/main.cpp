@@ -5,6 +5,7 @@
 
 #include "daemon/front_end_daemon.h"
 #include "daemon/joining_daemon.h"
+#include "daemon/node_name_lock.h"
 #include "daemon/simulation.h"
 #include "process/provider.h"
 
@@ -43,8 +44,13 @@ Status run_daemon(const DaemonOptions& options) {
   if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);
+  // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.
+  FileDescriptor name_lock;
   run_node_server(*settings, *create_real_process_provider(settings->config.identity.name), *files,
-                  report_readiness);
+                  [&](const Result<std::string>& address) {
+                    if (address) name_lock = acquire_node_name(settings->config);
+                    report_readiness(address);
+                  });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import socket
@@ -11,6 +12,7 @@ import subprocess
 import psutil
 import pytest
 
+import tgfs
 from tgfs_testing import TGFSD_PROGRAM, wait_until
 from tgfs_testing.processes import run_target
 
@@ -169,6 +171,30 @@ def test_ending_node_resumes_stopped_processes(session, start_daemon, front_end,
         else:
             (node if cause == "signal" else front_end).terminate()
         assert node.wait(TIMEOUT_S) == (1 if cause == "orphan_timeout" else 0)
+        assert target.status() != psutil.STATUS_STOPPED
+
+
+def test_replaced_node_applies_no_write_after_a_later_one(session, start_daemon, front_end):
+    def start_node():
+        node = start_daemon("node", "--name", "n1", *front_end.join_options)
+        node.read_address()
+        wait_until(lambda: [daemon.pid for daemon in session.get_daemons("node")] == [node.pid], "the join")
+        session.wait_until_healthy()
+        return node
+
+    old_node = start_node()
+    with (
+        run_target("sh", "-c", "echo; exec sleep 300") as target,
+        tgfs.Session(session.session_directory) as client,
+        client.open(f"nodes/n1/proc/@{target.pid}/ctl", os.O_RDWR) as control,
+    ):
+        old_node.send_signal(signal.SIGSTOP)
+        wait_until(lambda: psutil.Process(old_node.pid).status() == psutil.STATUS_STOPPED, "the pause")
+        with pytest.raises(tgfs.WriteError):
+            control.write("stop")
+        start_node()
+        client.write(f"nodes/n1/proc/@{target.pid}/ctl", "resume")
+        old_node.wait(TIMEOUT_S)  # While it exists, a SIGCONT would make it apply the stop.
         assert target.status() != psutil.STATUS_STOPPED
 
 
