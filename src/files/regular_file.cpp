@@ -77,7 +77,15 @@ class RegularFile final : public ExportedEntry {
     return pin_inode(Inode::pin_path(directory, target.name, O_NOFOLLOW, Blocking::kAllowed));
   }
 
+  // Keeps the inode, because a job may be appending to it. A truncation is atomic without a rename.
+  Status truncate_file(mode_t permissions) {
+    return create_file(permissions)
+        .and_then([this] { return inode_->open_file(O_WRONLY | O_TRUNC, Blocking::kAllowed); })
+        .map([](const FileDescriptor& /*file*/) {});
+  }
+
   Status replace_content(const WriteRequest& request) {
+    if (request.data.empty()) return truncate_file(request.creation_permissions);
     const auto staged = StagedFile::create_for(get_lookup().target, request.creation_permissions);
     if (!staged) return forward_error(staged);
     if (Status status = (*staged)->append_data(request.data); !status) return status;

@@ -146,3 +146,11 @@ def test_lookup_triggers_an_automount(session, tmp_path):
         pytest.skip("debugfs has no automount point")
     session.start("--simulate", 1, "--export", f"debug={tmp_path}", mount=False)
     assert "README" in session.run("ls", "nodes/sim0/files/debug/tracing").stdout.split()
+
+
+def test_truncated_log_keeps_the_later_output_of_its_writer(cluster, directories):
+    directories.write_files("log", "old\n")
+    with (directories.paths[0] / "log").open("a") as log:
+        os.truncate(cluster.mount / "nodes/@all/files/rw/log", 0)
+        log.write("new\n")
+    assert [(path / "log").read_text() for path in directories.paths] == ["new\n"] + 7 * [""]
