@@ -28,12 +28,16 @@ def _is_documented_error(event: Event) -> bool:
 
 
 def check_errors(history: History) -> Iterator[Violation]:
-    """Only a front-end crash since the client connected turns a result into an error."""
+    """Only a front end that hangs, or has crashed since the client connected, gives no result."""
     connection_times: dict[int, float] = {}
     for event in history.events:
         if event.kind == "connect":
             connection_times[event.client] = event.start
         if not event.error or _is_documented_error(event):
             continue
+        if event.error == "ETIMEDOUT" and _compute_overlap(
+            history.faults, "pause", event.start + event.timeout_s, event.end
+        ):
+            continue  # The library stops waiting for a front end that is paused past the deadline.
         if not _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
             yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")

@@ -104,6 +104,10 @@ class HostSystem:
             self._signal_daemon(name, "KILL")
             yield
             self._start_daemon(name)
+            if self.roles[name] == "front_end":
+                wait_until(
+                    lambda: self.session.run("ls", "groups", check=False).returncode == 0, "the restart"
+                )
         elif kind == "pause":
             self._signal_daemon(name, "STOP")
             yield

@@ -207,6 +207,15 @@ def test_only_a_front_end_crash_loses_a_report(history):
     assert check_history(history) == []
 
 
+def test_call_times_out_only_if_the_front_end_is_paused_past_its_deadline(history):
+    read = history.add_event("read", "a", error="ETIMEDOUT")
+    read.end = read.start + 7
+    history.faults = [Fault("pause", "front_end", "front_end", read.start, read.start + 4)]
+    history.expect_violation("promise 5", "ETIMEDOUT")
+    history.faults[0].end = read.end
+    assert check_history(history) == []
+
+
 def test_relay_fault_does_not_explain_an_absent_node(history):
     read = history.read_sum("a", 21, ok="0-6", timed_out="7")
     history.faults = [Fault("pause", "node", "sim1", read.start, read.end)]
