@@ -122,7 +122,9 @@ void Coordinator::remove_group(uint64_t group) {
 
 Deadlines Coordinator::compute_deadlines(Duration timeout) {
   const Duration margin = std::min<Duration>(std::clamp<Duration>(timeout / 20, 20ms, 500ms), timeout / 12);
-  const TimePoint end = get_time() + timeout - margin;
+  // The scheduling delays of this process and of the caller do not shrink with the timeout.
+  const Duration caller_margin = std::max(margin, std::min<Duration>(100ms, timeout / 5));
+  const TimePoint end = get_time() + timeout - caller_margin;
   return {.timeout = timeout, .node = end - margin, .end = end};
 }
 

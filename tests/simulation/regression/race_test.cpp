@@ -148,6 +148,14 @@ TEST_F(RaceTest, HungNodeIsAwaitedOnceAndCountsAgainAfterRecovery) {
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }
 
+TEST_F(RaceTest, ShortTimeoutLeavesAMarginForSchedulingDelays) {
+  Group& group = open_group({.timeout = 200ms});
+  pause_daemon(kNode0);
+  const Operation& read = recorder_.read_group(group);
+  EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+  EXPECT_LT(get_latency(read), 165ms);
+}
+
 TEST_F(RaceTest, StuckMemberIsAwaitedOnceAndCountsAgainAfterRecovery) {
   Group& group = open_group({.timeout = 2s});
   get_process(0).stuck_until = scheduler_.get_time() + 10s;
