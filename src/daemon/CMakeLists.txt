@@ -1,9 +1,6 @@
 add_library(tgfs_daemon_options STATIC options.cpp simulation_plan.cpp)
 target_link_libraries(tgfs_daemon_options PUBLIC tgfs_path tgfs_simulated)
 
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/roles/CMakeLists.txt)
-  return()
-endif()
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources options.cpp simulation_plan.cpp)
 add_executable(tgfsd ${sources})

@@ -1,1 +1,1 @@
-tgfs_add_module(filter tgfs_common tgfs_sets absl::strings static::re2)
+tgfs_add_module(filter tgfs_path absl::strings nlohmann_json::nlohmann_json static::re2)

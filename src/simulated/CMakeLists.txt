@@ -1,2 +1,1 @@
-find_package(nlohmann_json REQUIRED)
 tgfs_add_module(simulated tgfs_sets tgfs_tree nlohmann_json::nlohmann_json)
