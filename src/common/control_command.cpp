@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <optional>
+
+#include "common/parsing.h"
 
 namespace tgfs {
 namespace {
@@ -35,8 +36,7 @@ std::string_view trim_white_space(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
 }
 
-// Removes `prefix`, in any case, from `text`. Returns false if `text` does not start with it.
-bool consume_prefix(std::string_view& text, std::string_view prefix) {
+bool consume_prefix_ignoring_case(std::string_view& text, std::string_view prefix) {
   if (text.size() < prefix.size() || strncasecmp(text.data(), prefix.data(), prefix.size()) != 0)
     return false;
   text.remove_prefix(prefix.size());
@@ -45,10 +45,8 @@ bool consume_prefix(std::string_view& text, std::string_view prefix) {
 
 // Parses a decimal number from 0 to SIGRTMAX.
 std::optional<int> parse_signal_number(std::string_view text) {
-  int number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error != std::errc() || end != text.end() || number < 0 || number > SIGRTMAX) return std::nullopt;
-  return number;
+  const auto number = parse_unsigned<int>(text);
+  return number > SIGRTMAX ? std::nullopt : number;
 }
 
 // Parses what follows RTMIN (`direction` 1) or RTMAX (`direction` -1).
@@ -63,13 +61,13 @@ std::optional<int> parse_real_time_offset(std::string_view text, int base, int d
 // Parses a signal as kill(1) does: `TERM`, `SIGTERM`, `15` or `RTMIN+1`.
 std::optional<int> parse_signal(std::string_view name) {
   if (const std::optional<int> number = parse_signal_number(name); number > 0) return number;
-  consume_prefix(name, "SIG");
-  if (consume_prefix(name, "RTMIN")) return parse_real_time_offset(name, SIGRTMIN, 1);
-  if (consume_prefix(name, "RTMAX")) return parse_real_time_offset(name, SIGRTMAX, -1);
+  consume_prefix_ignoring_case(name, "SIG");
+  if (consume_prefix_ignoring_case(name, "RTMIN")) return parse_real_time_offset(name, SIGRTMIN, 1);
+  if (consume_prefix_ignoring_case(name, "RTMAX")) return parse_real_time_offset(name, SIGRTMAX, -1);
   for (int number = 1; number < SIGRTMIN; ++number) {
     const char* abbreviation = sigabbrev_np(number);
     std::string_view remainder = name;
-    if (abbreviation != nullptr && consume_prefix(remainder, abbreviation) && remainder.empty())
+    if (abbreviation != nullptr && consume_prefix_ignoring_case(remainder, abbreviation) && remainder.empty())
       return number;
   }
   return std::nullopt;

@@ -1,10 +1,10 @@
 #include "daemon/simulation_plan.h"
 
-#include <charconv>
 #include <numeric>
 #include <optional>
 #include <set>
 
+#include "common/parsing.h"
 #include "sets/name_set.h"
 
 namespace tgfs {
@@ -28,11 +28,10 @@ class BalancedTree {
   Result<uint32_t> find_position(const std::string& name) const {
     const auto node_index = parse_simulated_node_name(name);
     if (node_index && *node_index < level_sizes_.back()) return get_node_position(*node_index);
-    uint32_t position = relay_count_;
     if (name.starts_with(kRelayPrefix)) {
-      std::from_chars(name.data() + kRelayPrefix.size(), name.data() + name.size(), position);
+      const auto position = parse_unsigned<uint32_t>(name.substr(kRelayPrefix.size()));
+      if (position && *position < relay_count_ && name == get_name(*position)) return *position;
     }
-    if (position < relay_count_ && name == get_name(position)) return position;
     return make_error(
         EINVAL, "the simulated cluster has no daemon '{}': it has {} nodes (simN) and {} relays (relayN)",
         name, level_sizes_.back(), relay_count_);

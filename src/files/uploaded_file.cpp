@@ -1,7 +1,7 @@
 // A file of `upload/`. It takes the line `SIZE [MODE]` and then SIZE bytes, in writes at consecutive offsets.
-#include <charconv>
 #include <optional>
 
+#include "common/parsing.h"
 #include "files/exported_entries.h"
 #include "files/staged_file.h"
 #include "tree/basic_entries.h"
@@ -18,18 +18,16 @@ struct UploadHeader {
 Result<UploadHeader> take_header(std::string_view& data) {
   constexpr size_t kMaxHeaderBytes = 32;
   const std::string_view line = data.substr(0, std::min(data.find('\n'), kMaxHeaderBytes));
-  UploadHeader header;
-  std::from_chars_result parsed = std::from_chars(line.begin(), line.end(), header.size);
-  if (parsed.ec == std::errc() && parsed.ptr != line.end() && *parsed.ptr == ' ') {
-    parsed = std::from_chars(parsed.ptr + 1, line.end(), header.mode, /*base=*/8);
-  }
+  const size_t separator = line.find(' ');
+  const auto size = parse_unsigned<uint64_t>(line.substr(0, separator));
+  const auto mode = separator == std::string_view::npos
+                        ? UploadHeader().mode
+                        : parse_unsigned<mode_t>(line.substr(separator + 1), 8);
   data.remove_prefix(line.size());
-  if (parsed.ec != std::errc() || parsed.ptr != line.end() || header.mode > ACCESSPERMS ||
-      !data.starts_with('\n')) {
+  if (!size || !mode || *mode > ACCESSPERMS || !consume_prefix(data, "\n")) {
     return make_error(EINVAL, "an upload starts with the line 'SIZE [OCTAL_MODE]', got {:?}", line);
   }
-  data.remove_prefix(1);
-  return header;
+  return UploadHeader{*size, *mode};
 }
 
 class UploadedFile final : public ExportedEntry {

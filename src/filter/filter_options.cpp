@@ -3,7 +3,8 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "common/parsing.h"
 
 namespace tgfs {
 
@@ -20,9 +21,8 @@ std::optional<std::string_view> FilterOptions::get_text(std::string_view key) {
 uint32_t FilterOptions::get_count(std::string_view key, uint32_t default_value, Bounds bounds) {
   const auto text = get_text(key);
   if (!text) return default_value;
-  uint32_t value = 0;
-  const char* end = std::from_chars(text->begin(), text->end(), value).ptr;
-  if (end == text->end() && value >= bounds.min && value <= bounds.max) return value;
+  const auto value = parse_unsigned<uint32_t>(*text);
+  if (value && *value >= bounds.min && *value <= bounds.max) return *value;
   report_error(
       fmt::format("{} must be an integer from {} to {}, got '{}'", key, bounds.min, bounds.max, *text));
   return default_value;

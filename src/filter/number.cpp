@@ -4,12 +4,13 @@
 #include <cstdlib>
 
 #include "common/lines.h"
+#include "common/parsing.h"
 
 namespace tgfs {
 namespace {
 
 int get_digit_value(char character) {
-  if (character >= '0' && character <= '9') return character - '0';
+  if (is_digit(character)) return character - '0';
   const int lowercase = character | 0x20;
   return lowercase >= 'a' && lowercase <= 'f' ? lowercase - 'a' + 10 : INT32_MAX;
 }
@@ -19,13 +20,7 @@ struct NumberScanner {
   std::string_view text;
   bool has_overflowed = false;
 
-  bool consume_prefix(std::string_view prefix) {
-    if (!text.starts_with(prefix)) return false;
-    text.remove_prefix(prefix.size());
-    return true;
-  }
-
-  int consume_sign() { return !consume_prefix("+") && consume_prefix("-") ? -1 : 1; }
+  int consume_sign() { return !consume_prefix(text, "+") && consume_prefix(text, "-") ? -1 : 1; }
 
   // Appends the digits to `value`, and returns their count.
   int64_t consume_digits(Int128& value, int base) {
@@ -89,13 +84,13 @@ Result<Number> parse_number(std::string_view text) {
   int64_t fraction_size = 0;
   const int sign = scanner.consume_sign();
   bool is_valid = false;
-  if (scanner.consume_prefix("0x") || scanner.consume_prefix("0X")) {
+  if (consume_prefix(scanner.text, "0x") || consume_prefix(scanner.text, "0X")) {
     is_valid = scanner.consume_digits(mantissa, 16) > 0;
   } else {
     const int64_t integer_size = scanner.consume_digits(mantissa, 10);
-    if (scanner.consume_prefix(".")) fraction_size = scanner.consume_digits(mantissa, 10);
+    if (consume_prefix(scanner.text, ".")) fraction_size = scanner.consume_digits(mantissa, 10);
     is_valid = integer_size + fraction_size > 0;
-    if (scanner.consume_prefix("e") || scanner.consume_prefix("E")) {
+    if (consume_prefix(scanner.text, "e") || consume_prefix(scanner.text, "E")) {
       exponent_sign = scanner.consume_sign();
       is_valid = scanner.consume_digits(exponent, 10) > 0 && is_valid;
     }

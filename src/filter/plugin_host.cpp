@@ -7,6 +7,7 @@
 
 #include <cstdlib>
 
+#include "common/parsing.h"
 #include "filter/fault_guard.h"
 
 namespace tgfs {
@@ -18,9 +19,9 @@ constexpr std::chrono::seconds kLoaderTimeout{60};
 
 // Returns whether more than half of the host's PIDs are in use.
 bool are_pids_scarce() {
-  const long max_pid_count = std::atol(read_file("/proc/sys/kernel/pid_max").value_or("").c_str());
+  const uint64_t max_pid_count = parse_leading_number(read_file("/proc/sys/kernel/pid_max").value_or(""));
   const std::string load = read_file("/proc/loadavg").value_or("");
-  const long task_count = std::atol(&load[load.find('/') + 1]);
+  const uint64_t task_count = parse_leading_number(load.substr(load.find('/') + 1));
   return max_pid_count > 0 && task_count > max_pid_count / 2;
 }
 

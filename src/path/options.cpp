@@ -2,22 +2,14 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
+#include "common/parsing.h"
 #include "sets/name_syntax.h"
 
 namespace tgfs {
 namespace {
 
 constexpr size_t kMaxOptionCount = 64;
-
-template <typename Number>
-std::optional<Number> parse_unsigned(std::string_view text) {
-  Number number{};
-  if (text.empty() || text.front() == '-') return std::nullopt;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  return error == std::errc() && end == text.data() + text.size() ? std::optional(number) : std::nullopt;
-}
 
 Status set_byte_count(std::string_view key, std::string_view value, uint64_t& byte_count) {
   const auto number = parse_unsigned<int64_t>(value);

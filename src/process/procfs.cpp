@@ -51,13 +51,6 @@ std::string_view find_field(std::string_view text, std::string_view name) {
   return {};
 }
 
-uint64_t parse_leading_number(std::string_view text, int base) {
-  if (base == 16 && text.starts_with("0x")) text.remove_prefix(2);
-  uint64_t value = 0;
-  std::from_chars(text.begin(), text.end(), value, base);
-  return value;
-}
-
 Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor) {
   FileDescriptor descriptor(openat(directory_descriptor, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor ? fdopendir(descriptor.get()) : nullptr,

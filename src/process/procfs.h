@@ -3,11 +3,11 @@
 
 #include <sys/types.h>
 
-#include <charconv>
 #include <optional>
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "common/parsing.h"
 
 namespace tgfs::process {
 
@@ -35,9 +35,6 @@ std::vector<std::string_view> split_fields(std::string_view text, char separator
 
 // Returns the value of the line `name: value`, or an empty string.
 std::string_view find_field(std::string_view text, std::string_view name);
-
-// Parses the digits at the start of `text`. Returns 0 if there are none.
-uint64_t parse_leading_number(std::string_view text, int base = 10);
 
 // Returns the process or thread IDs in the directory at `path`, in ascending order.
 Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor = AT_FDCWD);

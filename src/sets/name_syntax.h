@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/error.h"
+#include "common/parsing.h"
 
 namespace tgfs {
 
@@ -21,8 +22,6 @@ inline constexpr auto kPowersOfTen = [] {
     powers[exponent] = powers[exponent - 1] * 10;
   return powers;
 }();
-
-constexpr bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
 // Returns the length of `value` in decimal, padded to `width`. `value` has at most kMaxDigitCount digits.
 constexpr uint8_t count_digits(uint64_t value, uint8_t width) {

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <optional>
 
+#include "common/parsing.h"
 #include "sets/name_syntax.h"
 
 namespace tgfs {
@@ -25,12 +26,6 @@ bool consume_number(std::string_view& text, Number& number) {
   number.digit_count = static_cast<uint8_t>(size);
   text.remove_prefix(size);
   return size > 0 && size <= kMaxDigitCount;
-}
-
-bool consume_prefix(std::string_view& text, std::string_view prefix) {
-  if (!text.starts_with(prefix)) return false;
-  text.remove_prefix(prefix.size());
-  return true;
 }
 
 std::optional<RangeTokens> tokenize_range(std::string_view text) {

@@ -2,11 +2,11 @@
 
 #include <fmt/compile.h>
 
-#include <charconv>
 #include <csignal>
 #include <iterator>
 
 #include "common/lines.h"
+#include "common/parsing.h"
 
 namespace tgfs {
 namespace {
@@ -93,8 +93,7 @@ Bytes SimulatedProcess::read_history() const {
   std::string text;
   for (std::string_view lines = history_ ? history_->lines : std::string_view(); !lines.empty();) {
     const std::string_view line = take_line(lines);
-    uint64_t step_count = 0;
-    std::from_chars(line.begin(), line.end(), step_count);
+    const uint64_t step_count = parse_leading_number(line);
     append_steps(text, step_count);
     if (step_count == 0) text.append(line).push_back('\n');
   }

@@ -1,10 +1,10 @@
 // `tgfs tail`: the last lines of a file on every node, through the acknowledged batches of `follow/`.
-#include <charconv>
 #include <map>
 #include <set>
 #include <thread>
 #include <unordered_map>
 
+#include "common/parsing.h"
 #include "path/options.h"
 #include "tools/display.h"
 #include "tools/file_tools.h"
@@ -63,8 +63,7 @@ class Follower {
   // Reduces `batch` to the lines to print and the members for which they are new.
   Status accept_batch(ContentClass& batch) {
     const std::string header = batch.content.substr(0, batch.content.find('\n'));
-    uint32_t round = 0;
-    std::from_chars(header.data(), header.data() + header.size(), round);
+    const auto round = static_cast<uint32_t>(parse_leading_number(header));
     const bool is_last = !header.ends_with(" more");
     batch.content.erase(0, header.size() + 1);
     const size_t whole_lines_size = batch.content.rfind('\n') + 1;

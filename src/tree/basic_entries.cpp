@@ -1,9 +1,10 @@
 #include "tree/basic_entries.h"
 
 #include <algorithm>
-#include <charconv>
 #include <climits>
 #include <utility>
+
+#include "common/parsing.h"
 
 namespace tgfs {
 namespace {
@@ -48,8 +49,7 @@ class GeneratedFile final : public Entry {
 
 // A shorter number is smaller, and every number precedes every other name.
 std::pair<size_t, std::string_view> get_sort_key(const DirectoryEntry& entry) {
-  const bool is_numeric =
-      std::ranges::all_of(entry.name, [](char byte) { return byte >= '0' && byte <= '9'; });
+  const bool is_numeric = std::ranges::all_of(entry.name, is_digit);
   return {is_numeric ? entry.name.size() : SIZE_MAX, entry.name};
 }
 
@@ -70,10 +70,8 @@ tl::unexpected<Error> make_not_found_error(std::string_view name) {
 tl::unexpected<Error> make_would_block_error() { return tl::unexpected(Error{EWOULDBLOCK, "would block"}); }
 
 std::optional<uint32_t> parse_numeric_name(std::string_view name) {
-  uint32_t number = 0;
-  const auto [end, error] = std::from_chars(name.begin(), name.end(), number);
-  if (error != std::errc() || end != name.end() || (name.size() > 1 && name[0] == '0')) return std::nullopt;
-  return number;
+  if (name.size() > 1 && name[0] == '0') return std::nullopt;
+  return parse_unsigned<uint32_t>(name);
 }
 
 Status check_entry_name(std::string_view name) {
