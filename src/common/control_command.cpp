@@ -8,6 +8,7 @@
 #include <cstring>
 #include <optional>
 
+#include "common/lines.h"
 #include "common/parsing.h"
 
 namespace tgfs {
@@ -30,11 +31,6 @@ constexpr std::array<CommandSyntax, 6> kCommands{{{"stop", Kind::kStop, ""},
                                                   {"signal", Kind::kSignal, "NAME"},
                                                   {"mark", Kind::kMark, "TEXT"},
                                                   {"step", Kind::kStep, ""}}};
-
-std::string_view trim_white_space(std::string_view text) {
-  text.remove_prefix(std::min(text.size(), text.find_first_not_of(kWhiteSpace)));
-  return text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
-}
 
 bool consume_prefix_ignoring_case(std::string_view& text, std::string_view prefix) {
   if (text.size() < prefix.size() || strncasecmp(text.data(), prefix.data(), prefix.size()) != 0)
@@ -79,12 +75,12 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
   if (data.size() > kMaxCommandBytes) {
     return make_error(EINVAL, "a command has at most {} bytes, got {}", kMaxCommandBytes, data.size());
   }
-  const std::string_view line = trim_white_space(data);
+  const std::string_view line = trim_text(data);
   if (line.find('\n') != std::string_view::npos) {
     return make_error(EINVAL, "ctl takes one command a write, got several lines: {:?}", line);
   }
   const std::string_view verb = line.substr(0, line.find_first_of(kWhiteSpace));
-  const std::string_view argument = trim_white_space(line.substr(verb.size()));
+  const std::string_view argument = trim_text(line.substr(verb.size()));
   const auto* syntax = std::ranges::find(kCommands, verb, &CommandSyntax::verb);
   if (syntax == kCommands.end()) {
     return make_error(EINVAL,

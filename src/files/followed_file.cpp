@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/lines.h"
 #include "files/exported_entries.h"
 #include "sets/name_set.h"
-#include "sets/split.h"
 #include "tree/basic_entries.h"
 
 namespace tgfs {

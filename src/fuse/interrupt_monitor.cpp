@@ -3,7 +3,8 @@
 #include <csignal>
 
 #include "common/file_descriptor.h"
-#include "process/procfs.h"
+#include "common/lines.h"
+#include "common/parsing.h"
 
 namespace tgfs::fuse {
 namespace {
@@ -15,7 +16,7 @@ bool has_interrupting_signal(pid_t thread_id) {
   const Result<std::string> status = read_file(fmt::format("/proc/{}/status", thread_id));
   if (!status) return true;  // The thread is outside this PID namespace.
   const auto get_mask = [&](std::string_view name) {
-    return process::parse_leading_number(process::find_field(*status, name), 16);
+    return parse_leading_number(find_field(*status, name).value_or(""), 16);
   };
   uint64_t pending_mask = (get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk");
   for (const int number :

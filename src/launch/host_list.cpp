@@ -6,6 +6,8 @@
 #include <absl/strings/strip.h>
 #include <re2/re2.h>
 
+#include "common/lines.h"
+#include "common/parsing.h"
 #include "sets/name_set.h"
 
 namespace tgfs {
@@ -45,8 +47,7 @@ Result<HostList> parse_host_line(const std::string& line) {
 }  // namespace
 
 Result<HostList> parse_host_list(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  consume_prefix(text, kByteOrderMark);
   if (text.find('\0') != std::string_view::npos) return make_error(EINVAL, "the text is not UTF-8");
   std::string unix_text(text);
   RE2::GlobalReplace(&unix_text, "\r\n?", "\n");

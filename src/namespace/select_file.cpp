@@ -1,8 +1,6 @@
 #include "namespace/select_file.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
-
+#include "common/lines.h"
 #include "namespace/generated_file.h"
 
 namespace tgfs {
@@ -30,7 +28,7 @@ class SelectFile final : public GeneratedFile {
 
   void flush(Callback<void> on_done) override {
     const std::string input = std::exchange(input_, {});
-    const std::string line(absl::StripAsciiWhitespace(absl::StripPrefix(input, "\xEF\xBB\xBF")));
+    const std::string line(trim_text(input));
     if (line.empty()) return on_done({});
     if (line.find('\n') != std::string::npos)
       return on_done(make_error(EINVAL, "a selection is one line, got several"));

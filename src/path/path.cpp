@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/lines.h"
 #include "sets/name_syntax.h"
-#include "sets/split.h"
 
 namespace tgfs {
 namespace {

@@ -33,24 +33,6 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .environment_address = get_number(50)};
 }
 
-std::vector<std::string_view> split_fields(std::string_view text, char separator) {
-  std::vector<std::string_view> fields;
-  while (!text.empty()) {
-    fields.push_back(text.substr(0, text.find(separator)));
-    text.remove_prefix(std::min(text.size(), fields.back().size() + 1));
-  }
-  return fields;
-}
-
-std::string_view find_field(std::string_view text, std::string_view name) {
-  for (std::string_view line : split_fields(text, '\n')) {
-    if (line.starts_with(name) && line.substr(name.size()).starts_with(':')) {
-      return line.substr(std::min(line.size(), line.find_first_not_of(" \t", name.size() + 1)));
-    }
-  }
-  return {};
-}
-
 Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor) {
   FileDescriptor descriptor(openat(directory_descriptor, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor ? fdopendir(descriptor.get()) : nullptr,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "common/lines.h"
 #include "common/parsing.h"
 
 namespace tgfs::process {
@@ -29,12 +30,6 @@ struct ProcessStat {
 };
 
 Result<ProcessStat> parse_process_stat(std::string_view text);
-
-// Splits at each `separator`, and drops an empty last field.
-std::vector<std::string_view> split_fields(std::string_view text, char separator);
-
-// Returns the value of the line `name: value`, or an empty string.
-std::string_view find_field(std::string_view text, std::string_view name);
 
 // Returns the process or thread IDs in the directory at `path`, in ascending order.
 Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor = AT_FDCWD);

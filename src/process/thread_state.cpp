@@ -39,7 +39,7 @@ std::vector<RegisterNumber> get_descriptor_registers(uint64_t system_call) {
 bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
   const auto descriptor_info = process.read_file(fmt::format("fdinfo/{}", descriptor));
   if (!descriptor_info) return false;
-  const std::string line_prefix = fmt::format("{} ", find_field(*descriptor_info, "mnt_id"));
+  const std::string line_prefix = fmt::format("{} ", find_field(*descriptor_info, "mnt_id").value_or(""));
   const std::string mounts = process.read_file("mountinfo").value_or("");
   const auto lines = split_fields(mounts, '\n');
   return std::any_of(lines.begin(), lines.end(), [&](std::string_view line) {
@@ -52,10 +52,10 @@ bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id) {
   const auto text = process.read_thread_file(thread_id, "status");
   if (!text) return forward_error(text);
-  const std::string_view state = find_field(*text, "State");
+  const std::string_view state = find_field(*text, "State").value_or("");
   if (state.empty()) return make_exited_error();
   const auto get_number = [&](std::string_view name) {
-    return parse_leading_number(find_field(*text, name));
+    return parse_leading_number(find_field(*text, name).value_or(""));
   };
   return ThreadStatus{state[0], static_cast<pid_t>(get_number("TracerPid")),
                       get_number("voluntary_ctxt_switches") + get_number("nonvoluntary_ctxt_switches")};

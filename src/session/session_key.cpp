@@ -4,16 +4,15 @@
 #include <sys/stat.h>
 
 #include <charconv>
-#include <sstream>
 
 #include "common/file_descriptor.h"
+#include "common/lines.h"
 #include "session/private_file.h"
 
 namespace tgfs {
 namespace {
 
 constexpr size_t kMaxKeyTextBytes = 1024;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 Result<SessionKey> parse_key_from(std::string_view source, std::string_view text) {
   auto key = parse_key(text);
@@ -32,12 +31,9 @@ Result<SessionKey> generate_key() {
 std::string format_key(const SessionKey& key) { return fmt::format("{:02x}\n", fmt::join(key, "")); }
 
 Result<SessionKey> parse_key(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  std::string digits;
-  std::string trailing_text;
-  std::istringstream(std::string(text)) >> digits >> trailing_text;
+  const std::string_view digits = trim_text(text);
   SessionKey key{};
-  bool is_valid = digits.size() == 2 * key.size() && trailing_text.empty();
+  bool is_valid = digits.size() == 2 * key.size();
   for (size_t index = 0; is_valid && index < key.size(); ++index) {
     const char* first = &digits[2 * index];
     is_valid = std::from_chars(first, first + 2, key[index], 16).ptr == first + 2;

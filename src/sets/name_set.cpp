@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "common/lines.h"
 #include "sets/name_syntax.h"
 #include "sets/name_table.h"
 #include "sets/number_range.h"
-#include "sets/split.h"
 
 namespace tgfs {
 namespace {

@@ -1,8 +1,8 @@
 #include "stacks/sample_merger.h"
 
 #include <algorithm>
-#include <sstream>
 
+#include "common/lines.h"
 #include "common/text.h"
 #include "stacks/range_union.h"
 
@@ -11,13 +11,12 @@ namespace tgfs::stacks {
 std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& content) const {
   std::vector<Frames> stacks(1);
   bool is_cut = false;
-  std::istringstream lines(content);
-  for (std::string line; std::getline(lines, line);) {
+  for (std::string_view line : split_fields(content, '\n')) {
     if (has_threads_ && line.starts_with("thread ")) {
       if (!stacks.back().empty()) stacks.emplace_back();
       is_cut = false;
     } else if (!is_cut) {
-      if (has_threads_) line.erase(0, line.find_first_not_of(' '));
+      if (has_threads_) line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
       is_cut = cut_pattern_ != nullptr && RE2::PartialMatch(line, *cut_pattern_);
       // The line within the last frame depends on the dropped frames, and would split the class.
       stacks.back().push_back(escape_control_characters(is_cut ? line.substr(0, line.rfind(" at ")) : line));

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "common/lines.h"
+#include "common/parsing.h"
 #include "path/options.h"
 #include "stacks/sample_merger.h"
 #include "tools/display.h"
@@ -55,13 +57,11 @@ void find_representatives(client::Session& session, const Options& options, Repo
   if (!statuses)
     return print_diagnostic("cannot read the hosts and PIDs of the ranks: " + statuses.error().message);
 
-  const RE2 host_pattern("(?m)^node: (.*)$");
-  const RE2 pid_pattern("(?m)^pid: (\\d+)$");
   for (const tools::ContentClass& status : statuses->get_classes()) {
     const uint64_t member = report.rank_names.parse_set(status.members).front();
     Representative representative{report.rank_names.get_rank(member)};
-    RE2::PartialMatch(status.content, host_pattern, &representative.host);
-    RE2::PartialMatch(status.content, pid_pattern, &representative.pid);
+    representative.host = find_field(status.content, "node").value_or("");
+    representative.pid = parse_leading_number(find_field(status.content, "pid").value_or(""));
     for (StackClass& stack_class : classes) {
       if (stack_class.ranks.front() == member) stack_class.representative = representative;
     }

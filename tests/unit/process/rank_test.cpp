@@ -51,7 +51,7 @@ class JobTest : public ProviderTest {
 
   pid_t read_rank_pid(int rank) {
     const std::string status = read_path(fmt::format("jobs/{}/{}/status", job_name_, rank));
-    return static_cast<pid_t>(parse_leading_number(find_field(status, "pid")));
+    return static_cast<pid_t>(parse_leading_number(find_field(status, "pid").value()));
   }
 
   std::string job_name_ = fmt::format("test-{}", getpid());

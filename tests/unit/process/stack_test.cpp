@@ -51,7 +51,7 @@ TEST_F(StackTest, DoesNotWakeSleepingThread) {
   ASSERT_TRUE(target.wait_for_state('S'));
   read_until_suffix(target.get_path("stack"), "pause\n");
   const auto read_switch_count = [&] {
-    return std::string(find_field(target.read_proc_file("status"), "voluntary_ctxt_switches"));
+    return std::string(find_field(target.read_proc_file("status"), "voluntary_ctxt_switches").value());
   };
   const std::string switch_count = read_switch_count();
   EXPECT_THAT(read_path(target.get_path("stack")),
