@@ -14,7 +14,7 @@ Result<FileDescriptor> create_socket(const std::filesystem::path& path,
   const FileDescriptor directory(::open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!directory) return make_system_error(path.native());
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}", directory.get(),
+  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "{}/{}", get_descriptor_path(directory),
                    path.filename().native());
   FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket || attach(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {

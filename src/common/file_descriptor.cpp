@@ -1,5 +1,7 @@
 #include "common/file_descriptor.h"
 
+#include <sys/socket.h>
+
 #include <array>
 
 namespace tgfs {
@@ -14,6 +16,33 @@ Result<std::string> read_file(const std::string& path, int directory_descriptor)
     content.append(buffer.data(), size);
   }
   return content;
+}
+
+Status write_all(int descriptor, std::string_view& data) {
+  while (!data.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(write(descriptor, data.data(), data.size()));
+    if (size < 0) return make_system_error("write");
+    data.remove_prefix(size);
+  }
+  return {};
+}
+
+std::string get_descriptor_path(const FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
+
+Result<DescriptorPair> create_pipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
+  return DescriptorPair(ends[0], ends[1]);
+}
+
+Result<DescriptorPair> create_socket_pair(int type) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return make_system_error("cannot create a socket pair");
+  }
+  return DescriptorPair(ends[0], ends[1]);
 }
 
 }  // namespace tgfs

@@ -1,4 +1,4 @@
-// An owned file descriptor, and whole-file reads.
+// An owned file descriptor, and the basic calls on descriptors.
 #pragma once
 
 #include <fcntl.h>
@@ -36,5 +36,17 @@ class FileDescriptor {
 
 // Reads the whole file at `path`, which may be relative to `directory_descriptor`.
 Result<std::string> read_file(const std::string& path, int directory_descriptor = AT_FDCWD);
+
+// Writes all of `data`. After an error, `data` is the part that was not written.
+Status write_all(int descriptor, std::string_view& data);
+
+// Returns the path under /proc that resolves to `file`.
+std::string get_descriptor_path(const FileDescriptor& file);
+
+// Both ends are close-on-exec. The first end of a pipe is its read end.
+using DescriptorPair = std::pair<FileDescriptor, FileDescriptor>;
+Result<DescriptorPair> create_pipe();
+// `type` is that of socketpair(2), such as SOCK_STREAM.
+Result<DescriptorPair> create_socket_pair(int type);
 
 }  // namespace tgfs

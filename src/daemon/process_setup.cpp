@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <cstdio>
 #include <tuple>
@@ -62,10 +61,10 @@ int read_signal(const FileDescriptor& signal_descriptor) {
 
 Status Startup::detach() {
   closefrom(STDERR_FILENO + 1);
-  std::array<int, 2> pipe{};
-  if (pipe2(pipe.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
-  const FileDescriptor read_end(pipe[0]);
-  parent_pipe_.reset(pipe[1]);
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  auto& [read_end, write_end] = *pipe;
+  parent_pipe_ = std::move(write_end);
   const pid_t child = fork();
   if (child < 0) return make_system_error("cannot fork");
   if (child > 0) {

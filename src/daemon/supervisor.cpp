@@ -56,12 +56,9 @@ Status ProcessSupervisor::open_descriptors() {
   auto signal_descriptor = open_signal_descriptor({SIGCHLD});
   if (!signal_descriptor) return forward_error(signal_descriptor);
   signal_descriptor_ = std::move(*signal_descriptor);
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return make_system_error("cannot create a socket pair");
-  }
-  report_receiver_.reset(sockets[0]);
-  report_sender_.reset(sockets[1]);
+  auto sockets = create_socket_pair(SOCK_SEQPACKET);
+  if (!sockets) return forward_error(sockets);
+  std::tie(report_receiver_, report_sender_) = std::move(*sockets);
   return {};
 }
 

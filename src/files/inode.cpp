@@ -92,7 +92,7 @@ Result<FileDescriptor> Inode::open_file(int flags, Blocking blocking) const {
     if (!is_local_) return make_would_block_error();
     flags |= O_NONBLOCK;  // Another process's lease gives EWOULDBLOCK.
   }
-  const std::string path = fmt::format("/proc/self/fd/{}", descriptor_.get());
+  const std::string path = get_descriptor_path(descriptor_);
   FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC)));
   if (!file) return make_system_error("open");
   return file;

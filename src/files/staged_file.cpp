@@ -5,16 +5,6 @@
 namespace tgfs {
 namespace {
 
-// Writes at the descriptor's offset, and removes from `data` what was written.
-Status write_prefix(int descriptor, std::string_view& data) {
-  while (!data.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor, data.data(), data.size()));
-    if (count < 0) return make_system_error("write");
-    data.remove_prefix(count);
-  }
-  return {};
-}
-
 // A rename needs no permission on the file that it replaces, so the check is explicit.
 Status check_replaceable(const Location& target) {
   if (!S_ISREG(target.inode->get_status().st_mode))
@@ -37,7 +27,7 @@ Status copy_owner_and_mode(const struct stat& original, int descriptor) {
 Status write_at_offset(int descriptor, std::string_view data, uint64_t offset) {
   if (lseek(descriptor, static_cast<off_t>(offset), SEEK_SET) < 0) return make_system_error("lseek");
   std::string_view remainder = data;
-  Status status = write_prefix(descriptor, remainder);
+  Status status = write_all(descriptor, remainder);
   if (status || remainder.size() == data.size()) return status;
   return make_error(EINPROGRESS, "{}, after {} of {} bytes", status.error().message,
                     data.size() - remainder.size(), data.size());
@@ -70,7 +60,7 @@ StagedFile::~StagedFile() {
   });
 }
 
-Status StagedFile::append_data(std::string_view data) { return write_prefix(file_.get(), data); }
+Status StagedFile::append_data(std::string_view data) { return write_all(file_.get(), data); }
 
 Result<InodePointer> StagedFile::install_file() {
   if (fsync(file_.get()) != 0) return make_system_error("fsync");

@@ -37,12 +37,10 @@ FileDescriptor copy_small_file(const std::string& path) {
   return copy;
 }
 
-std::string get_path(const FileDescriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
-
 std::unique_ptr<PluginLibrary> load_library(const FileDescriptor& copy, const std::string& path) {
   if (copy) {
     // A copy does not find dependencies that are relative to $ORIGIN.
-    auto library = std::make_unique<PluginLibrary>(get_path(copy));
+    auto library = std::make_unique<PluginLibrary>(get_descriptor_path(copy));
     if (library->is_loaded()) return library;
   }
   return std::make_unique<PluginLibrary>(path);
@@ -91,7 +89,8 @@ void PluginHost::unload_plugin() {
   process_.stop_process();
   if (library_) run_guarded(kLoaderTimeout, [this] { library_.reset(); });
   // The loader finds a library by its path, so a descriptor stays reserved if its library cannot be unloaded.
-  if (private_copy_ && ::dlopen(get_path(private_copy_).c_str(), RTLD_NOW | RTLD_NOLOAD) != nullptr) {
+  if (private_copy_ &&
+      ::dlopen(get_descriptor_path(private_copy_).c_str(), RTLD_NOW | RTLD_NOLOAD) != nullptr) {
     private_copy_.release();
   }
   private_copy_.reset();

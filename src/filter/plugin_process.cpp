@@ -88,12 +88,9 @@ Result<PluginReply> PluginProcess::send_request(const PluginRequest& request) {
 
 Status PluginProcess::start_process(const std::string& path) {
   stop_process();
-  int descriptors[2];
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors) != 0) {
-    return make_system_error("cannot create a socket");
-  }
-  FileDescriptor parent_socket(descriptors[0]);
-  const FileDescriptor child_socket(descriptors[1]);
+  auto sockets = create_socket_pair(SOCK_STREAM);
+  if (!sockets) return forward_error(sockets);
+  auto& [parent_socket, child_socket] = *sockets;
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
     ::setsockopt(parent_socket.get(), SOL_SOCKET, option, &kSocketTimeout, sizeof kSocketTimeout);
   }

@@ -70,12 +70,10 @@ Result<std::unique_ptr<Subprocess>> Subprocess::start(const SubprocessOptions& o
   process->is_persistent_ = options.is_persistent;
 
   // Unlike a pipe, a socket can be written without the risk of SIGPIPE.
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return make_system_error("cannot create a socket pair");
-  }
-  const FileDescriptor child_input(sockets[0]);
-  process->input_.reset(sockets[1]);
+  auto sockets = create_socket_pair(SOCK_STREAM);
+  if (!sockets) return forward_error(sockets);
+  auto& [child_input, input] = *sockets;
+  process->input_ = std::move(input);
   const Result<FileDescriptor> child_output = process->open_output(options.log_file);
   if (!child_output) return forward_error(child_output);
 
@@ -94,11 +92,11 @@ Result<FileDescriptor> Subprocess::open_output(const std::string& log_file) {
     if (!output_) return make_system_error("cannot open " + log_file);
     return file;
   }
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
-  output_.reset(ends[0]);
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  output_ = std::move(pipe->first);
   fcntl(output_.get(), F_SETFL, O_NONBLOCK);
-  return FileDescriptor(ends[1]);
+  return std::move(pipe->second);
 }
 
 Subprocess::~Subprocess() {

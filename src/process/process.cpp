@@ -30,7 +30,7 @@ Result<ProcessPointer> Process::open(pid_t pid) {
 }
 
 std::string Process::get_pinned_path(std::string_view name) const {
-  return fmt::format("/proc/self/fd/{}/{}", directory_.get(), name);
+  return fmt::format("{}/{}", get_descriptor_path(directory_), name);
 }
 
 Result<FileDescriptor> Process::open_file(const std::string& name) const {

@@ -8,15 +8,6 @@
 namespace tgfs {
 namespace {
 
-bool write_content(int descriptor, std::string_view content) {
-  while (!content.empty()) {
-    const ssize_t size = write(descriptor, content.data(), content.size());
-    if (size < 0) return false;
-    content.remove_prefix(size);
-  }
-  return true;
-}
-
 bool publish_file(const std::string& temporary_path, const std::string& path, IfExists if_exists) {
   if (if_exists == IfExists::kReplace) return rename(temporary_path.c_str(), path.c_str()) == 0;
   return link(temporary_path.c_str(), path.c_str()) == 0 || errno == EEXIST;
@@ -29,7 +20,7 @@ Status write_private_file(const std::string& path, std::string_view content, IfE
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file) return make_system_error("cannot create " + path);
   Status status;
-  if (!write_content(file.get(), content) || !publish_file(temporary_path, path, if_exists)) {
+  if (!write_all(file.get(), content) || !publish_file(temporary_path, path, if_exists)) {
     status = make_system_error("cannot write " + path);
   }
   unlink(temporary_path.c_str());

@@ -33,10 +33,9 @@ void handle_termination(int signal_number) {
 }  // namespace
 
 Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::function<Status()>& action) {
-  std::array<int, 2> descriptors{};
-  if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return make_system_error("pipe2");
-  const FileDescriptor read_end(descriptors[0]);
-  FileDescriptor write_end(descriptors[1]);
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  auto& [read_end, write_end] = *pipe;
   const pid_t pid = fork();
   if (pid < 0) return make_system_error("fork");
   if (pid == 0) {
