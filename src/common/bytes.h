@@ -1,9 +1,11 @@
 // An immutable byte string with shared ownership.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace tgfs {
 
@@ -15,6 +17,21 @@ struct Bytes {
 inline Bytes make_bytes(std::string text) {
   auto owner = std::make_shared<const std::string>(std::move(text));
   return {*owner, owner};
+}
+
+// A byte string in parts, so that large parts are not copied.
+using Chunks = std::vector<Bytes>;
+
+inline uint64_t count_bytes(const Chunks& chunks) {
+  uint64_t byte_count = 0;
+  for (const Bytes& chunk : chunks) byte_count += chunk.view.size();
+  return byte_count;
+}
+
+inline std::string join_chunks(const Chunks& chunks) {
+  std::string text;
+  for (const Bytes& chunk : chunks) text += chunk.view;
+  return text;
 }
 
 }  // namespace tgfs

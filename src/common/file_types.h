@@ -25,6 +25,10 @@ struct Attributes {
   TGFS_FIELDS(type, is_writable)
 };
 
+inline constexpr Attributes kDirectoryAttributes{FileType::kDirectory, false};
+inline constexpr Attributes kReadOnlyFileAttributes{FileType::kFile, false};
+inline constexpr Attributes kWritableFileAttributes{FileType::kFile, true};
+
 struct DirectoryEntry {
   std::string name;
   Attributes attributes;

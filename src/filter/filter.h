@@ -40,9 +40,6 @@ struct ContentSlot {
   ContentState state = ContentState::kMissing;
 };
 
-// A rendered result: the concatenation of its chunks, so that large parts are not copied.
-using Chunks = std::vector<Bytes>;
-
 // The front end's side of one read. The defaults suit a filter whose states name no content.
 class Collector {
  public:

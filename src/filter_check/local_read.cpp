@@ -32,11 +32,7 @@ Result<std::string> LocalRead::render_states(std::span<const std::string> states
     if (const Status status = collector->add_state(state); !status) return forward_error(status);
   }
   fetch_contents(*collector);
-  return collector->render(format).map([](const Chunks& chunks) {
-    std::string text;
-    for (const Bytes& chunk : chunks) text += chunk.view;
-    return text;
-  });
+  return collector->render(format).map(join_chunks);
 }
 
 Result<std::vector<std::string>> merge_over_random_tree(Filter& filter, std::vector<std::string> states,

@@ -67,8 +67,7 @@ void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t
 void reply_chunks(fuse_req_t request, const Chunks& chunks) {
   // The reply's header takes one of the IOV_MAX vectors.
   if (chunks.size() >= IOV_MAX) {
-    std::string joined;
-    for (const Bytes& chunk : chunks) joined += chunk.view;
+    const std::string joined = join_chunks(chunks);
     fuse_reply_buf(request, joined.data(), joined.size());
     return;
   }

@@ -4,12 +4,6 @@
 
 namespace tgfs {
 
-uint64_t count_bytes(const Chunks& chunks) {
-  uint64_t byte_count = 0;
-  for (const Bytes& chunk : chunks) byte_count += chunk.view.size();
-  return byte_count;
-}
-
 ChunkedContent::ChunkedContent(Chunks chunks) : chunks_(std::move(chunks)) {
   for (const Bytes& chunk : chunks_) offsets_.push_back(offsets_.back() + chunk.view.size());
 }

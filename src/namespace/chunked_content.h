@@ -5,11 +5,9 @@
 
 #include <vector>
 
-#include "filter/filter.h"
+#include "common/bytes.h"
 
 namespace tgfs {
-
-uint64_t count_bytes(const Chunks& chunks);
 
 // For output only.
 inline iovec make_iovec(const Bytes& bytes) {

@@ -9,9 +9,6 @@
 
 namespace tgfs {
 
-inline constexpr Attributes kDirectoryAttributes{FileType::kDirectory, false};
-inline constexpr Attributes kReadOnlyFileAttributes{FileType::kFile, false};
-
 inline bool is_opened_for_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 // Paths include the top-level component. FileSystem documents the calls.

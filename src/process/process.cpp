@@ -14,8 +14,6 @@ Error translate_error(const Error& error) {
 
 }  // namespace
 
-tl::unexpected<Error> make_exited_error() { return make_error(ESRCH, "process exited"); }
-
 Result<ProcessPointer> Process::open(pid_t pid) {
   auto process = std::make_shared<Process>();
   const std::string path = fmt::format("/proc/{}", pid);

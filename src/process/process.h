@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "process/procfs.h"
+#include "tree/basic_entries.h"
 
 namespace tgfs::process {
 
@@ -45,7 +46,5 @@ inline constexpr std::string_view kDaemonCommand = "tgfsd";
 inline uint64_t make_process_key(pid_t pid, const ProcessStat& stat) {
   return stat.start_ticks << 22U | static_cast<uint64_t>(pid);
 }
-
-tl::unexpected<Error> make_exited_error();
 
 }  // namespace tgfs::process

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "common/bytes.h"
 #include "common/file_descriptor.h"
-#include "filter/filter.h"
 #include "transport/event_loop.h"
 
 namespace tgfs {

@@ -59,8 +59,6 @@ class ProcessFile final : public Entry {
   }
 
  private:
-  static tl::unexpected<Error> make_exited_error() { return make_error(ESRCH, "process exited"); }
-
   SimulatedProcess* process_;
   const FileDefinition* definition_;
 };

@@ -69,6 +69,8 @@ tl::unexpected<Error> make_not_found_error(std::string_view name) {
 
 tl::unexpected<Error> make_would_block_error() { return tl::unexpected(Error{EWOULDBLOCK, "would block"}); }
 
+tl::unexpected<Error> make_exited_error() { return make_error(ESRCH, "process exited"); }
+
 std::optional<uint32_t> parse_numeric_name(std::string_view name) {
   if (name.size() > 1 && name[0] == '0') return std::nullopt;
   return parse_unsigned<uint32_t>(name);

@@ -9,10 +9,6 @@
 
 namespace tgfs {
 
-inline constexpr Attributes kDirectoryAttributes{FileType::kDirectory, false};
-inline constexpr Attributes kReadOnlyFileAttributes{FileType::kFile, false};
-inline constexpr Attributes kWritableFileAttributes{FileType::kFile, true};
-
 // The base class of read-only directories.
 class Directory : public Entry {
  public:
@@ -33,6 +29,8 @@ EntryPointer make_generated_file(std::function<Result<std::string>(Blocking)> ge
 // The errors that every provider returns: ENOENT from find_child, and EWOULDBLOCK under Blocking::kForbidden.
 tl::unexpected<Error> make_not_found_error(std::string_view name);
 tl::unexpected<Error> make_would_block_error();
+// ESRCH, from the files of a process that has exited.
+tl::unexpected<Error> make_exited_error();
 
 // Parses a rank or PID as a directory lists it: decimal, without a sign or leading zeros.
 std::optional<uint32_t> parse_numeric_name(std::string_view name);

@@ -76,9 +76,7 @@ void Checker::check_report(Operation& operation, const Result<Report>& report) {
                      report.error().message);
     return;
   }
-  std::string text;
-  for (const Bytes& chunk : report->chunks) text += chunk.view;
-  const auto json = nlohmann::json::parse(text);
+  const auto json = nlohmann::json::parse(join_chunks(report->chunks));
   if (scheduler_.is_tracing())
     scheduler_.print_trace("{} {}", json.at("members").dump(), json.at("errors").dump());
   check_accounting(operation, json, report->is_complete);

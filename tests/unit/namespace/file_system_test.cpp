@@ -53,12 +53,6 @@ class FakeGroupService final : public GroupService {
   GroupHandle last_handle_ = 0;
 };
 
-std::string join_chunks(const Chunks& chunks) {
-  std::string text;
-  for (const Bytes& chunk : chunks) text += chunk.view;
-  return text;
-}
-
 class FileSystemTest : public testing::Test {
  protected:
   // Returns null on failure.
