@@ -27,11 +27,11 @@ Status AdminClient::remove_daemons(const std::string& names, Duration timeout) {
 }
 
 Result<std::string> AdminClient::shut_down(bool should_resume, Duration timeout) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const TimePoint deadline = Clock::now() + timeout;
   Result<std::string> unconfirmed_nodes =
       connection_->send_request(client_protocol::ShutDownRequest{should_resume}, timeout);
   if (!unconfirmed_nodes) return unconfirmed_nodes;
-  const Status status = connection_->wait_until_closed(deadline - std::chrono::steady_clock::now());
+  const Status status = connection_->wait_until_closed(deadline - Clock::now());
   if (!status) return forward_error(status);
   return unconfirmed_nodes;
 }

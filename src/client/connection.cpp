@@ -24,7 +24,7 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_
 
 Status Connection::wait_until_closed(Duration timeout) {
   const std::scoped_lock lock(mutex_);
-  deadline_ = std::chrono::steady_clock::now() + timeout;
+  deadline_ = Clock::now() + timeout;
   return wait_for_event(POLLRDHUP);
 }
 
@@ -41,7 +41,7 @@ Result<std::string> Connection::exchange_frames(std::string_view frame, Duration
   }
   const std::scoped_lock lock(mutex_);
   if (!socket_) return make_error(ENOTCONN, "the connection to the front end is closed");
-  deadline_ = std::chrono::steady_clock::now() + timeout;
+  deadline_ = Clock::now() + timeout;
   Result<std::string> body = send_bytes(frame).and_then([&] { return receive_frame(allocate_payload); });
   if (!body) socket_.reset();
   return body;
@@ -98,8 +98,7 @@ Status Connection::receive_bytes(std::span<char> buffer) {
 
 Status Connection::wait_for_event(short event) {
   while (true) {
-    const auto remaining =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline_ - std::chrono::steady_clock::now());
+    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - Clock::now());
     // The minimum lets a client that was itself paused past its deadline finish receiving a large reply.
     const int timeout_ms = static_cast<int>(std::max<int64_t>(remaining.count(), 100));
     pollfd request{.fd = socket_.get(), .events = event};

@@ -98,12 +98,12 @@ void ProcessSupervisor::wait_for_exits() {
 }
 
 void ProcessSupervisor::end_daemons() {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kTerminationTimeout;
+  const TimePoint deadline = Clock::now() + kTerminationTimeout;
   for (const pid_t pid : running_pids_) {
     kill(pid, SIGTERM);
     kill(pid, SIGCONT);
   }
-  while (!running_pids_.empty() && std::chrono::steady_clock::now() < deadline) {
+  while (!running_pids_.empty() && Clock::now() < deadline) {
     handle_events(kTerminationTimeout / 10);
   }
   for (const pid_t pid : running_pids_) kill(pid, SIGKILL);

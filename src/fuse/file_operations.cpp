@@ -31,7 +31,7 @@ void start_open(fuse_req_t request, const std::string& path, int flags,
                 std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
   const Duration lookup_duration =
-      state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, std::chrono::steady_clock::now());
+      state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
   state.file_system.open_file(path, flags,
                               make_callback<OpenFilePointer>(request, OnInterrupt::kFail, std::move(reply)),
                               lookup_duration);

@@ -49,7 +49,7 @@ void InterruptMonitor::check_requests() {
     }
     return watch->request == nullptr;
   });
-  if (!signaled_watches_.empty()) timer_->set_expiry(std::chrono::steady_clock::now() + kPollInterval);
+  if (!signaled_watches_.empty()) timer_->set_expiry(Clock::now() + kPollInterval);
 }
 
 }  // namespace tgfs::fuse

@@ -41,7 +41,7 @@ void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
       [request, path](const FileStatus& status) { reply_entry(request, path, status); });
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
                                  thread = fuse_req_ctx(request)->pid,
-                                 start = std::chrono::steady_clock::now()](const Result<FileStatus>& status) {
+                                 start = Clock::now()](const Result<FileStatus>& status) {
     if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
     reply(status);
   };

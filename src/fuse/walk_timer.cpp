@@ -9,7 +9,7 @@ constexpr size_t kMaxWalkCount = 1024;
 }  // namespace
 
 void WalkTimer::add_lookup(pid_t thread, const std::string& path, TimePoint start) {
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = Clock::now();
   const Duration duration = take_duration(thread, path, start) + (now - start);
   if (walks_.size() >= kMaxWalkCount) walks_.clear();
   walks_[thread] = {path, duration, now};

@@ -41,7 +41,7 @@ std::string explain_start_error(const Error& error) {
 }
 
 Status start_daemons(const AgentRequest& request) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + request.timeout;
+  const TimePoint deadline = Clock::now() + request.timeout;
   std::optional<StartingDaemon> relay;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
     relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));

@@ -36,7 +36,7 @@ std::optional<Message> parse_message(std::string_view prefix, const std::string&
 }  // namespace
 
 Duration get_delegate_timeout(TimePoint deadline) {
-  return std::max(deadline - std::chrono::steady_clock::now() - kReplyMargin, kReplyMargin);
+  return std::max(deadline - Clock::now() - kReplyMargin, kReplyMargin);
 }
 
 std::string format_greeting() { return fmt::format("{}{}\n", kGreetingPrefix, TGFS_VERSION); }

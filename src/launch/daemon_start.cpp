@@ -9,8 +9,6 @@
 namespace tgfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr std::string_view kReadyPrefix = "ready ";
 // The time beyond `join_timeout` for a simulation to fork its daemons.
 constexpr Duration kForkTimeout = std::chrono::seconds(60);

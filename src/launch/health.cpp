@@ -10,8 +10,6 @@
 namespace tgfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr Duration kPollInterval = std::chrono::milliseconds(5);
 // A front end that thousands of daemons are joining can be slow to answer.
 constexpr Duration kCountersTimeout = std::chrono::seconds(30);

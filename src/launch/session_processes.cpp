@@ -20,7 +20,6 @@ namespace tgfs {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr const char* kReaperName = "tgfs-reaper";
 constexpr Duration kRescanInterval = 200ms;

@@ -13,7 +13,6 @@
 namespace tgfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using IncarnationsByName = std::map<std::string, uint64_t>;
 
 constexpr Duration kTopologyPollInterval = std::chrono::milliseconds(20);

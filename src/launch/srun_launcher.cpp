@@ -11,8 +11,6 @@
 namespace tgfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 // The first line of each task is its node's name, then the agent's greeting or the shell's error. Without
 // SLURM_PROCID, node servers do not mistake the step's processes for ranks.
 constexpr const char* kTaskScript =

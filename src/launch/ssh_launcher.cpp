@@ -12,8 +12,6 @@
 namespace tgfs {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 // A host that has not sent its greeting after this long loses its subtree (journal/launch.md).
 constexpr Duration kGreetingHedgeDelay = std::chrono::seconds(1);
 // A subtree that lost its first host is split this many ways, so adjacent dead hosts are tried concurrently.

@@ -83,9 +83,8 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   if (!client) return forward_error(client);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
   if (!session) return forward_error(session);
-  Result<Topology> topology =
-      wait_until_up(*client, std::nullopt, {.deadline = std::chrono::steady_clock::now() + wait_timeout})
-          .and_then([&](bool /*is_complete*/) { return client->get_topology(); });
+  Result<Topology> topology = wait_until_up(*client, std::nullopt, {.deadline = Clock::now() + wait_timeout})
+                                  .and_then([&](bool /*is_complete*/) { return client->get_topology(); });
   if (!topology) return forward_error(topology);
   const Result<Counters> counters = client->get_counters();
   if (!counters) return forward_error(counters);

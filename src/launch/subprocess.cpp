@@ -135,8 +135,7 @@ Status Subprocess::read_lines_until(TimePoint deadline,
   do {
     wait_for_output(std::array{this});
     if (Status status = check_interruption(); !status) return status;
-  } while (std::ranges::none_of(read_lines(), on_line) && !is_finished_ &&
-           std::chrono::steady_clock::now() < deadline);
+  } while (std::ranges::none_of(read_lines(), on_line) && !is_finished_ && Clock::now() < deadline);
   return {};
 }
 

@@ -10,9 +10,9 @@ namespace tgfs::process {
 // Polls with exponential backoff. Returns whether `is_done` returned true within `timeout`.
 template <typename Predicate>
 bool wait_until(Duration timeout, Predicate is_done) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const TimePoint deadline = Clock::now() + timeout;
   for (Duration delay = std::chrono::microseconds(20); !is_done();) {
-    if (std::chrono::steady_clock::now() >= deadline) return false;
+    if (Clock::now() >= deadline) return false;
     std::this_thread::sleep_for(delay);
     delay = std::min<Duration>(2 * delay, std::chrono::milliseconds(5));
   }

@@ -62,7 +62,7 @@ ProcessTablePointer ProcessScanner::get_last_table() {
 
 bool ProcessScanner::claim_refresh() {
   const std::lock_guard lock(mutex_);
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = Clock::now();
   if (now - last_scan_time_ < kMaxScanAge) return false;
   last_scan_time_ = now;
   return true;
@@ -86,7 +86,7 @@ Result<ProcessTablePointer> ProcessScanner::scan_processes() {
 
   const std::lock_guard lock(mutex_);
   last_table_ = std::make_shared<const ProcessTable>(std::move(*table));
-  last_scan_time_ = std::chrono::steady_clock::now();
+  last_scan_time_ = Clock::now();
   return last_table_;
 }
 

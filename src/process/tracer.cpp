@@ -43,12 +43,12 @@ struct TraceStop {
 std::optional<TraceStop> wait_for_stop(pid_t pid, pid_t& thread_id) {
   // A running thread stops within microseconds. Polling for that long keeps the tracer's own wake-up out of
   // the thread's pause.
-  const TimePoint polling_deadline = std::chrono::steady_clock::now() + std::chrono::microseconds(50);
+  const TimePoint polling_deadline = Clock::now() + std::chrono::microseconds(50);
   siginfo_t info{};
   while (info.si_pid == 0) {
     // With WNOWAIT the kernel still delivers an intercepted signal if the tracer dies.
     int flags = WSTOPPED | WEXITED | WNOWAIT | __WALL;
-    if (std::chrono::steady_clock::now() < polling_deadline) flags |= WNOHANG;
+    if (Clock::now() < polling_deadline) flags |= WNOHANG;
     const bool has_failed = TEMP_FAILURE_RETRY(waitid(P_PID, thread_id, &info, flags)) != 0;
     if (has_failed && std::exchange(thread_id, pid) == pid) return std::nullopt;
   }

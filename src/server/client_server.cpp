@@ -26,7 +26,7 @@ class SocketServer final : public ClientServer {
     if (!socket) {
       if (errno == EAGAIN) return;
       watch_->set_interest(false, false);
-      return retry_timer_->set_expiry(std::chrono::steady_clock::now() + kAcceptRetryInterval);
+      return retry_timer_->set_expiry(Clock::now() + kAcceptRetryInterval);
     }
     const int descriptor = socket.get();
     const Result<ucred> peer = client_protocol::get_peer_credentials(descriptor);

@@ -33,10 +33,10 @@ TEST(EventLoop, CallbackCanDestroyItsWatchAndKeepItsCaptures) {
 TEST(EventLoop, TimerUsesOnlyItsLastExpiry) {
   const auto loop = create_event_loop();
   std::vector<TimePoint> call_times;
-  const auto record_call = [&] { call_times.push_back(std::chrono::steady_clock::now()); };
+  const auto record_call = [&] { call_times.push_back(Clock::now()); };
   const auto timer = loop->create_timer(record_call);
   const auto canceled_timer = loop->create_timer(record_call);
-  const TimePoint start = std::chrono::steady_clock::now();
+  const TimePoint start = Clock::now();
   timer->set_expiry(start);
   timer->set_expiry(start + 20ms);
   canceled_timer->set_expiry(start);
