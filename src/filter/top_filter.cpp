@@ -5,6 +5,7 @@
 
 #include "common/lines.h"
 #include "common/text.h"
+#include "common/text_table.h"
 #include "filter/builtin_filters.h"
 #include "filter/number.h"
 #include "filter/reduction.h"
@@ -30,23 +31,6 @@ struct Row {
 std::string format_member_name(const MemberTable& members, MemberId member) {
   if (!members.contains(member)) throw DecodeError("member is not in the group");
   return members.names.format_names(RangeSet::from_value(members.get_index(member)));
-}
-
-// Appends rows of equal length with left-aligned columns.
-void append_table(Output& output, const std::vector<std::vector<std::string>>& table) {
-  std::vector<size_t> widths(table.front().size());
-  for (const auto& cells : table) {
-    for (size_t column = 0; column + 1 < cells.size(); ++column) {
-      widths[column] = std::max(widths[column], cells[column].size() + 2);
-    }
-  }
-  for (const auto& cells : table) {
-    output.append("    ");
-    for (size_t column = 0; column < cells.size(); ++column) {
-      output.append_formatted("{:<{}}", cells[column], widths[column]);
-    }
-    output.append("\n");
-  }
 }
 
 struct TopReduction {
@@ -89,7 +73,7 @@ struct TopReduction {
     if (format == Format::kJson) {
       output.append_json_array(rows, [&](const Row& row) { append_json_row(output, row, members); });
     } else {
-      append_table(output, format_cells(rows, members));
+      output.append_owned(format_table(build_table(rows, members), "    "));
     }
   }
 
@@ -104,14 +88,13 @@ struct TopReduction {
     output.append("}}");
   }
 
-  std::vector<std::vector<std::string>> format_cells(const State& rows, const MemberTable& members) const {
-    std::vector<std::vector<std::string>> table(1);
-    table[0] = {"member", value_field.empty() ? "value" : escape_control_characters(value_field)};
-    for (const std::string& name : field_names) table[0].push_back(escape_control_characters(name));
+  TextTable build_table(const State& rows, const MemberTable& members) const {
+    TextTable table{{"member", value_field.empty() ? "value" : value_field}};
+    table[0].insert(table[0].end(), field_names.begin(), field_names.end());
     for (const Row& row : rows) {
       table.push_back({format_member_name(members, row.member), format_number(row.value)});
       for (size_t index = 0; index < field_names.size(); ++index) {
-        table.back().push_back(escape_control_characters(row.fields[index].value_or("-")));
+        table.back().push_back(row.fields[index].value_or("-"));
       }
     }
     return table;

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/text.h"
+#include "common/text_table.h"
 #include "launch/cluster_options.h"
 #include "launch/commands.h"
 #include "launch/health.h"
@@ -37,29 +38,15 @@ Json describe_daemons(const Topology& topology) {
 }
 
 std::string format_topology_table(const Topology& topology) {
-  constexpr size_t kColumnCount = 6;
-  std::vector<std::array<std::string, kColumnCount>> rows = {
-      {"NAME", "ROLE", "HOST", "PID", "PARENT", "STATE"}};
+  TextTable rows = {{"NAME", "ROLE", "HOST", "PID", "PARENT", "STATE"}};
   for (const DaemonStatus& daemon : topology) {
     const DaemonIdentity& identity = daemon.identity;
     rows.push_back({identity.name, std::string(get_role_name(identity.role)), identity.host,
                     identity.pid == 0 ? "" : std::to_string(identity.pid), daemon.parent,
                     std::string(get_health_name(daemon.health))});
   }
-  std::array<size_t, kColumnCount> widths{};
-  for (auto& row : rows) {
-    for (size_t column = 0; column < kColumnCount; ++column) {
-      row[column] = row[column].empty() ? "-" : escape_control_characters(row[column]);
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const auto& row : rows) {
-    for (size_t column = 0; column + 1 < kColumnCount; ++column)
-      text += fmt::format("{:{}}  ", row[column], widths[column]);
-    text += row.back() + "\n";
-  }
-  return text;
+  for (auto& row : rows) std::ranges::replace(row, std::string(), "-");
+  return format_table(std::move(rows));
 }
 
 Result<ExitStatus> run_topology(const CommandContext& context, const StatusOptions& options) {

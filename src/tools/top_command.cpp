@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/text.h"
+#include "common/text_table.h"
 #include "path/options.h"
 #include "tools/display.h"
 #include "tools/file_tools.h"
@@ -12,8 +13,6 @@
 
 namespace tgfs::tools {
 namespace {
-
-using Column = std::vector<std::string>;  // The heading, then a cell for each process.
 
 constexpr uint32_t kDefaultRowCount = 20;
 constexpr uint32_t kReservedTerminalLineCount = 6;  // For the summary, the headings and problems.
@@ -59,21 +58,18 @@ Result<GroupReport> read_sample(client::Session& session, const TopArguments& ar
 }
 
 // Leaves out the fields that no listed process has.
-std::string format_table(const nlohmann::json& rows, const std::string& sort_field) {
-  std::vector<std::string> lines(rows.size() + 1);
-  size_t width = 0;
+TextTable build_table(const nlohmann::json& rows, const std::string& sort_field) {
+  TextTable table(rows.size() + 1);
   for (const std::string& name : get_field_names(sort_field)) {
-    Column column{escape_control_characters(name)};
+    std::vector<std::string> column{name};
     for (const nlohmann::json& row : rows) {
       const nlohmann::json& value = row.at("fields").value(name, nlohmann::json());
-      column.push_back(value.is_null() ? "-" : escape_control_characters(value.get<std::string>()));
+      column.push_back(value.is_null() ? "-" : value.get<std::string>());
     }
     if (std::ranges::count(column, "-") == std::ssize(rows)) continue;
-    for (size_t index = 0; index < lines.size(); ++index)
-      lines[index] = fmt::format("{:<{}}{}", lines[index], width, column[index]);
-    width += std::ranges::max(column, {}, &std::string::size).size() + 2;
+    for (size_t index = 0; index < table.size(); ++index) table[index].push_back(std::move(column[index]));
   }
-  return fmt::format("{}\n", fmt::join(lines, "\n"));
+  return table;
 }
 
 Result<ExitStatus> run_top(client::Session& session, const TopArguments& arguments) {
@@ -89,10 +85,11 @@ Result<ExitStatus> run_top(client::Session& session, const TopArguments& argumen
       report = read_sample(session, arguments, sort_field);
     }
     if (!report) return forward_error(report);
-    const Status status = write_output(fmt::format(
-        "{}{}: {} processes, by {}\n{}", is_live ? "\x1b[H\x1b[J" : "",
-        report->problems.empty() ? "complete" : "partial", report->get_member_count(),
-        escape_control_characters(sort_field), format_table(report->document.at("result"), sort_field)));
+    const Status status =
+        write_output(fmt::format("{}{}: {} processes, by {}\n{}", is_live ? "\x1b[H\x1b[J" : "",
+                                 report->problems.empty() ? "complete" : "partial",
+                                 report->get_member_count(), escape_control_characters(sort_field),
+                                 format_table(build_table(report->document.at("result"), sort_field))));
     if (!status) return forward_error(status);
     for (Problem& problem : report->problems) problem.members = abbreviate_members(problem.members);
     print_problems(report->problems);
