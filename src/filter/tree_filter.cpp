@@ -1,7 +1,7 @@
 // The filter `tree`: the classes of stacks, rendered as a call-prefix tree.
-#include <absl/strings/str_replace.h>
 
 #include "common/lines.h"
+#include "common/stack_formats.h"
 #include "common/text.h"
 #include "filter/builtin_filters.h"
 #include "filter/class_state.h"
@@ -48,11 +48,9 @@ void render_text(Output& output, std::span<ContentClass> classes) {
   }
 }
 
-// Returns `text` for a quoted Graphviz label, which interprets backslash sequences and HTML entities. A
-// longer text than `max_size` is truncated: Graphviz refuses very long strings and very wide nodes.
+// Truncates `text` to `max_size`: Graphviz refuses very long strings and very wide nodes.
 std::string format_dot_label(std::string_view text, size_t max_size) {
-  return absl::StrReplaceAll(escape_control_characters(text.substr(0, max_size)),
-                             {{"\\", "\\\\"}, {"\"", "\\\""}, {"&", "&amp;"}}) +
+  return escape_dot_label(escape_control_characters(text.substr(0, max_size))) +
          (text.size() > max_size ? "..." : "");
 }
 
@@ -80,9 +78,7 @@ void render_dot(Output& output, std::span<const ContentClass> classes) {
 void render_folded(Output& output, std::span<const ContentClass> classes) {
   for (const ContentClass& entry : classes) {
     for (std::string_view lines = entry.content; !lines.empty();) {
-      std::string frame = escape_control_characters(take_line(lines));
-      absl::StrReplaceAll({{";", "\\x3b"}}, &frame);
-      output.append_owned(std::move(frame));
+      output.append_owned(escape_folded_frame(escape_control_characters(take_line(lines))));
       output.append(lines.empty() ? " " : ";");
     }
     output.append_formatted("{}\n", entry.member_count);

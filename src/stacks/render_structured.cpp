@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 
+#include "common/stack_formats.h"
 #include "stacks/prefix_tree.h"
 #include "stacks/render.h"
 
@@ -55,9 +56,7 @@ Json describe_frames(const Report& report) {
 // Returns a quoted label of left-justified lines.
 std::string format_dot_label(std::span<const std::string> lines) {
   std::string label;
-  for (const std::string& line : lines) {
-    label += absl::StrReplaceAll(line, {{"\\", "\\\\"}, {"\"", "\\\""}, {"&", "&amp;"}}) + "\\l";
-  }
+  for (const std::string& line : lines) label += escape_dot_label(line) + "\\l";
   return fmt::format("\"{}\"", label);
 }
 
@@ -123,8 +122,7 @@ std::string render_dot(const Report& report) {
 std::string render_folded(const Report& report) {
   std::string text;
   for (const StackClass& stack_class : report.classes) {
-    for (const std::string& frame : stack_class.frames)
-      text += absl::StrReplaceAll(frame, {{";", "\\x3b"}}) + ';';
+    for (const std::string& frame : stack_class.frames) text += escape_folded_frame(frame) + ';';
     text.back() = ' ';
     text += fmt::format("{}\n", stack_class.ranks.size());
   }

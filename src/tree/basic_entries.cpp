@@ -1,5 +1,7 @@
 #include "tree/basic_entries.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <climits>
 #include <utility>
@@ -85,15 +87,8 @@ Status check_entry_name(std::string_view name) {
 }
 
 std::string expand_placeholder(std::string_view text, std::string_view placeholder, std::string_view value) {
-  std::string expanded;
-  expanded.reserve(text.size() + value.size());
-  for (size_t index = text.find(placeholder); index != std::string_view::npos;
-       index = text.find(placeholder)) {
-    expanded.append(text.substr(0, index)).append(value);
-    text.remove_prefix(index + placeholder.size());
-  }
-  expanded.append(text);
-  return expanded;
+  const auto convert_view = [](std::string_view view) { return absl::string_view(view.data(), view.size()); };
+  return absl::StrReplaceAll(convert_view(text), {{convert_view(placeholder), convert_view(value)}});
 }
 
 void sort_listing(std::vector<DirectoryEntry>& entries) {
