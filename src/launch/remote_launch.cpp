@@ -1,6 +1,7 @@
 #include "launch/remote_launch.h"
 
 #include "command/command.h"
+#include "command/progress_line.h"
 #include "launch/agent.h"
 #include "launch/session_processes.h"
 #include "launch/srun_launcher.h"
@@ -28,11 +29,6 @@ struct LaunchOutcome {
   }
 };
 
-// Replaces the current line of a terminal.
-void show_progress(std::string_view text) {
-  if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r\033[K{}", text);
-}
-
 Status run_agents(const SessionDirectory& session, SessionKind kind, const AgentRequest& request,
                   const ReportHandler& on_report) {
   return kind == SessionKind::kSsh ? launch_with_ssh(request, on_report)
@@ -58,13 +54,13 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
                              .timeout = timeout,
                              .delegated_hosts = plan.hosts};
   LaunchOutcome outcome;
+  const ProgressLine progress;
   const ReportHandler on_report = [&](const HostReport& report) {
     outcome.add_report(report);
-    show_progress(fmt::format("waiting for {} of {} hosts", plan.hosts.size() - outcome.report_count,
-                              plan.hosts.size()));
+    progress.show_text(fmt::format("waiting for {} of {} hosts", plan.hosts.size() - outcome.report_count,
+                                   plan.hosts.size()));
   };
   const Status launched = run_agents(session, plan.kind, request, on_report);
-  show_progress("");
   if (!launched) return forward_error(launched);
   return outcome;
 }

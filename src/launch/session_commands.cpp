@@ -27,7 +27,7 @@ Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
 }
 
 Result<ExitStatus> run_remove(const CommandContext& context, const std::string& names) {
-  Result<AdminClient> client = AdminClient::connect(resolve_session_path(context.session_directory));
+  Result<AdminClient> client = AdminClient::connect(context.session_directory);
   if (!client) return forward_error(client);
   return convert_status(client->remove_daemons(names));
 }

@@ -58,7 +58,7 @@ Result<ExitStatus> wait_for_new_incarnations(AdminClient& client, IncarnationsBy
 }
 
 Result<ExitStatus> run_simulation_start(const CommandContext& context, const std::string& daemon_set) {
-  Result<AdminClient> client = AdminClient::connect(resolve_session_path(context.session_directory));
+  Result<AdminClient> client = AdminClient::connect(context.session_directory);
   if (!client) return forward_error(client);
   const auto topology = client->get_topology();
   if (!topology) return forward_error(topology);

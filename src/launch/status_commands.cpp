@@ -50,7 +50,7 @@ std::string format_topology_table(const Topology& topology) {
 }
 
 Result<ExitStatus> run_topology(const CommandContext& context, const StatusOptions& options) {
-  return AdminClient::connect(resolve_session_path(context.session_directory))
+  return AdminClient::connect(context.session_directory)
       .and_then([](AdminClient client) { return client.get_topology(); })
       .and_then([&](const Topology& topology) {
         return write_output(options.format == "json" ? format_json(describe_daemons(topology))
@@ -66,7 +66,7 @@ struct SessionStatus {
 };
 
 Result<SessionStatus> query_status(const CommandContext& context, Duration wait_timeout) {
-  Result<AdminClient> client = AdminClient::connect(resolve_session_path(context.session_directory));
+  Result<AdminClient> client = AdminClient::connect(context.session_directory);
   if (!client) return forward_error(client);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
   if (!session) return forward_error(session);

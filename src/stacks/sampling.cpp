@@ -2,11 +2,11 @@
 
 #include <thread>
 
+#include "command/progress_line.h"
 #include "common/lines.h"
 #include "common/parsing.h"
 #include "path/options.h"
 #include "stacks/sample_merger.h"
-#include "tools/display.h"
 #include "tools/selection.h"
 
 namespace tgfs::stacks {
@@ -25,7 +25,7 @@ std::string make_stack_path(const Options& options) {
 }  // namespace
 
 Result<Report> sample_job(client::Session& session, const Options& options) {
-  const tools::ProgressLine progress;
+  const ProgressLine progress;
   progress.show_text("opening the job");
   auto file = session.open_file(make_stack_path(options));
   if (!file) return forward_error(file);

@@ -35,7 +35,6 @@ Status run_subcommand(const std::string& name, const std::string& session_direct
 }  // namespace
 
 Result<TemporarySession> start_temporary_session(std::vector<std::string> launch_arguments) {
-  // Not under $TMPDIR, which batch systems may set to a path too long for the session's socket.
   std::string directory = "/tmp/tgfs-stacks-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) return make_system_error(directory);
   auto cleanup = CleanupProcess::start([&] {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "command/progress_line.h"
 #include "tools/display.h"
 #include "tools/file_tools.h"
 #include "tools/selection.h"
