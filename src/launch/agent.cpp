@@ -8,6 +8,7 @@
 #include "launch/interruption.h"
 #include "launch/session_processes.h"
 #include "launch/ssh_launcher.h"
+#include "process/yama.h"
 
 namespace tgfs {
 namespace {
@@ -96,13 +97,9 @@ Status run_agent() {
 std::string get_relay_name(const std::string& host) { return "relay-" + host; }
 
 std::string explain_ptrace_restriction() {
-  const std::string scope = read_file("/proc/sys/kernel/yama/ptrace_scope").value_or("0").substr(0, 1);
-  if (scope == "0" || (scope != "3" && geteuid() == 0)) return "";
-  return fmt::format(
-      "Yama denies reads of stacks and registers (kernel.yama.ptrace_scope is {}); {}ask the administrator "
-      "to set it to 0{}",
-      scope, scope == "1" ? "make the job call prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY), or " : "",
-      scope == "3" ? ", which needs a reboot" : "");
+  const uint64_t scope = process::read_ptrace_scope();
+  if (scope == 0 || (scope != process::kNoAttachPtraceScope && geteuid() == 0)) return "";
+  return process::explain_ptrace_scope(scope);
 }
 
 }  // namespace tgfs

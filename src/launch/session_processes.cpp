@@ -1,6 +1,5 @@
 #include "launch/session_processes.h"
 
-#include <absl/strings/numbers.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/prctl.h>
@@ -15,6 +14,7 @@
 #include "common/time.h"
 #include "process/polling.h"
 #include "process/process.h"
+#include "process/procfs.h"
 
 namespace tgfs {
 namespace {
@@ -82,10 +82,8 @@ std::optional<ProcessKind> classify_process(const std::string& tag, pid_t pid) {
 
 std::vector<SessionProcess> find_session_processes(const std::string& tag) {
   std::vector<SessionProcess> processes;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
-    pid_t pid = 0;
-    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid) || pid == getpid()) continue;
+  for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
+    if (pid == getpid()) continue;
     if (const auto kind = classify_process(tag, pid)) processes.push_back({pid, *kind});
   }
   return processes;

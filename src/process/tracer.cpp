@@ -10,6 +10,7 @@
 #include "common/text.h"
 #include "process/polling.h"
 #include "process/thread_state.h"
+#include "process/yama.h"
 
 namespace tgfs::process {
 namespace {
@@ -77,12 +78,7 @@ std::string describe_refusal(const Process& process) {
   if (stat(process.get_pinned_path("mem").c_str(), &status) == 0 && status.st_uid != geteuid()) {
     return "it is not dumpable (a set-user-ID or unreadable executable, or PR_SET_DUMPABLE)";
   }
-  if (const uint64_t scope =
-          parse_leading_number(read_file("/proc/sys/kernel/yama/ptrace_scope").value_or(""))) {
-    return fmt::format(
-        "Yama restricts ptrace (kernel.yama.ptrace_scope is {}); {}have an administrator set it to 0", scope,
-        scope == 1 ? "call prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY) in the program, or " : "");
-  }
+  if (const uint64_t scope = read_ptrace_scope()) return explain_ptrace_scope(scope);
   return "its group IDs or capabilities differ from the node server's, or a security module or seccomp "
          "filter denies ptrace";
 }

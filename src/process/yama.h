@@ -1,0 +1,18 @@
+// The Yama security module's restriction of ptrace.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tgfs::process {
+
+// Returns kernel.yama.ptrace_scope, or 0 if the kernel has no Yama.
+uint64_t read_ptrace_scope();
+
+// Only this scope also restricts root, and only a reboot lowers it.
+inline constexpr uint64_t kNoAttachPtraceScope = 3;
+
+// Returns the effect of a nonzero `scope`, and its remedy.
+std::string explain_ptrace_scope(uint64_t scope);
+
+}  // namespace tgfs::process
