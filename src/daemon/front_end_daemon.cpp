@@ -5,6 +5,7 @@
 #include "daemon/runtime.h"
 #include "fuse/fuse_mount.h"
 #include "server/client_server.h"
+#include "session/dead_mount.h"
 
 namespace tgfs {
 namespace {

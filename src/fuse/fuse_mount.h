@@ -21,7 +21,4 @@ class FuseMount {
 Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
                                                      const std::string& mount_point);
 
-// Detaches the mount at `mount_point` if its front end is dead. Does nothing otherwise.
-Status remove_dead_mount(const std::string& mount_point);
-
 }  // namespace tgfs

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "fuse/fuse_mount.h"
 #include "launch/daemon_start.h"
 #include "launch/remote_launch.h"
 #include "launch/session_processes.h"
+#include "session/dead_mount.h"
 #include "sets/name_set.h"
 
 namespace tgfs {

@@ -2,12 +2,12 @@
 #include <filesystem>
 
 #include "common/file_descriptor.h"
-#include "fuse/fuse_mount.h"
 #include "launch/cluster_options.h"
 #include "launch/commands.h"
 #include "launch/session_processes.h"
 #include "launch/session_start.h"
 #include "launch/srun_launcher.h"
+#include "session/dead_mount.h"
 #include "sets/name_set.h"
 
 namespace tgfs {
