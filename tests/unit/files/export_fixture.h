@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "../common/temporary_directory.h"
 #include "../tree/tree_access.h"
 #include "files/node_root.h"
 #include "simulated/workload.h"
@@ -14,12 +15,6 @@ namespace tgfs {
 class ExportFixture : public testing::Test {
  protected:
   ExportFixture() { std::filesystem::create_directories(directory_ / "sub"); }
-  ~ExportFixture() override { std::filesystem::remove_all(parent_directory_); }
-
-  static std::filesystem::path create_temporary_directory() {
-    std::string path = testing::TempDir() + "tgfs-files-XXXXXX";
-    return mkdtemp(path.data());
-  }
 
   void write_file(const std::string& name, const std::string& text) const {
     std::ofstream(directory_ / name) << text;
@@ -28,7 +23,8 @@ class ExportFixture : public testing::Test {
     std::ofstream(directory_ / name, std::ios::app) << text;
   }
 
-  const std::filesystem::path parent_directory_ = create_temporary_directory();
+  const TemporaryDirectory temporary_directory_;
+  const std::filesystem::path parent_directory_ = temporary_directory_.get_path();
   const std::filesystem::path directory_ = parent_directory_ / "sim0";
   const std::vector<Export> exports_{{"rw", parent_directory_ / "{node}", true},
                                      {"ro", directory_ / "", false}};

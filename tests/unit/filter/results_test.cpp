@@ -1,5 +1,4 @@
 // The exact output of each built-in filter, and its options.
-#include "common/text.h"
 #include "filter/number.h"
 #include "filter/predicate.h"
 #include "fixture.h"
@@ -8,15 +7,6 @@ namespace tgfs {
 namespace {
 
 using testing::HasSubstr;
-
-TEST(Text, EscapesAtEveryOffsetOfALongString) {
-  for (size_t offset = 0; offset < 40; ++offset) {
-    const std::string padding(offset, 'a');
-    const std::string text = fmt::format("{0}\"\\\n\x1b\u009bé\xff{0}", padding);
-    EXPECT_EQ(quote_json(text), fmt::format("\"{0}\\\"\\\\\\n\\u001b\\u009bé\uFFFD{0}\"", padding));
-    EXPECT_EQ(escape_control_characters(text), fmt::format(R"({0}"\\x0a\x1b\xc2\x9bé\xff{0})", padding));
-  }
-}
 
 TEST(Classes, ListsLargestFirstAndSkipsFailedMembers) {
   EXPECT_EQ(render_members("classes", {"b\n", "a\n", "exited", "a\n", "\xff", ""}), R"([

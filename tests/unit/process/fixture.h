@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "../common/temporary_directory.h"
 #include "process/polling.h"
 #include "process/procfs.h"
 #include "process/provider.h"
@@ -74,9 +75,6 @@ inline Target start_target(std::string_view arguments) {
 
 class ProviderTest : public testing::Test {
  protected:
-  ProviderTest() { EXPECT_NE(mkdtemp(directory_.data()), nullptr); }
-  ~ProviderTest() override { std::filesystem::remove_all(directory_); }
-
   Result<EntryPointer> open_path(std::string_view path) {
     Result<EntryPointer> entry = provider_->get_root();
     for (const std::string_view name : split_fields(path, '/')) {
@@ -124,7 +122,8 @@ class ProviderTest : public testing::Test {
   }
 
   std::unique_ptr<ProcessProvider> provider_ = create_real_process_provider("test-node");
-  std::string directory_ = testing::TempDir() + "tgfs-process-XXXXXX";
+  const TemporaryDirectory temporary_directory_;
+  const std::string directory_ = temporary_directory_.get_path();
 };
 
 }  // namespace tgfs::process

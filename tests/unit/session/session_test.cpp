@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "../common/temporary_directory.h"
 #include "session/session_directory.h"
 #include "session/session_key.h"
 
@@ -13,10 +14,8 @@ namespace fs = std::filesystem;
 
 class SessionTest : public testing::Test {
  protected:
-  ~SessionTest() override { fs::remove_all(parent_path_); }
-
-  std::string parent_path_ = fmt::format("{}tgfs-session-test-{}", testing::TempDir(), getpid());
-  std::string path_ = parent_path_ + "/session";
+  const TemporaryDirectory parent_directory_;
+  std::string path_ = parent_directory_.get_path() + "/session";
   SessionDirectory session_ = SessionDirectory::create(path_ + "/").value();
 };
 
