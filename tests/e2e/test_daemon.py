@@ -1,7 +1,6 @@
 """`tgfsd` started by hand: readiness, keys, peers without the key, restarts and self-termination."""
 
 import contextlib
-import json
 import os
 import shutil
 import signal
@@ -66,7 +65,7 @@ def split_address(address):
 
 def read_answering_nodes(session):
     session.wait_until_healthy()
-    return json.loads(session.run("read", "nodes/@all:format=json/system/loadavg").stdout)["members"]["ok"]
+    return session.run_json("read", "nodes/@all:format=json/system/loadavg")["members"]["ok"]
 
 
 def test_daemons_started_by_hand_form_a_tree(session, start_daemon, front_end):
@@ -152,7 +151,7 @@ def test_restarted_front_end_keeps_its_address_and_daemons(session, start_daemon
     assert front_end.wait(TIMEOUT_S) == 0
     assert start_daemon("front_end").read_address() == front_end.address
     assert read_answering_nodes(session) == "n1"
-    assert json.loads(session.run("status", "--format", "json").stdout)["counters"]["epoch"] == 2
+    assert session.run_json("status", "--format", "json")["counters"]["epoch"] == 2
 
 
 @pytest.mark.parametrize("cause", ["signal", "hangup", "deleted_session", "orphan_timeout"])

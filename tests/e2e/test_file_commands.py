@@ -19,7 +19,7 @@ def test_read_and_write_survive_a_relay_crash(cluster):
         assert process.returncode == 0
         cluster.model.check_accounting(json.loads(process.stdout))
     cluster.model.step(count=2)
-    cluster.model.check_stacks(json.loads(cluster.run("read", cluster.get_job_path("stack")).stdout))
+    cluster.model.check_stacks(cluster.run_json("read", cluster.get_job_path("stack")))
     assert cluster.run("read", "/jobs/sim/9/stack").stdout == cluster.model.get_stack(9)
 
 

@@ -13,7 +13,14 @@ import pytest
 
 import tgfs
 from tgfs._results import parse_result
-from tgfs_testing import BUILD_DIRECTORY, generate_workload, parse_rank_set, run_docs_page, wait_until
+from tgfs_testing import (
+    BUILD_DIRECTORY,
+    generate_workload,
+    parse_rank_set,
+    raises_errno,
+    run_docs_page,
+    wait_until,
+)
 
 PLUGIN_DIRECTORY = BUILD_DIRECTORY / "tests/plugins"
 
@@ -207,9 +214,8 @@ def test_bad_options_refuse_the_open(client):
         {"filter": "top", "k": 0},
         {"where": "rss_kb>many"},
     ):
-        with pytest.raises(OSError) as raised:
+        with raises_errno(errno.EINVAL):
             client.open_reader("stack", **options)
-        assert raised.value.errno == errno.EINVAL, options
 
 
 def test_members_without_a_value_fail(client):
@@ -261,9 +267,8 @@ def test_faulty_plugin_fails_members_and_no_daemon(client):
         assert {(error.error, error.message) for error in result.errors} == {
             (error_name, f"plug-in 'faulty': {message}")
         }
-    with pytest.raises(OSError) as raised:
+    with raises_errno(errno.EOWNERDEAD):
         client.read_file("stack", filter="faulty", render="crash")
-    assert raised.value.errno == errno.EOWNERDEAD
     client.cluster.wait_until_healthy()
     assert {name: daemon.pid for name, daemon in client.cluster.get_topology().items()} == pids
     assert client.read_file("stack", filter="faulty").data == client.model.rank_count

@@ -1,6 +1,5 @@
 """Reading and controlling all ranks of a healthy cluster through the mount."""
 
-import json
 import subprocess
 
 import pytest
@@ -66,7 +65,7 @@ def test_command_line_works_without_a_mount(start_cluster):
     cluster = start_cluster(mount=False)
     assert cluster.run("write", "jobs/sim/@all/ctl", stdin="step\n").returncode == 0
     cluster.model.step()
-    cluster.model.check_stacks(json.loads(cluster.run("read", cluster.get_job_path("stack")).stdout))
+    cluster.model.check_stacks(cluster.run_json("read", cluster.get_job_path("stack")))
 
 
 def test_cat_and_echo_work_on_the_built_in_job(session, require_fuse):

@@ -179,7 +179,7 @@ def test_mount_fails_after_a_front_end_crash_and_is_replaced(cluster):
 
 def test_session_survives_an_unmount(cluster):
     subprocess.run(["fusermount3", "-u", cluster.mount], check=True)
-    cluster.model.check_stacks(json.loads(cluster.run("read", cluster.get_job_path("stack")).stdout))
+    cluster.model.check_stacks(cluster.run_json("read", cluster.get_job_path("stack")))
 
 
 def test_mount_point_of_another_session_is_refused(cluster, session):

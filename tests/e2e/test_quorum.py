@@ -2,18 +2,15 @@
 
 import errno
 
-import pytest
-
-from tgfs_testing import expand_names
+from tgfs_testing import expand_names, raises_errno
 
 
 def test_open_needs_its_quorum(cluster):
     cluster.model.check_stacks(cluster.read_job_file("stack", quorum="100%"))
     cluster.kill_daemons("sim5")  # 480 of 512 ranks remain, or 93.75%.
     for quorum in ("100%", "94%", 481):
-        with pytest.raises(OSError) as raised:
+        with raises_errno(errno.EHOSTUNREACH):
             cluster.open_job_file("stack", quorum=quorum)
-        assert raised.value.errno == errno.EHOSTUNREACH
     for quorum in ("93%", 480, 1):
         report = cluster.read_job_file("stack", quorum=quorum)
         cluster.model.check_stacks(report, missing=cluster.model.get_node_ranks("sim5"))

@@ -39,7 +39,7 @@ def assert_nothing_remains(session):
 
 
 def read_group(session, path="jobs/sim/@all:format=json/stack"):
-    return json.loads(session.run("read", path).stdout)
+    return session.run_json("read", path)
 
 
 @pytest.fixture
@@ -229,7 +229,7 @@ def test_host_names_that_do_not_fold_are_all_in_the_roster(session):
 
 def test_missing_or_wrong_key_is_named(session, register_session):
     session.start("--front-end-only", "--listen", "127.0.0.1", *SIMULATION, mount=False)
-    address = json.loads(session.run("status", "--format", "json").stdout)["address"]
+    address = session.run_json("status", "--format", "json")["address"]
     machine = register_session(Session())
     key_file = machine.directory / "other"
     command = ["sim", "join", "sim[0-3]", *SIMULATION, "--join", address, "--key-file", key_file]

@@ -36,7 +36,7 @@ def start_jobs(start_cluster):
 
 
 def read_report(session, *arguments):
-    return json.loads(session.run("stacks", "--format", "json", *arguments).stdout)
+    return session.run_json("stacks", "--format", "json", *arguments)
 
 
 def summarize_classes(report):

@@ -1,4 +1,3 @@
-import json
 import os
 import random
 import subprocess
@@ -14,7 +13,7 @@ from tgfs_testing.processes import run_in_pid_namespace
 def read_json(request, cluster):
     if request.param == "mount":
         return cluster.read_json
-    return lambda path: json.loads(cluster.run("read", path).stdout)
+    return lambda path: cluster.run_json("read", path)
 
 
 def get_classes(report):

@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 from dataclasses import dataclass, fields
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -75,6 +76,10 @@ class Session:
             raise CommandError(f"{command} exited with status {process.returncode}: {process.stderr}")
         return process
 
+    def run_json(self, *arguments: object) -> Any:
+        """Run `tgfs`, and return its parsed output."""
+        return json.loads(self.run(*arguments).stdout)
+
     def start(self, *up_arguments: object, mount: bool = True) -> "subprocess.CompletedProcess[str]":
         """Run `tgfs up`."""
         with contextlib.suppress(FileExistsError):  # exist_ok calls stat, which fails on a dead mount.
@@ -92,13 +97,13 @@ class Session:
             return group_file.read_json()
 
     def get_topology(self) -> dict[str, Daemon]:
-        entries = json.loads(self.run("topology", "--format", "json").stdout)
+        entries = self.run_json("topology", "--format", "json")
         daemons = [Daemon(*(entry[field.name] for field in fields(Daemon))) for entry in entries]
         self._known_pids.update(daemon.pid for daemon in daemons if daemon.pid)
         return {daemon.name: daemon for daemon in daemons}
 
     def count_open_groups(self) -> int:
-        return int(json.loads(self.run("status", "--format", "json").stdout)["counters"]["open_groups"])
+        return int(self.run_json("status", "--format", "json")["counters"]["open_groups"])
 
     def get_daemons(self, role: str) -> list[Daemon]:
         return [daemon for daemon in self.get_topology().values() if daemon.role == role]
