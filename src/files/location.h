@@ -1,8 +1,8 @@
 // Path resolution that cannot leave an export.
 //
 // The kernel resolves one component at a time and follows no symbolic link. Links are resolved here, and
-// their
-// `..` returns to the directory that the walk came from, so a concurrent rename cannot redirect it either.
+// their `..` returns to the directory that the walk came from, so a concurrent rename cannot redirect it
+// either.
 #pragma once
 
 #include <memory>

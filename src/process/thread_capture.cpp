@@ -57,7 +57,7 @@ Status check_can_stop(const Process& process, pid_t thread_id, const ThreadStatu
   if (process.is_tgfs_daemon())
     return make_error(EBUSY, "the process is a tgfs daemon, which is never stopped");
   if (is_uninterruptible(process, thread_id, status)) {
-    return make_error(EBUSY, "the thread can't be stopped: it is in an uninterruptible sleep in {}",
+    return make_error(EBUSY, "the thread cannot be stopped: it is in an uninterruptible sleep in {}",
                       process.read_thread_file(thread_id, "wchan").value_or("the kernel"));
   }
   return {};
@@ -104,7 +104,7 @@ Result<unwind::Stack> capture_stack(const Process& process, pid_t thread_id, Mod
         .map([&](unwind::Stack&& stopped_stack) { stack = std::move(stopped_stack); });
   };
   const Status result = run_with_retries(process, thread_id, attempt);
-  // The inner frames of a thread that can't be stopped still show where it is blocked.
+  // The inner frames of a thread that cannot be stopped still show where it is blocked.
   if (result || (stack && result.error().code == EBUSY)) return std::move(*stack);
   return forward_error(result);
 }

@@ -32,7 +32,7 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
 // operation that is examining it, and handles no signal before that operation's reply.
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context);
 
-// Whether the thread is in a sleep that a signal or a tracer can't end.
+// Whether the thread is in a sleep that a signal or a tracer cannot end.
 bool is_uninterruptible(const Process& process, pid_t thread_id, const ThreadStatus& status);
 
 }  // namespace tgfs::process

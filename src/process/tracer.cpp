@@ -110,7 +110,7 @@ Error explain_trace_error(const Process& process, pid_t thread_id, const Error& 
   if (error.code != EPERM && error.code != EACCES) return error;
   const auto status = read_thread_status(process, thread_id);
   if (!status || status->has_exited()) return make_exited_error().value();
-  if (status->tracer_id == 0) return {EPERM, "the process can't be traced: " + describe_refusal(process)};
+  if (status->tracer_id == 0) return {EPERM, "the process cannot be traced: " + describe_refusal(process)};
   const std::string tracer = read_file(fmt::format("/proc/{}/status", status->tracer_id)).value_or("");
   return {EBUSY, fmt::format("the process already has a tracer: {} (PID {})",
                              escape_control_characters(find_field(tracer, "Name").value_or("")),

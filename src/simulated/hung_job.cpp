@@ -43,7 +43,7 @@ linear::Multigrid<{mesh}>::correct_on_coarse_grid
 linear::Multigrid<{mesh}>::run_v_cycle
 )";
 
-constexpr std::string_view kGuiltyFrames =
+constexpr std::string_view kSpinningFrames =
     "linear::smooth_red_black\namr::exchange_halo\namr::BufferPool::acquire_buffer\namr::spin_on_lock\n";
 constexpr std::string_view kNeighborFrames =
     "linear::smooth_red_black\namr::exchange_halo\nPMPI_Sendrecv\nompi_request_default_wait\n";
@@ -108,13 +108,13 @@ std::vector<StackRule> create_stacks(uint32_t rank_count) {
   }
   distribute_ranks(rank_count, stacks);
 
-  const uint32_t guilty_rank = rank_count * 5 / 13;
+  const uint32_t spinning_rank = rank_count * 5 / 13;
   add_stack(kNeighborFrames, kProgressFrames[0]);
-  move_rank_to_last_stack(guilty_rank + rank_count - 1);
+  move_rank_to_last_stack(spinning_rank + rank_count - 1);
   add_stack(kNeighborFrames, kProgressFrames[1]);
-  move_rank_to_last_stack(guilty_rank + 1);
-  add_stack(kGuiltyFrames, "");
-  move_rank_to_last_stack(guilty_rank);
+  move_rank_to_last_stack(spinning_rank + 1);
+  add_stack(kSpinningFrames, "");
+  move_rank_to_last_stack(spinning_rank);
   return stacks;
 }
 

@@ -30,7 +30,7 @@ struct Workload {
 Result<Workload> load_workload(const std::string& path);
 Result<Workload> parse_workload(std::string_view json_text);
 
-// The built-in hung MPI job `sim`: 40 stacks of about 4 KB, one of them the stack of the guilty rank.
+// The built-in hung MPI job `sim`: 40 stacks of about 4 KB, one of them the stack of the spinning rank.
 Result<Workload> create_hung_job_workload(uint32_t node_count, uint32_t ranks_per_node = 32);
 
 // Converts between a node's index and its name, `sim<index>`.

@@ -103,7 +103,7 @@ Result<ExitStatus> run_top(client::Session& session, const TopArguments& argumen
 void add_top_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<TopArguments>();
   CLI::App& command =
-      add_tool(command_line, "top", "Shows the cluster's heaviest processes, live.", arguments, run_top);
+      add_tool(command_line, "top", "Shows the processes with the highest usage, live.", arguments, run_top);
   command.add_option("JOB", arguments->job, "Shows only this job's ranks.");
   command
       .add_option("-s,--sort", arguments->sort_field,

@@ -17,7 +17,7 @@ namespace tgfs::unwind {
 class ElfFile {
  public:
   // Returns null unless `path` is a 64-bit ELF file. Sections are read on demand and never mapped, so that
-  // truncation of the file can't raise SIGBUS.
+  // truncation of the file cannot raise SIGBUS.
   static std::unique_ptr<ElfFile> open_path(const std::string& path);
   // Copies the segments of the object whose header is mapped at `base_address`. The result has call frame
   // information and dynamic symbols, but no sections. Returns null on failure.

@@ -1,5 +1,5 @@
 // Evaluation of the DWARF expressions in call frame information. libdw decodes them, but evaluates them only
-// inside libdwfl, which can't share its caches between processes.
+// inside libdwfl, which cannot share its caches between processes.
 #pragma once
 
 #include <elfutils/libdw.h>

@@ -55,8 +55,8 @@ def test_stopped_process_stays_stopped(session):
         assert get_thread_states(process) == {psutil.STATUS_STOPPED}
 
 
-@pytest.mark.parametrize("victim", ["reader", "node"])
-def test_interrupted_read_leaves_no_thread_stopped(session, victim):
+@pytest.mark.parametrize("killed_role", ["reader", "node"])
+def test_interrupted_read_leaves_no_thread_stopped(session, killed_role):
     """py-spy#416. A deep stack lengthens the ptrace stop."""
     session.start()
     with run_target(STACK_TARGET_PROGRAM, "recurse", 400000) as process:
@@ -66,7 +66,7 @@ def test_interrupted_read_leaves_no_thread_stopped(session, victim):
             sys.executable, "-c", f"print(flush=True)\nwhile True: open('{path}').read()"
         ) as reader:
             wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP, "a ptrace stop")
-            if victim == "node":
+            if killed_role == "node":
                 session.kill_daemons(node)
             reader.send_signal(signal.SIGTERM)
             reader.wait()

@@ -178,7 +178,7 @@ TEST_F(RaceTest, PauseOfUnderASecondIsNoFailure) {
   }
 }
 
-TEST_F(RaceTest, PausedDaemonBlamesNoChild) {
+TEST_F(RaceTest, PausedDaemonSuspectsNoChild) {
   Group& group = open_group();
   for (const HostIndex host : {kFrontEndHost, kUpperRelay, kLeafRelay}) {
     pause_daemon(host);

@@ -5,7 +5,7 @@
 namespace tgfs::simulation {
 namespace {
 
-// An operation with less time than this, after its predecessors in the group, may be partial without blame.
+// An operation with less time than this, after its predecessors in the group, may be partial.
 constexpr Duration kMinTimeToComplete = 4s;
 
 // `member` is RANK or NODE/RANK.

@@ -1,4 +1,4 @@
-// Injects random faults, undoes each one later, and records which members they excuse.
+// Injects random faults, undoes each one later, and records which nodes they impair.
 #pragma once
 
 #include "simulator/cluster.h"
@@ -14,7 +14,7 @@ inline constexpr Duration kRejoinTime = 15s;
 
 class FaultInjector {
  public:
-  // Draws the kinds of fault of this run. One run in three has only relay faults, which excuse nothing.
+  // Draws the kinds of fault of this run. One run in three has only relay faults, which impair no node.
   FaultInjector(Scheduler& scheduler, Cluster& cluster, History& history);
 
   void inject_fault();

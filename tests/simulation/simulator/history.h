@@ -1,4 +1,4 @@
-// The record of what clients issued and got back, and of the faults that excuse a partial result.
+// The record of what clients issued and received, and of the faults that permit a partial result.
 #pragma once
 
 #include <deque>

@@ -22,13 +22,13 @@ class FakeGroupService final : public GroupService {
   void stat_path(const Path&, Callback<FileStatus> on_done) override { on_done(FileStatus{}); }
   void list_directory(const Path&, Callback<Listing> on_done) override { on_done(Listing{}); }
   void open_group(const Path&, OpenMode, Callback<GroupHandle> on_done) override {
-    complete([this, on_done] { on_done(add_handle()); });
+    run_or_defer([this, on_done] { on_done(add_handle()); });
   }
   Result<GroupHandle> open_subgroup(GroupHandle, const Path&) override { return add_handle(); }
   void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
   std::string format_members(GroupHandle) override { return "0-3"; }
   void read_group(GroupHandle, Callback<Report> on_done) override {
-    complete([on_done] { on_done(Report{}); });
+    run_or_defer([on_done] { on_done(Report{}); });
   }
   void read_file(GroupHandle, const ByteRange&, Callback<Bytes> on_done) override { on_done(Bytes{}); }
   void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
@@ -45,7 +45,7 @@ class FakeGroupService final : public GroupService {
 
  private:
   GroupHandle add_handle() { return *open_handles.insert(++last_handle_).first; }
-  void complete(std::function<void()> completion) {
+  void run_or_defer(std::function<void()> completion) {
     if (!should_defer) return completion();
     deferred_completion = std::move(completion);
   }

@@ -25,7 +25,7 @@ std::string generate_text() {
   return text;
 }
 
-// Generates overlapping block and cyclic placements, and names with awkward text.
+// Generates overlapping block and cyclic placements, and names with special characters.
 std::vector<NameRun> generate_runs() {
   std::vector<NameRun> runs;
   for (uint32_t group_count = generate_below(8); group_count > 0; --group_count) {

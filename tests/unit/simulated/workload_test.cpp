@@ -87,7 +87,7 @@ TEST(WorkloadTest, ErrorsNameTheCause) {
   }
 }
 
-TEST(HungJobTest, HasFortyStacksAndOneGuiltyRank) {
+TEST(HungJobTest, HasFortyStacksAndOneSpinningRank) {
   const Workload workload = create_hung_job_workload(8).value();
   std::map<std::string, int> rank_counts;
   for (uint32_t rank = 0; rank < workload.rank_count; ++rank) {
@@ -95,12 +95,12 @@ TEST(HungJobTest, HasFortyStacksAndOneGuiltyRank) {
                             fmt::format("jobs/sim/{}/stack", rank))];
   }
   EXPECT_EQ(rank_counts.size(), 40);
-  int guilty_rank_count = 0;
+  int spinning_rank_count = 0;
   for (const auto& [stack, rank_count] : rank_counts) {
     EXPECT_NEAR(stack.size(), 4096, 400);
-    if (stack.ends_with("spin_on_lock\n")) guilty_rank_count += rank_count;
+    if (stack.ends_with("spin_on_lock\n")) spinning_rank_count += rank_count;
   }
-  EXPECT_EQ(guilty_rank_count, 1);
+  EXPECT_EQ(spinning_rank_count, 1);
   EXPECT_TRUE(create_hung_job_workload(1, 1));
   EXPECT_FALSE(create_hung_job_workload(0));
 }
