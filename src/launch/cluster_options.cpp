@@ -16,7 +16,7 @@ constexpr uint32_t kMaxFanOut = 4096;
 Status resolve_workload(const std::string& workload_file, WorkloadSettings& settings) {
   Result<Workload> workload;
   if (!workload_file.empty()) {
-    const Result<std::string> text = read_file(workload_file);
+    const Result<std::string> text = read_workload_file(workload_file);
     if (!text) return forward_error(text);
     settings.json_text = *text;
     workload = parse_workload(*text);

@@ -28,6 +28,8 @@ struct Workload {
 
 // Reads and validates a workload file. An error names the file, the key and the value.
 Result<Workload> load_workload(const std::string& path);
+// The two steps of load_workload. Reading returns EFBIG for a file above 1 GiB.
+Result<std::string> read_workload_file(const std::string& path);
 Result<Workload> parse_workload(std::string_view json_text);
 
 // The built-in hung MPI job `sim`: 40 stacks of about 4 KB, one of them the stack of the spinning rank.

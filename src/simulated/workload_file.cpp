@@ -204,7 +204,9 @@ void check_nesting_depth(std::string_view json_text) {
   }
 }
 
-Result<Workload> parse_document(std::string_view json_text) try {
+}  // namespace
+
+Result<Workload> parse_workload(std::string_view json_text) try {
   check_nesting_depth(json_text);
   const Json json = Json::parse(json_text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
   const Value root(json, "");
@@ -222,26 +224,23 @@ Result<Workload> parse_document(std::string_view json_text) try {
   return make_error(EINVAL, "invalid JSON: {:.300}", message.substr(message.find(' ') + 1));
 }
 
-Result<Workload> read_and_parse_document(const std::string& path) {
+Result<std::string> read_workload_file(const std::string& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) == 0 && status.st_size > kMaxFileBytes) {
     return make_error(EFBIG, "workload file {} has {} bytes; the limit is {}", path, status.st_size,
                       kMaxFileBytes);
   }
-  const Result<std::string> text = read_file(path);
+  Result<std::string> text = read_file(path);
   if (!text) return make_error(text.error().code, "workload file: {}", text.error().message);
-  Result<Workload> workload = parse_document(*text);
-  if (!workload)
-    return make_error(workload.error().code, "workload file {}: {}", path, workload.error().message);
-  return workload;
+  return text;
 }
 
-}  // namespace
-
-Result<Workload> parse_workload(std::string_view json_text) { return parse_document(json_text); }
-
 Result<Workload> load_workload(const std::string& path) {
-  Result<Workload> workload = read_and_parse_document(path);
+  Result<Workload> workload = read_workload_file(path).and_then([&](const std::string& text) {
+    return parse_workload(text).map_error([&](const Error& error) {
+      return Error{error.code, fmt::format("workload file {}: {}", path, error.message)};
+    });
+  });
   malloc_trim(0);  // Every later fork would copy the page tables of the parser's freed memory.
   return workload;
 }

@@ -75,6 +75,13 @@ def test_bad_option_is_named_and_starts_nothing(session, arguments, exit_status,
     assert_nothing_remains(session)
 
 
+def test_oversized_workload_is_refused_by_its_size(session):
+    path = session.directory / "workload.json"
+    path.touch()
+    os.truncate(path, 2**30 + 1)
+    assert "the limit is 1073741824" in session.run("up", "--workload", path, check=False).stderr
+
+
 def test_up_returns_when_every_started_daemon_is_up(start_cluster):
     cluster = start_cluster({**generate_workload(node_count=16), "initial_node_count": 6}, mount=False)
     topology = cluster.get_topology()
