@@ -59,8 +59,16 @@ def measure_idle_cost(client: TimedClient, arguments: argparse.Namespace) -> Jso
     return figures
 
 
+def check_distinct_contents(report: Json) -> None:
+    check_equal(
+        "the number of distinct contents",
+        len({entry["content"] for entry in report["result"]}),
+        report["member_count"] - len(parse_rank_set(report["members"]["omitted"])),
+    )
+
+
 def measure_overflow(client: TimedClient, _: argparse.Namespace) -> Json:
-    """A read in which every rank has a distinct 4 KB stack, and each role's peak memory."""
+    """Reads of a distinct 4 KB stack and of distinct small files from every rank, and each role's peak memory."""
     data_file = client.data_file
     start = time.perf_counter()
     data = data_file.read_bytes()
@@ -71,6 +79,12 @@ def measure_overflow(client: TimedClient, _: argparse.Namespace) -> Json:
     check_equal(
         "the number of ok and omitted members", figures["ok"] + figures["omitted"], client.model.rank_count
     )
+    for file_name in ("status", "registers", "stack", "status"):
+        start = time.perf_counter()
+        with client.cluster.open_job_file(file_name) as group_file:
+            data = group_file.read_bytes()
+        figures[f"later_{file_name}_read_ms"] = round((time.perf_counter() - start) * 1000)
+        check_distinct_contents(json.loads(data))
     for role, daemons in group_daemons_by_role(client).items():
         figures[f"{role}_peak_rss_mb"] = (
             max(read_kilobytes(daemon, "status", "VmHWM") for daemon in daemons) // 1024

@@ -88,8 +88,9 @@ RangeSet ClassCollector::find_members(ContentState state) {
   return indexes;
 }
 
-std::vector<ContentClass> ClassCollector::list_classes() {
+void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit) {
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
+  order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].state != ContentState::kAvailable) continue;
     order.emplace_back(uint64_t{UINT32_MAX - slots_[index].member_count} << 32 | first_indexes_[index],
@@ -97,12 +98,10 @@ std::vector<ContentClass> ClassCollector::list_classes() {
   }
   std::ranges::sort(order);
   std::vector<std::string> names = partition_.format_members();
-  std::vector<ContentClass> classes;
-  classes.reserve(order.size());
   for (const auto& [key, index] : order) {
-    classes.push_back({slots_[index].bytes.view, slots_[index].member_count, std::move(names[index])});
+    Bytes content = std::exchange(slots_[index].bytes, {});
+    visit({content.view, slots_[index].member_count, std::move(names[index]), std::move(content.owner)});
   }
-  return classes;
 }
 
 }  // namespace tgfs

@@ -17,6 +17,7 @@ struct ContentClass {
   std::string_view content;
   uint32_t member_count = 0;
   std::string members;  // Folded names.
+  std::shared_ptr<const void> content_owner;
 };
 
 class ClassCollector : public Collector {
@@ -29,8 +30,9 @@ class ClassCollector : public Collector {
   RangeSet find_members(ContentState state) override;
 
  protected:
-  // Returns the classes whose content is available, largest first, and equal ones in member table order.
-  std::vector<ContentClass> list_classes();
+  // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
+  // takes its content out of its slot, so that contents are freed while the output grows.
+  void take_classes(const std::function<void(ContentClass)>& visit);
   // Label `n` of the partition is slot `n - 1`.
   Partition& get_partition() { return partition_; }
   const MemberTable& get_members() const { return members_; }

@@ -31,16 +31,16 @@ class ClassListCollector final : public ClassCollector {
       : ClassCollector(members), empty_content_(empty_content) {}
 
   Result<Chunks> render(Format format) override {
-    std::vector<ContentClass> classes = list_classes();
-    if (empty_content_ == EmptyContent::kHidden) {
-      std::erase_if(classes, [](const ContentClass& entry) { return entry.content.empty(); });
-    }
     Output output;
-    if (format == Format::kJson) {
-      output.append_json_array(classes, [&](ContentClass& entry) { append_json_class(output, entry); });
-    } else {
-      for (ContentClass& entry : classes) append_text_class(output, entry);
-    }
+    if (format == Format::kJson) output.append("[");
+    size_t class_count = 0;
+    take_classes([&](ContentClass entry) {
+      if (entry.content.empty() && empty_content_ == EmptyContent::kHidden) return;
+      if (format != Format::kJson) return append_text_class(output, entry);
+      output.start_json_element(class_count++);
+      append_json_class(output, entry);
+    });
+    if (format == Format::kJson) output.append("]");
     return output.take_chunks();
   }
 

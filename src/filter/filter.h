@@ -57,6 +57,7 @@ class Collector {
   virtual RangeSet find_members(ContentState /*state*/) { return {}; }
 
   // Renders the members that `find_members` does not return. For kJson this is the value of "result".
+  // Call it once: it may release the contents.
   virtual Result<Chunks> render(Format format) = 0;
 };
 

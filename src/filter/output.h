@@ -33,13 +33,16 @@ class Output {
   // Appends a JSON object, or a `name: value` line for each field. The values are in JSON syntax.
   void append_record(Format format, std::initializer_list<std::pair<std::string_view, std::string>> fields);
 
+  // Starts the line of element `index` of a JSON array.
+  void start_json_element(size_t index) { append(index == 0 ? "\n    " : ",\n    "); }
+
   // Appends a JSON array with one line for each of `elements`, which append_element(element) writes.
   template <typename Elements, typename Function>
   void append_json_array(Elements&& elements, Function append_element) {
     append("[");
-    std::string_view separator = "\n    ";
+    size_t index = 0;
     for (auto&& element : elements) {
-      append(std::exchange(separator, ",\n    "));
+      start_json_element(index++);
       append_element(element);
     }
     append("]");

@@ -90,7 +90,8 @@ class TreeCollector final : public ClassCollector {
   using ClassCollector::ClassCollector;
 
   Result<Chunks> render(Format format) override {
-    std::vector<ContentClass> classes = list_classes();
+    std::vector<ContentClass> classes;
+    take_classes([&classes](ContentClass entry) { classes.push_back(std::move(entry)); });
     Output output;
     switch (format) {
       case Format::kText:

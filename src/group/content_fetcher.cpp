@@ -11,6 +11,9 @@ namespace {
 constexpr uint32_t kBatchBytes = 1 << 20;
 constexpr ptrdiff_t kWindowBatchCount = 8;
 constexpr uint32_t kPartOverheadBytes = 32;
+// The contents of later slots would only evict these from the cache. They bypass it, and so can share the
+// buffer of their reply instead of having an allocation each.
+constexpr uint32_t kMaxCachedSlotCount = 1 << 16;
 
 uint32_t get_part_length(const ContentSlot& slot, uint32_t offset) {
   return std::min(kBatchBytes, slot.size - offset);
@@ -53,20 +56,22 @@ void ContentFetcher::admit_content(uint32_t slot_index) {
   }
   admitted_byte_count_ += slot.size;
   if (slot.state != ContentState::kMissing) return;
-  if (auto bytes = slot.size == 0 ? Bytes{} : cache_.find_content(slot.digest)) {
-    slot.bytes = std::move(*bytes);
+  const auto cached = slot_index < kMaxCachedSlotCount ? cache_.find_content(slot.digest) : std::nullopt;
+  if (cached || slot.size == 0) {
+    slot.bytes = cached.value_or(Bytes{});
     slot.state = ContentState::kAvailable;
     return;
   }
-  downloads_[slot_index].holder = slot.holder;
+  ++missing_content_count_;
   for (uint32_t offset = 0; offset < slot.size; offset += get_part_length(slot, offset)) {
-    queue_.push_back({.slot_index = slot_index, .offset = offset});
+    queue_.push_back({slot.holder, slot_index, offset});
   }
 }
 
 bool ContentFetcher::is_needed(const Part& part) const {
+  if (collector_.get_contents()[part.slot_index].state != ContentState::kMissing) return false;
   const auto position = downloads_.find(part.slot_index);
-  return position != downloads_.end() && !position->second.received.contains(part.offset);
+  return position == downloads_.end() || !position->second.received.contains(part.offset);
 }
 
 void ContentFetcher::send_batches() {
@@ -76,9 +81,9 @@ void ContentFetcher::send_batches() {
     for (uint32_t byte_count = 0; !queue_.empty() && byte_count < kBatchBytes; queue_.pop_front()) {
       Part part = queue_.front();
       if (!is_needed(part)) continue;
-      part.node = downloads_.at(part.slot_index).holder;
-      byte_count +=
-          get_part_length(collector_.get_contents()[part.slot_index], part.offset) + kPartOverheadBytes;
+      const ContentSlot& slot = collector_.get_contents()[part.slot_index];
+      if (slot.holder != kNoNode) part.node = slot.holder;
+      byte_count += get_part_length(slot, part.offset) + kPartOverheadBytes;
       parts.push_back(part);
     }
     if (!parts.empty()) send_batch(std::move(parts));
@@ -120,11 +125,12 @@ void ContentFetcher::send_batch(std::vector<Part> parts) {
 }
 
 Status ContentFetcher::store_parts(std::string_view state) {
+  const Bytes reply = make_bytes(std::string(state));
   Status status = catch_decode_error([&]() -> Status {
-    for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
+    for (ByteReader reader(reply.view); reader.get_remaining_size() > 0;) {
       ContentPart part;
       reader.read(part);
-      store_part(part);
+      store_part(part, reply.owner);
     }
     return {};
   });
@@ -132,20 +138,29 @@ Status ContentFetcher::store_parts(std::string_view state) {
   return status;
 }
 
-void ContentFetcher::store_part(const ContentPart& part) {
-  const auto position = downloads_.find(part.slot_index);
-  if (position == downloads_.end()) return;
-  Download& download = position->second;
+void ContentFetcher::store_part(const ContentPart& part, const std::shared_ptr<const void>& owner) {
+  if (part.slot_index >= decided_slot_count_) throw DecodeError("part of a content that was not requested");
   ContentSlot& slot = collector_.get_contents()[part.slot_index];
+  if (slot.state != ContentState::kMissing) return;
   if (part.offset + part.bytes.size() > slot.size) throw DecodeError("part exceeds its content");
-  download.bytes.resize(slot.size);
+  const bool should_cache = part.slot_index < kMaxCachedSlotCount;
+  auto content = !should_cache && part.bytes.size() == slot.size ? Bytes{part.bytes, owner}
+                                                                 : assemble_content(part, slot.size);
+  if (!content) return;
+  slot.bytes = std::move(*content);
+  slot.state = ContentState::kAvailable;
+  --missing_content_count_;
+  if (should_cache) cache_.add_content(slot.digest, slot.bytes);
+}
+
+std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, uint32_t content_size) {
+  if (part.bytes.size() == content_size) return make_bytes(std::string(part.bytes));
+  Download& download = downloads_[part.slot_index];
+  download.bytes.resize(content_size);
   std::ranges::copy(part.bytes, download.bytes.begin() + part.offset);
   download.received.insert_range(part.offset, part.offset + part.bytes.size());
-  if (download.received.size() < slot.size) return;
-  slot.bytes = make_bytes(std::move(download.bytes));
-  slot.state = ContentState::kAvailable;
-  cache_.add_content(slot.digest, slot.bytes);
-  downloads_.erase(position);
+  if (download.received.size() < content_size) return std::nullopt;
+  return make_bytes(std::move(downloads_.extract(part.slot_index).mapped().bytes));
 }
 
 void ContentFetcher::retry_parts(std::vector<Part> parts) {
@@ -159,8 +174,7 @@ void ContentFetcher::retry_parts(std::vector<Part> parts) {
       unassigned_parts_.push_back(part);
       continue;
     }
-    downloads_.at(part.slot_index).holder = holder;
-    queue_.push_front(part);
+    queue_.push_front({holder, part.slot_index, part.offset});
   }
   send_batches();
 }

@@ -32,19 +32,19 @@ class ContentFetcher {
   // the fewest members are omitted, and without it all wait for a later call.
   void fetch_new_contents(bool may_omit);
   // Returns whether every content has arrived or has no holder left.
-  bool is_idle() const { return downloads_.empty() || batches_.empty(); }
+  bool is_idle() const { return missing_content_count_ == 0 || batches_.empty(); }
   // Must precede destruction while the coordinator lives.
   void cancel_batches();
 
  private:
+  // A content of several parts, of which some have arrived.
   struct Download {
-    NodeId holder = kNoNode;
     std::string bytes;
     RangeSet received;
   };
 
   struct Part {
-    NodeId node = kNoNode;  // The holder that was asked.
+    NodeId node = kNoNode;  // The holder to ask, or that was asked.
     uint32_t slot_index = 0;
     uint32_t offset = 0;
   };
@@ -61,7 +61,10 @@ class ContentFetcher {
   void send_batches();
   void send_batch(std::vector<Part> parts);
   Status store_parts(std::string_view state);
-  void store_part(const ContentPart& part);
+  // `owner` keeps `part.bytes` valid.
+  void store_part(const ContentPart& part, const std::shared_ptr<const void>& owner);
+  // Returns the whole content if `part` completes it.
+  std::optional<Bytes> assemble_content(const ContentPart& part, uint32_t content_size);
   // Asks other holders for those of `parts` that have not arrived.
   void retry_parts(std::vector<Part> parts);
   void report_progress();
@@ -73,6 +76,7 @@ class ContentFetcher {
   std::function<void()> on_progress_;
   uint64_t admitted_byte_count_ = 0;
   uint32_t decided_slot_count_ = 0;
+  uint32_t missing_content_count_ = 0;  // Of those admitted.
   bool has_overflow_ = false;
   std::unordered_map<uint32_t, Download> downloads_;  // By slot index.
   std::deque<Part> queue_;

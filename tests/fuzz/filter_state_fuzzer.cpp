@@ -28,13 +28,13 @@ std::string map_node(Filter& filter, NodeId node, std::string_view content) {
 // Returns whether the collector accepts and renders `state`.
 bool render_state(Filter& filter, std::string_view state) {
   static const MemberTable members{{0, 3, 6}, NameTable({NameRun{.count = 6}})};
-  const auto collector = filter.create_collector(members, 1 << 20);
-  if (!collector->add_state(state)) return false;
-  collector->reassign_holders(RangeSet::from_value(0));
-  collector->find_members(ContentState::kMissing);
-  collector->find_members(ContentState::kOmitted);
   bool is_rendered = true;
   for (const Format format : {Format::kText, Format::kJson, Format::kDot, Format::kFolded}) {
+    const auto collector = filter.create_collector(members, 1 << 20);
+    if (!collector->add_state(state)) return false;
+    collector->reassign_holders(RangeSet::from_value(0));
+    collector->find_members(ContentState::kMissing);
+    collector->find_members(ContentState::kOmitted);
     if (filter.supports_format(format) && !collector->render(format)) is_rendered = false;
   }
   return is_rendered;
