@@ -7,11 +7,8 @@
 namespace tgfs {
 namespace {
 
-std::vector<std::string> take_texts(std::span<FoldedText> texts) {
-  std::vector<std::string> results;
-  results.reserve(texts.size());
+void take_texts(std::span<FoldedText> texts, std::vector<std::string>& results) {
   for (FoldedText& text : texts) results.push_back(text.take_text());
-  return results;
 }
 
 // Estimates the size of each text from a sample of the label changes, so that a long text is allocated once.
@@ -123,16 +120,35 @@ class BatchFormatter {
   std::vector<char*> region_ends_;
 };
 
+template <typename Label>
+void fold_label_block(const SortedNames& names, std::span<const Label> labels, uint32_t label_count,
+                      std::vector<std::string>& results) {
+  std::vector<FoldedText> texts(label_count);
+  reserve_texts(labels, texts);
+  BatchFormatter<Label> formatter(labels, texts);
+  for (const NameSpan& span : names.spans) formatter.fold_span(names.patterns[span.pattern], span);
+  take_texts(texts, results);
+}
+
 }  // namespace
 
 template <typename Label>
 std::vector<std::string> fold_labels(const SortedNames& names, std::span<const Label> labels,
                                      uint32_t label_count) {
-  std::vector<FoldedText> texts(label_count);
-  reserve_texts(labels, texts);
-  BatchFormatter<Label> formatter(labels, texts);
-  for (const NameSpan& span : names.spans) formatter.fold_span(names.patterns[span.pattern], span);
-  return take_texts(texts);
+  // A FoldedText takes about 200 bytes, so many labels are folded in several passes.
+  constexpr uint32_t kMinBlockSize = 1 << 15;
+  constexpr uint32_t kMaxPassCount = 16;
+  const uint32_t block_size = std::max(kMinBlockSize, label_count / kMaxPassCount + 1);
+  std::vector<std::string> results;
+  results.reserve(label_count);
+  fold_label_block(names, labels, std::min(label_count, block_size), results);
+  std::vector<uint32_t> shifted_labels;
+  for (uint32_t first = block_size; first < label_count; first += block_size) {
+    shifted_labels.assign(labels.begin(), labels.end());
+    for (uint32_t& label : shifted_labels) label -= first;  // An earlier label wraps, and is skipped.
+    fold_label_block<uint32_t>(names, shifted_labels, std::min(label_count - first, block_size), results);
+  }
+  return results;
 }
 
 template std::vector<std::string> fold_labels(const SortedNames&, std::span<const uint8_t>, uint32_t);
@@ -163,7 +179,9 @@ std::vector<std::string> fold_label_runs(const SortedNames& names, std::span<con
       texts[label].append_range(names.patterns[span.pattern], span.digit_count, span.first + offset, count);
     }
   }
-  return take_texts(texts);
+  std::vector<std::string> results;
+  take_texts(texts, results);
+  return results;
 }
 
 }  // namespace tgfs

@@ -31,3 +31,11 @@ def test_tree_is_computed_from_exactly_the_kept_members(cluster):
     omitted = parse_rank_set(report["members"]["omitted"])
     assert 0 < len(omitted) < 512
     cluster.model.check_stacks(report, absent=omitted)
+
+
+def test_more_distinct_contents_than_the_cache_takes(start_cluster):
+    cluster = start_cluster(generate_workload(8, 9000))
+    for _ in range(2):
+        classes = cluster.read_job_file("status")["result"]
+        assert [entry["members"] for entry in classes] == [str(rank) for rank in range(72000)]
+        assert all(f"\nrank: {entry['members']}\n" in entry["content"] for entry in classes)
