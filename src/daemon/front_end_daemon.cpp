@@ -27,6 +27,18 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
                         .save_roster = save_roster};
 }
 
+bool is_loopback_address(const std::string& text) {
+  const auto address = SocketAddress::parse(text);
+  return address && address->is_loopback();
+}
+
+// Only the front end knows whether the session may span hosts: a wildcard listener also accepts on loopback.
+Status check_advertised_address(const std::string& front_end_address, const DaemonIdentity& identity) {
+  if (is_loopback_address(front_end_address) || !is_loopback_address(identity.address)) return {};
+  return make_error(EADDRNOTAVAIL, "other hosts cannot reach the loopback address {} of '{}'; use --join {}",
+                    identity.address, identity.name, front_end_address);
+}
+
 // Returns null if `mount_point` is empty. Also removes the mount of a crashed predecessor.
 Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& file_system,
                                                    const SessionDirectory& session,
@@ -74,6 +86,7 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   if (Status status = runtime.initialize(settings); !status) return status;
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
+  config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);

@@ -5,7 +5,7 @@
 namespace tgfs {
 namespace {
 
-// Runs a state machine, and derives the daemon's readiness from its first links, which lead to the front end.
+// Runs a state machine, and reports the daemon's readiness once the front end has accepted its join.
 class JoiningDaemon {
  public:
   JoiningDaemon(const DaemonSettings& settings, ReadinessCallback on_readiness)
@@ -16,6 +16,15 @@ class JoiningDaemon {
   }
 
   DaemonRuntime& get_runtime() { return runtime_; }
+
+  DaemonConfig build_config() {
+    DaemonConfig config = runtime_.get_config();
+    config.on_join = [this] {
+      join_timer_.reset();
+      if (on_readiness_) std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);
+    };
+    return config;
+  }
 
   [[noreturn]] void run(StateMachine& machine, const std::function<void()>& before_stop) {
     join_timer_ = runtime_.get_loop().create_timer([this] { fail_to_join(); });
@@ -28,11 +37,7 @@ class JoiningDaemon {
 
  private:
   void handle_connect_result(const Status& result) {
-    if (!on_readiness_) return;
-    if (result) {
-      join_timer_.reset();
-      return std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);
-    }
+    if (!on_readiness_ || result) return;
     last_error_ = result.error();
     if (last_error_.code == EKEYREJECTED || last_error_.code == EPROTONOSUPPORT ||
         last_error_.code == EPROTO) {
@@ -79,7 +84,7 @@ Result<NodeFiles> load_node_files(const DaemonOptions& options) {
 void run_relay(const DaemonSettings& settings, ReadinessCallback on_readiness) {
   JoiningDaemon daemon(settings, std::move(on_readiness));
   DaemonRuntime& runtime = daemon.get_runtime();
-  daemon.run(*create_relay(runtime.get_environment(), runtime.get_config()), [] {});
+  daemon.run(*create_relay(runtime.get_environment(), daemon.build_config()), [] {});
 }
 
 void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, const NodeFiles& files,
@@ -89,7 +94,7 @@ void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, 
   const NodeConfig node_config = {
       .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views),
       .resume_stopped_processes = [&provider] { provider.resume_stopped_processes(); }};
-  daemon.run(*create_node_server(runtime.get_environment(), runtime.get_config(), node_config),
+  daemon.run(*create_node_server(runtime.get_environment(), daemon.build_config(), node_config),
              node_config.resume_stopped_processes);
 }
 

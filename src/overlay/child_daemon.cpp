@@ -15,6 +15,7 @@ void ChildDaemon::handle_message(LinkId link, std::string_view bytes) {
     close_join_link();
     record_contact();
     if (reply->refusal) exit_with_error(*reply->refusal);
+    if (!reply->refusal && config_.on_join) config_.on_join();
   } else if (!handle_child_message(link, *message)) {
     handle_parent_message(link, *message);
   }

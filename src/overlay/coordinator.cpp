@@ -9,12 +9,13 @@ namespace tgfs {
 using namespace std::chrono_literals;
 
 Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out,
-                         Roster roster, RosterWriter save_roster)
+                         Roster roster, RosterWriter save_roster, JoinCheck check_join)
     : environment_(environment),
       timing_(timing),
       fan_out_(fan_out),
       roster_(std::move(roster)),
       save_roster_(std::move(save_roster)),
+      check_join_(std::move(check_join)),
       session_{.epoch = epoch},
       router_(environment, timing, session_,
               [this](GatherId id, PartialResult result, bool is_last) {
@@ -66,8 +67,9 @@ void Coordinator::update_wakeup() {
 }
 
 void Coordinator::handle_join(LinkId link, const DaemonIdentity& identity) {
-  const Result<bool> needs_plan =
-      is_exiting_ ? make_error(ESHUTDOWN, "the session has ended") : roster_.join_daemon(identity);
+  Status status = check_join_ ? check_join_(identity) : Status();
+  if (is_exiting_) status = make_error(ESHUTDOWN, "the session has ended");
+  const Result<bool> needs_plan = status.and_then([&] { return roster_.join_daemon(identity); });
   if (needs_plan.value_or(false)) schedule_plan();
   send_message(environment_, link, needs_plan ? JoinReply{} : JoinReply{needs_plan.error()});
 }

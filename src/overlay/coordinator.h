@@ -45,9 +45,10 @@ class Coordinator final : public StateMachine {
  public:
   using TimerId = std::pair<TimePoint, uint64_t>;
   using RosterWriter = std::function<void(std::string_view roster)>;
+  using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
 
   Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out, Roster roster,
-              RosterWriter save_roster);
+              RosterWriter save_roster, JoinCheck check_join);
 
   void handle_message(LinkId link, std::string_view bytes) override;
   void handle_link_closed(LinkId link, const Error& error) override;
@@ -103,6 +104,7 @@ class Coordinator final : public StateMachine {
   uint32_t fan_out_;
   Roster roster_;
   RosterWriter save_roster_;
+  JoinCheck check_join_;
   SessionState session_;
   Router router_;
   RoutePointer route_;

@@ -1,6 +1,7 @@
 // The configuration that every daemon has.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/daemon_info.h"
@@ -13,6 +14,7 @@ struct DaemonConfig {
   std::string join_address;  // The front end's address. Unused by the front end.
   std::string plugin_directory;
   Timing timing;
+  std::function<void()> on_join;  // Optional. Runs whenever the front end accepts this daemon.
 };
 
 }  // namespace tgfs

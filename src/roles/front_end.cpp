@@ -16,7 +16,8 @@ class FrontEndMachine final : public FrontEnd {
                   Roster roster)
       : identity_(std::move(config.identity)),
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
-                     std::move(roster), std::move(front_end_config.save_roster)),
+                     std::move(roster), std::move(front_end_config.save_roster),
+                     std::move(front_end_config.check_join)),
         groups_(coordinator_, std::move(config.plugin_directory)) {}
 
   void handle_message(LinkId link, std::string_view message) override {

@@ -30,6 +30,7 @@ struct FrontEndConfig {
   // The last value passed to `save_roster` by the previous front end, whose daemons this one takes back.
   std::string saved_roster;
   std::function<void(std::string_view roster)> save_roster;  // Optional.
+  std::function<Status(const DaemonIdentity&)> check_join;   // Optional. An error refuses the daemon.
 };
 
 class FrontEnd : public StateMachine, public SessionService {

@@ -52,3 +52,13 @@ def test_missing_fuse(network):
     assert "FUSE" in errors
     assert "tgfs ls" in errors
     assert network.list_tgfs_processes() == []
+
+
+def test_session_on_a_network_refuses_a_loopback_address(network):
+    network.run_command("tgfsd", "--role", "front_end", "--listen", "0.0.0.0:7000", "--detach")
+    node = ["tgfsd", "--role", "node", "--key-file", "session/key", "--detach", "--join"]
+    for options in ([], ["--listen", "0.0.0.0"]):
+        errors = network.run_command(*node, "127.0.0.1:7000", *options, expected_status=1).stderr
+        assert "use --join 192.0.2.1:7000" in errors
+    assert list(network.get_daemons()) == ["front_end"]
+    assert network.run_command(*node, "192.0.2.1:7000").stdout.startswith("ready 192.0.2.1:")
