@@ -14,6 +14,7 @@ BENCHMARKS = {
     "launch": main_job.get_launch_figures,
     "filters": main_job.measure_filters,
     "listing": main_job.measure_listing,
+    "long-selector": main_job.measure_long_selector,
     "tools": file_tools.measure_file_tools,
     "busy": interference.measure_busy_cores,
     "small-read": interference.measure_small_read,

@@ -12,7 +12,7 @@ import psutil
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
 from tgfs_testing import BUILD_DIRECTORY, Json
 from tgfs_testing.filter_cases import FILTER_CASES
-from tgfs_testing.model import check_ranks
+from tgfs_testing.model import check_equal, check_ranks
 from tgfs_testing.ranges import to_array
 
 
@@ -89,3 +89,20 @@ def measure_listing(client: TimedClient, _: argparse.Namespace) -> Json:
         ranks = to_array(int(line.split()[-1]) for line in output.splitlines()[header_line_count:])
         check_ranks(f"ls {option}", ranks, client.model.ranks)
     return figures
+
+
+def measure_long_selector(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """The open of a named group from the ranks of the largest class, against one from `@all`."""
+    ranks = client.cluster.read_job_file("stack")["result"][0]["members"]
+    cases = {"all": ("all", f"0-{client.model.rank_count - 1}"), "class": (ranks, ranks)}
+    group = client.cluster.mount / "groups/bench"
+    latencies_s: dict[str, list[float]] = {name: [] for name in cases}
+    for name, (selector, expected_members) in list(cases.items()) * arguments.samples:
+        group.mkdir()
+        start = time.perf_counter()
+        (group / "select").write_text(f"jobs/{client.model.name}/@{selector}\n")
+        latencies_s[name].append(time.perf_counter() - start)
+        check_equal("the members", (group / "members").read_text().strip(), expected_members)
+        group.rmdir()
+    figures = {name: summarize_latencies(values) for name, values in latencies_s.items()}
+    return {"selector_bytes": len(ranks), **figures}

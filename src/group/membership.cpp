@@ -79,14 +79,7 @@ Membership select_members(const Membership& parent, const NameSet& names) {
 
 Status MembershipBuilder::add_records(std::string_view state) {
   const size_t previous_node_count = nodes_.size();
-  Status status = catch_decode_error([&]() -> Status {
-    OpenRecord record;
-    for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
-      reader.read(record);
-      add_record(record);
-    }
-    return {};
-  });
+  Status status = for_each_open_record(state, [this](OpenRecord& record) { add_record(record); });
   if (!status) nodes_.resize(previous_node_count);
   return status;
 }

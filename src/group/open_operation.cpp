@@ -1,5 +1,6 @@
 #include "group/open_operation.h"
 
+#include "group/selector_split.h"
 #include "group/targets.h"
 
 namespace tgfs {
@@ -60,6 +61,32 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, const
   return membership;
 }
 
+// Runs `open` after another trip, which finds the names of the long selector that each node has. A node that
+// does not answer that trip within half of the time is missing.
+void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSplitter>& splitter,
+                      Exchange open) {
+  const uint64_t number = coordinator.begin_operation();
+  Exchange query{.operation_number = number,
+                 .body = OpenOperation{splitter->format_candidate_path()},
+                 .targets = open.targets,
+                 .deadlines = coordinator.compute_deadlines(open.deadlines.timeout / 2),
+                 .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
+  query.on_done = [&coordinator, splitter, number, open = std::move(open)](Coverage query_coverage) mutable {
+    coordinator.end_operation(number);
+    open.targets = query_coverage.covered;
+    for (const Failure& failure : query_coverage.failures) open.targets -= failure.nodes;
+    std::get<OpenOperation>(open.body).path = splitter->format_default_path();
+    open.arguments = splitter->take_node_paths();
+    open.on_done = [failures = std::move(query_coverage.failures),
+                    on_done = std::move(open.on_done)](Coverage coverage) {
+      for (const Failure& failure : failures) add_failure(coverage.failures, failure);
+      on_done(std::move(coverage));
+    };
+    coordinator.start_exchange(std::move(open));
+  };
+  coordinator.start_exchange(std::move(query));
+}
+
 }  // namespace
 
 Status check_quorum(const Quorum& quorum, uint64_t member_count, const Share& share) {
@@ -88,13 +115,20 @@ void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callb
     coordinator.remove_group(number);
     on_done(forward_error(membership));
   };
-  coordinator.start_exchange(
-      {.operation_number = number,
-       .body = OpenOperation{format_components(path), mode, path.options.where},
-       .targets = context->targets,
-       .deadlines = coordinator.compute_deadlines(path.options.timeout - path.options.lookup_duration),
-       .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
-       .on_done = std::move(report_group)});
+  Path node_path = widen_node_selector(path);
+  Exchange open{
+      .operation_number = number,
+      .body = OpenOperation{format_components(node_path), mode, path.options.where},
+      .targets = context->targets,
+      .deadlines = coordinator.compute_deadlines(path.options.timeout - path.options.lookup_duration),
+      .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
+      .on_done = std::move(report_group)};
+  if (const auto index = find_long_selector(node_path)) {
+    start_split_open(coordinator, std::make_shared<SelectorSplitter>(std::move(node_path), *index),
+                     std::move(open));
+  } else {
+    coordinator.start_exchange(std::move(open));
+  }
 }
 
 }  // namespace tgfs

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "group/selector_split.h"
 #include "group/targets.h"
 #include "overlay/layout.h"
 #include "overlay/merge.h"
@@ -115,12 +116,13 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
     if (is_conclusive(query->path, *entries)) finish_query({});
     return {};
   };
-  query->exchange = coordinator_.start_exchange({.operation_number = query->number,
-                                                 .body = LookupOperation{format_components(path), is_listing},
-                                                 .targets = targets,
-                                                 .deadlines = deadlines,
-                                                 .on_state = std::move(add_state),
-                                                 .on_done = finish_query});
+  query->exchange = coordinator_.start_exchange(
+      {.operation_number = query->number,
+       .body = LookupOperation{format_components(widen_node_selector(path)), is_listing},
+       .targets = targets,
+       .deadlines = deadlines,
+       .on_state = std::move(add_state),
+       .on_done = finish_query});
 }
 
 void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {

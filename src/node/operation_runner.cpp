@@ -139,7 +139,7 @@ void OperationRunner::run_operation(const OperationContext& context, LookupOpera
 
 void OperationRunner::run_operation(const OperationContext& context, const OpenOperation& operation,
                                     Completion on_done) {
-  auto path = parse_path(operation.path);
+  auto path = parse_path(context.argument.empty() ? operation.path : context.argument);
   if (!path) return on_done(forward_error(path));
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
   if (!predicate) return on_done(forward_error(predicate));

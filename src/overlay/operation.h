@@ -55,10 +55,10 @@ struct ListingEntry {
   TGFS_FIELDS(names, attributes, node_count, node, size)
 };
 
-// State: concatenated OpenRecord values.
+// State: concatenated OpenRecord values. A node's argument, if any, replaces `path`.
 struct OpenOperation {
   std::string path;
-  OpenMode mode = OpenMode::kRead;
+  std::optional<OpenMode> mode;  // Empty matches both files and directories.
   std::string where;
 
   TGFS_FIELDS(path, mode, where)
@@ -84,6 +84,19 @@ struct OpenRecord {
 
   TGFS_FIELDS(node, has_writable_member, members, excluded, undecided, scopes)
 };
+
+// Decodes the state of an OpenOperation, and calls visit(record) for each node.
+template <typename Visitor>
+Status for_each_open_record(std::string_view state, const Visitor& visit) {
+  return catch_decode_error([&]() -> Status {
+    OpenRecord record;
+    for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
+      reader.read(record);
+      visit(record);
+    }
+    return {};
+  });
+}
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.
 struct MemberFiles {
