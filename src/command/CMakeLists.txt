@@ -1,1 +1,1 @@
-tgfs_add_module(command tgfs_common absl::strings)
+tgfs_add_module(command tgfs_path absl::strings)

@@ -2,9 +2,9 @@
 
 #include <filesystem>
 
+#include "command/options.h"
 #include "common/file_descriptor.h"
 #include "files/views.h"
-#include "path/options.h"
 #include "simulated/workload.h"
 
 namespace tgfs {
@@ -84,24 +84,6 @@ Result<LaunchPlan> resolve_cluster_options(const ClusterOptions& options) {
   return resolve_workload(options.workload_file, plan.workload)
       .and_then([&] { return resolve_node_settings(options, plan.node); })
       .map([&] { return std::move(plan); });
-}
-
-CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
-                                 const std::string& description) {
-  const auto store_value = [name, &value](const std::string& text) {
-    const Result<Duration> duration = parse_duration(text);
-    if (!duration) throw CLI::ValidationError(name, duration.error().message);
-    value = *duration;
-  };
-  return command.add_option_function<std::string>(name, store_value, description)->type_name("TIME");
-}
-
-CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
-                             std::string& value, const std::string& description) {
-  const auto check_value = [](const std::string& text) -> std::string {
-    return text.empty() ? "the value is empty" : "";
-  };
-  return command.add_option(name, value, description)->type_name(type_name)->check(check_value);
 }
 
 Result<std::string> resolve_directory(std::string_view option_name, const std::string& path) {

@@ -19,14 +19,6 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options);
 // Reads and checks every file that `options` names.
 Result<LaunchPlan> resolve_cluster_options(const ClusterOptions& options);
 
-// Adds an option that takes `500ms`, `2s` and so on.
-CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
-                                 const std::string& description);
-
-// Adds an option that refuses an empty value, such as that of an unset shell variable.
-CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
-                             std::string& value, const std::string& description);
-
 // Returns the absolute form of the existing directory `path`, the value of `option_name`.
 Result<std::string> resolve_directory(std::string_view option_name, const std::string& path);
 

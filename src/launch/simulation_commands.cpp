@@ -2,6 +2,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "command/options.h"
 #include "launch/agent.h"
 #include "launch/cluster_options.h"
 #include "launch/commands.h"

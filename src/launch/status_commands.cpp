@@ -1,11 +1,12 @@
 // `tgfs status` and `tgfs topology`.
 #include <nlohmann/json.hpp>
 
+#include "command/options.h"
 #include "common/text.h"
 #include "common/text_table.h"
-#include "launch/cluster_options.h"
 #include "launch/commands.h"
 #include "launch/health.h"
+#include "session/session_directory.h"
 
 namespace tgfs {
 namespace {

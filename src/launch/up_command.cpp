@@ -1,6 +1,7 @@
 // `tgfs up`: checks every option, then starts the session.
 #include <filesystem>
 
+#include "command/options.h"
 #include "common/file_descriptor.h"
 #include "launch/cluster_options.h"
 #include "launch/commands.h"

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "common/time.h"
 
 namespace tgfs::stacks {
 
@@ -15,7 +16,7 @@ struct Options {
   std::string cut = "^P?MPI_";  // Empty keeps all frames.
   std::string format = "text";
   std::string timeout = "5s";
-  std::string interval = "200ms";
+  Duration interval = std::chrono::milliseconds(200);
   uint32_t sample_count = 1;
   bool shows_lines = false;
   bool shows_threads = false;

@@ -5,7 +5,6 @@
 #include "command/progress_line.h"
 #include "common/lines.h"
 #include "common/parsing.h"
-#include "path/options.h"
 #include "stacks/sample_merger.h"
 #include "tools/selection.h"
 
@@ -33,7 +32,7 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
   const RE2 cut_pattern(options.cut);
   SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
   for (uint32_t index = 0; index < options.sample_count; ++index) {
-    if (index > 0) std::this_thread::sleep_for(parse_duration(options.interval).value());
+    if (index > 0) std::this_thread::sleep_for(options.interval);
     progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
     auto result = tools::read_report(*file);
     if (!result) return forward_error(result);

@@ -2,6 +2,7 @@
 
 #include <re2/re2.h>
 
+#include "command/options.h"
 #include "path/options.h"
 #include "sets/name_set.h"
 #include "stacks/job_selection.h"
@@ -108,9 +109,8 @@ void add_sampling_options(CLI::App& command, Options& options) {
       ->excludes(cut);
   add_option("-n,--samples", "N", options.sample_count, "Reads N times, and reports which ranks moved.")
       ->check(CLI::Range(1U, kMaxSampleCount).description(""));
-  add_option("--interval", "DURATION", options.interval, "The time between samples.")->check(check_duration);
-  add_option("--timeout", "DURATION", options.timeout, "The deadline of each operation.")
-      ->check(check_duration);
+  add_duration_option(command, "--interval", options.interval, "The time between samples (default: 200ms).");
+  add_option("--timeout", "TIME", options.timeout, "The deadline of each operation.")->check(check_duration);
   add_option("--format", "FORMAT", options.format, "text, json, dot, folded or html.")
       ->check(CLI::IsMember({"text", "json", "dot", "folded", "html"}).description(""));
 }

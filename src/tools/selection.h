@@ -39,7 +39,7 @@ CLI::App& add_tool(CommandLine& command_line, const std::string& name, const std
       ->type_name("SET")
       ->capture_default_str();
   command.add_option("--timeout", selection.timeout, "The deadline of each operation.")
-      ->type_name("DURATION")
+      ->type_name("TIME")
       ->capture_default_str();
   return command;
 }

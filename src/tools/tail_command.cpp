@@ -4,8 +4,8 @@
 #include <thread>
 #include <unordered_map>
 
+#include "command/options.h"
 #include "common/parsing.h"
-#include "path/options.h"
 #include "tools/display.h"
 #include "tools/file_tools.h"
 #include "tools/line_folding.h"
@@ -19,7 +19,7 @@ struct TailArguments {
   std::string file;
   uint32_t line_count = 10;
   bool should_follow = false;
-  std::string interval = "500ms";
+  Duration interval = std::chrono::milliseconds(500);
 };
 
 class Follower {
@@ -116,8 +116,6 @@ void print_new_problems(std::span<const Problem> problems, std::set<std::string>
 }
 
 Result<ExitStatus> run_tail(client::Session& session, const TailArguments& arguments) {
-  const Result<Duration> interval = parse_duration(arguments.interval);
-  if (!interval) return forward_error(interval);
   const Result<std::string> path = build_export_path(arguments.selection, "follow", arguments.file,
                                                      fmt::format(":tail={}", arguments.line_count));
   if (!path) return forward_error(path);
@@ -138,7 +136,7 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
     is_complete &= report->problems.empty();
     if (!arguments.should_follow && !follower.has_more()) return get_exit_status(is_complete);
     if (status = follower.acknowledge_batches(); !status) return forward_error(status);
-    if (!follower.has_more()) std::this_thread::sleep_for(*interval);
+    if (!follower.has_more()) std::this_thread::sleep_for(arguments.interval);
   }
 }
 
@@ -154,9 +152,7 @@ void add_tail_command(CommandLine& command_line) {
       ->capture_default_str();
   command.add_flag("-f,-F,--follow", arguments->should_follow,
                    "Keeps printing new lines, also after rotation.");
-  command.add_option("--interval", arguments->interval, "The time between polls.")
-      ->type_name("DURATION")
-      ->capture_default_str();
+  add_duration_option(command, "--interval", arguments->interval, "The time between polls (default: 500ms).");
 }
 
 }  // namespace tgfs::tools

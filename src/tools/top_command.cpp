@@ -4,9 +4,9 @@
 
 #include <thread>
 
+#include "command/options.h"
 #include "common/text.h"
 #include "common/text_table.h"
-#include "path/options.h"
 #include "tools/display.h"
 #include "tools/file_tools.h"
 #include "tools/selection.h"
@@ -23,7 +23,7 @@ struct TopArguments {
   std::string sort_field;
   uint32_t row_count = 0;
   std::optional<uint32_t> iteration_count;
-  std::string interval = "2s";
+  Duration interval = std::chrono::seconds(2);
 };
 
 std::vector<std::string> get_field_names(const std::string& sort_field) {
@@ -73,8 +73,6 @@ TextTable build_table(const nlohmann::json& rows, const std::string& sort_field)
 }
 
 Result<ExitStatus> run_top(client::Session& session, const TopArguments& arguments) {
-  const Result<Duration> interval = parse_duration(arguments.interval);
-  if (!interval) return forward_error(interval);
   const bool is_live = isatty(STDOUT_FILENO) != 0 && arguments.iteration_count != 1U;
   const uint32_t iteration_count = arguments.iteration_count.value_or(is_live ? 0 : 1);
   std::string sort_field = arguments.sort_field.empty() ? "cpu_percent" : arguments.sort_field;
@@ -94,7 +92,7 @@ Result<ExitStatus> run_top(client::Session& session, const TopArguments& argumen
     for (Problem& problem : report->problems) problem.members = abbreviate_members(problem.members);
     print_problems(report->problems);
     if (iteration == iteration_count) return get_exit_status(report->problems.empty());
-    std::this_thread::sleep_for(*interval);
+    std::this_thread::sleep_for(arguments.interval);
   }
 }
 
@@ -113,9 +111,7 @@ void add_top_command(CommandLine& command_line) {
                      "The number of processes (default: what fits the terminal, or 20).");
   command.add_option("-n,--iterations", arguments->iteration_count,
                      "The number of samples; 0 is unlimited (default: 0 on a terminal, or 1).");
-  command.add_option("--interval", arguments->interval, "The time between samples.")
-      ->type_name("DURATION")
-      ->capture_default_str();
+  add_duration_option(command, "--interval", arguments->interval, "The time between samples (default: 2s).");
 }
 
 }  // namespace tgfs::tools

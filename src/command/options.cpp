@@ -1,0 +1,25 @@
+#include "command/options.h"
+
+#include "path/options.h"
+
+namespace tgfs {
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
+                                 const std::string& description) {
+  const auto store_value = [name, &value](const std::string& text) {
+    const Result<Duration> duration = parse_duration(text);
+    if (!duration) throw CLI::ValidationError(name, duration.error().message);
+    value = *duration;
+  };
+  return command.add_option_function<std::string>(name, store_value, description)->type_name("TIME");
+}
+
+CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
+                             std::string& value, const std::string& description) {
+  const auto check_value = [](const std::string& text) -> std::string {
+    return text.empty() ? "the value is empty" : "";
+  };
+  return command.add_option(name, value, description)->type_name(type_name)->check(check_value);
+}
+
+}  // namespace tgfs
