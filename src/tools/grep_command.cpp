@@ -40,12 +40,22 @@ Result<std::string> format_matches(const GroupReport& report, const GrepArgument
   return unite_sets(sets).map([](const std::string& members) { return members + '\n'; });
 }
 
+// A node's own message names the options of a selector, not those of this command.
+void explain_size_limit(GroupReport& report) {
+  for (Problem& problem : report.problems) {
+    if (problem.error_name != "EFBIG" || problem.members == report.get_members("omitted")) continue;
+    problem.message = fmt::format(
+        "not searched: more than {0} MiB; `--tail {0}M` searches the end of the file", kMaxReadBytes >> 20);
+  }
+}
+
 Result<ExitStatus> run_grep(client::Session& session, const GrepArguments& arguments) {
-  const Result<GroupReport> report =
+  Result<GroupReport> report =
       read_group(session, arguments.selection, arguments.file, format_grep_options(arguments));
   if (!report) return forward_error(report);
   if (const Status status = format_matches(*report, arguments).and_then(write_output); !status)
     return forward_error(status);
+  explain_size_limit(*report);
   print_problems(report->problems);
   return get_exit_status(report->problems.empty());
 }

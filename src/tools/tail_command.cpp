@@ -1,4 +1,5 @@
 // `tgfs tail`: the last lines of a file on every node, through the acknowledged batches of `follow/`.
+#include <list>
 #include <map>
 #include <set>
 #include <thread>
@@ -6,6 +7,7 @@
 
 #include "command/options.h"
 #include "common/parsing.h"
+#include "sets/name_set.h"
 #include "tools/display.h"
 #include "tools/file_tools.h"
 #include "tools/line_folding.h"
@@ -22,6 +24,16 @@ struct TailArguments {
   Duration interval = std::chrono::milliseconds(500);
 };
 
+// Prints the problems that the previous read did not have. Messages are not compared: they hold durations.
+void print_new_problems(std::span<const Problem> problems, std::set<std::string>& known_keys) {
+  const std::set<std::string> previous_keys = std::exchange(known_keys, {});
+  for (const Problem& problem : problems) {
+    const std::string& key = *known_keys.insert(problem.error_name + problem.members).first;
+    if (!previous_keys.contains(key)) print_problems({&problem, 1});
+  }
+}
+
+// Follows the nodes of one open group.
 class Follower {
  public:
   Follower(client::File file, bool should_follow) : file_(std::move(file)), should_follow_(should_follow) {}
@@ -33,8 +45,24 @@ class Follower {
     const std::string omitted = report->get_members("omitted");
     std::erase_if(report->problems, [&](const Problem& problem) { return problem.members == omitted; });
     has_more_ = !omitted.empty();
+    for (Problem& problem : report->problems) {
+      if (const Status status = remove_released_nodes(problem); !status) return forward_error(status);
+    }
+    std::erase_if(report->problems, [](const Problem& problem) { return problem.members.empty(); });
+    member_count_ = report->get_member_count();
     return report;
   }
+
+  void print_problems(const GroupReport& report) { print_new_problems(report.problems, problem_keys_); }
+
+  // Leaves `nodes` to another follower.
+  Status release_nodes(const std::string& nodes) {
+    return client::expand_set(nodes).map([this](const std::vector<std::string>& names) {
+      released_nodes_.insert(names.begin(), names.end());
+    });
+  }
+
+  bool has_nodes() const { return released_nodes_.size() < member_count_; }
 
   Status print_new_lines(const GroupReport& report) {
     std::vector<ContentClass> batches = report.get_classes();
@@ -60,6 +88,15 @@ class Follower {
     bool has_ended = false;
   };
 
+  Status remove_released_nodes(Problem& problem) const {
+    if (released_nodes_.empty()) return {};
+    Result<std::vector<std::string>> names = client::expand_set(problem.members);
+    if (!names) return forward_error(names);
+    std::erase_if(*names, [this](const std::string& name) { return released_nodes_.contains(name); });
+    problem.members = fold_names(*names);
+    return {};
+  }
+
   // Reduces `batch` to the lines to print and the members for which they are new.
   Status accept_batch(ContentClass& batch) {
     const std::string header = batch.content.substr(0, batch.content.find('\n'));
@@ -73,6 +110,7 @@ class Follower {
     if (!names) return forward_error(names);
     std::vector<std::string> new_names;
     for (const std::string& name : *names) {
+      if (released_nodes_.contains(name)) continue;
       NodeProgress& progress = progress_by_node_[name];
       if (!progress.has_ended && progress.printed_round != round) new_names.push_back(name);
       progress.has_ended |= is_last && !should_follow_;
@@ -102,17 +140,32 @@ class Follower {
   const bool should_follow_;
   uint32_t round_ = 0;
   bool has_more_ = false;
+  uint64_t member_count_ = 0;
+  std::set<std::string> released_nodes_;
+  std::set<std::string> problem_keys_;
   std::unordered_map<std::string, NodeProgress> progress_by_node_;
   std::map<uint32_t, std::vector<std::string>> received_names_by_round_;
 };
 
-// Prints the problems that the previous read did not have. Messages are not compared: they hold durations.
-void print_new_problems(std::span<const Problem> problems, std::set<std::string>& known_keys) {
-  const std::set<std::string> previous_keys = std::exchange(known_keys, {});
-  for (const Problem& problem : problems) {
-    const std::string& key = *known_keys.insert(problem.error_name + problem.members).first;
-    if (!previous_keys.contains(key)) print_problems({&problem, 1});
+// A restarted node server has left its group, so it gets a new one. A node that this open misses stays with
+// `follower`, whose next poll tries again.
+Status reopen_restarted_nodes(client::Session& session, const std::string& path, const GroupReport& report,
+                              Follower& follower, std::list<Follower>& followers) {
+  const auto problem = std::ranges::find(report.problems, "ESTALE", &Problem::error_name);
+  if (problem == report.problems.end()) return {};
+  const size_t options_index = path.find(':');
+  auto file = session.open_file(fmt::format("nodes/@{}{}", problem->members, path.substr(options_index)),
+                                O_RDWR | O_CREAT);
+  if (!file) return {};
+  const Result<GroupReport> first_report = read_report(*file);  // Consumes no line.
+  const std::string nodes = first_report ? first_report->get_members("ok") : "";
+  if (nodes.empty()) return {};
+  Follower& successor = followers.emplace_back(std::move(*file), /*should_follow=*/true);
+  for (const char* outcome : {"failed", "timed_out", "omitted"}) {
+    if (Status status = successor.release_nodes(first_report->get_members(outcome)); !status) return status;
   }
+  print_diagnostic(nodes + ": following again from the last lines; some may be repeated or missing");
+  return follower.release_nodes(nodes);
 }
 
 Result<ExitStatus> run_tail(client::Session& session, const TailArguments& arguments) {
@@ -123,20 +176,27 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
   Result<client::File> file =
       open_group(session, *path, arguments.file, O_RDWR | (arguments.should_follow ? O_CREAT : 0));
   if (!file) return forward_error(file);
-  Follower follower(std::move(*file), arguments.should_follow);
-  std::set<std::string> problem_keys;
+  std::list<Follower> followers;
+  followers.emplace_back(std::move(*file), arguments.should_follow);
   bool is_complete = true;
-  for (bool is_first_read = true;; is_first_read = false) {
-    Result<GroupReport> report = follower.read_batches();
-    if (!report) return forward_error(report);
-    Status status = follower.print_new_lines(*report);
-    if (status && is_first_read) status = add_unmatched_nodes(session, *path, *report);
-    if (!status) return forward_error(status);
-    print_new_problems(report->problems, problem_keys);
-    is_complete &= report->problems.empty();
-    if (!arguments.should_follow && !follower.has_more()) return get_exit_status(is_complete);
-    if (status = follower.acknowledge_batches(); !status) return forward_error(status);
-    if (!follower.has_more()) std::this_thread::sleep_for(arguments.interval);
+  for (bool is_first_read = true;;) {
+    for (Follower& follower : followers) {
+      Result<GroupReport> report = follower.read_batches();
+      if (!report) return forward_error(report);
+      Status status = follower.print_new_lines(*report);
+      if (status && std::exchange(is_first_read, false))
+        status = add_unmatched_nodes(session, *path, *report);
+      if (!status) return forward_error(status);
+      follower.print_problems(*report);
+      is_complete &= report->problems.empty();
+      if (!arguments.should_follow && !follower.has_more()) return get_exit_status(is_complete);
+      status = follower.acknowledge_batches();
+      if (status && arguments.should_follow)
+        status = reopen_restarted_nodes(session, *path, *report, follower, followers);
+      if (!status) return forward_error(status);
+    }
+    followers.remove_if(std::not_fn(&Follower::has_nodes));
+    if (std::ranges::none_of(followers, &Follower::has_more)) std::this_thread::sleep_for(arguments.interval);
   }
 }
 

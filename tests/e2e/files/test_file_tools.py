@@ -154,3 +154,36 @@ def test_cp_never_installs_a_damaged_file(cluster, directories, tmp_path):
     cluster.resume_daemons()
     wait_until(lambda: os.listdir(directories.paths[0]) == ["data"], "the removal of the temporary file")
     assert directories.read_files("data") == [b"old"] + [content] * 7
+
+
+def test_tail_follows_a_node_through_restarts(cluster, directories):
+    def append_and_wait(line):
+        for path in directories.paths:
+            with (path / "log").open("a") as log:
+                log.write(line)
+        wait_until(lambda: [text.endswith(line) for text in read_output().values()] == [True] * 8, line)
+
+    def read_output():
+        return unfold_lines(output_path.read_text())
+
+    directories.write_files("log", "")
+    with run_in_background(cluster, "tail", "-fn1", "--interval=10ms", "ro/log") as (_, output_path):
+        append_and_wait("first\n")
+        for last_line, next_line in [("first\n", "second\n"), ("second\n", "third\n")]:
+            cluster.restart_daemons("sim3")
+            wait_until(lambda line=last_line: read_output()["sim3"].endswith(line * 2), "the reopen")
+            append_and_wait(next_line)
+    printed = read_output()
+    assert printed.pop("sim3") == "first\nfirst\nsecond\nsecond\nthird\n"
+    assert set(printed.values()) == {"first\nsecond\nthird\n"}
+
+
+def test_grep_names_the_option_for_a_large_file(cluster, directories):
+    directories.write_files("log", "error\n")
+    with (directories.paths[2] / "log").open("w") as log:
+        log.seek(65 << 20)
+        log.write("\nerror\n")
+    process = cluster.run("grep", "error", "ro/log")
+    assert (process.returncode, process.stdout) == (3, "sim[0-1,3-7]: error\n")
+    assert "sim2: not searched: more than 64 MiB; `--tail 64M`" in process.stderr
+    assert cluster.run("grep", "--tail", "64M", "error", "ro/log").stdout == "sim[0-7]: error\n"
