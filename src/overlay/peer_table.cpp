@@ -51,6 +51,7 @@ LinkId PeerTable::connect_peer(Peer& peer) {
   if (peer.link == kNoLink) {
     peer.link = environment_.open_link(peer.daemon->address);
     peers_by_link_[peer.link] = &peer;
+    ++opened_link_count_;
   }
   return peer.link;
 }

@@ -50,6 +50,7 @@ class PeerTable {
   Peer& use_peer(const RoutePointer& route);
   // Returns the link to `peer`, opening one if there is none.
   LinkId connect_peer(Peer& peer);
+  uint64_t get_opened_link_count() const { return opened_link_count_; }
   // Returns how a message on the peer's current link names `route`. A node needs none.
   static std::optional<RouteReference> reference_route(Peer& peer, const Route& route);
   void send_exit(bool should_resume);
@@ -84,6 +85,7 @@ class PeerTable {
   std::map<uint64_t, Peer> peers_;  // By incarnation.
   std::unordered_map<LinkId, Peer*> peers_by_link_;
   TimePoint next_tick_ = kNever;
+  uint64_t opened_link_count_ = 0;
   bool has_new_failure_ = false;
   bool has_new_report_ = false;
 };

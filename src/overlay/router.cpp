@@ -7,6 +7,9 @@ namespace {
 
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kBudgetMarginDivisor = 256;
+// A new link costs a TLS handshake on the event loop. When many relays are late at once, hedging them all
+// would take seconds, and delay their replies and every deadline. See journal/hedge-rate.md.
+constexpr uint64_t kHedgeLinksPerTick = 32;
 
 NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& targets) {
   NodeArguments selected;
@@ -129,7 +132,7 @@ void Router::retry_failed_attempts() {
   std::erase_if(gathers_, [](const auto& entry) { return entry.second.pending.empty(); });
 }
 
-void Router::hedge_silent_attempts(Gather& gather) {
+void Router::hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_count) {
   for (size_t index = 0, count = gather.attempts.size(); index < count; ++index) {
     Attempt& attempt = gather.attempts[index];
     if (attempt.awaited.empty()) continue;
@@ -137,6 +140,7 @@ void Router::hedge_silent_attempts(Gather& gather) {
     attempt.silence += get_tick_interval();
     if (attempt.route->role != Role::kRelay || attempt.is_hedged || attempt.silence < timing_.hedge_delay)
       continue;
+    if (peers_.get_opened_link_count() >= max_opened_link_count) continue;
     ++counters_.hedge_count;
     attempt.is_hedged = true;
     peer.is_slow = true;
@@ -155,7 +159,8 @@ void Router::advance_time() {
   const TimePoint now = environment_.get_time();
   if (now < next_tick_) return;
   next_tick_ = now + get_tick_interval();
-  for (auto& [id, gather] : gathers_) hedge_silent_attempts(gather);
+  const uint64_t max_opened_link_count = peers_.get_opened_link_count() + kHedgeLinksPerTick;
+  for (auto& [id, gather] : gathers_) hedge_silent_attempts(gather, max_opened_link_count);
 }
 
 TimePoint Router::get_wakeup() const {

@@ -74,7 +74,8 @@ class Router {
   // Passes `result` to the handler, with those of `candidates` as unreachable that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);
   void retry_failed_attempts();
-  void hedge_silent_attempts(Gather& gather);
+  // Starts no hedge once the count of opened links has reached `max_opened_link_count`.
+  void hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_count);
   Duration get_tick_interval() const { return timing_.hedge_delay / 5; }
 
   Environment& environment_;

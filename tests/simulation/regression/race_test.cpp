@@ -270,5 +270,28 @@ TEST_F(RaceTest, ContentComesFromAnotherNodeIfItsHolderHangsAfterReplying) {
   }
 }
 
+TEST(HedgeRateTest, ManySilentRelaysAreBypassedAFewAtATime) {
+  constexpr uint32_t kRelayCount = 8;
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler, {.model = {.node_count = 256, .rank_count = 256},
+                              .relay_count = kRelayCount,
+                              .fan_out = 32,
+                              .has_preferred_parents = true});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  scheduler.run_for(
+      15s);  // Until the front end has closed its links to nodes that joined before their relay.
+  const Operation& open = recorder.open_group({});
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1s));
+  for (HostIndex relay = 1; relay <= kRelayCount; ++relay) cluster.get_daemon(relay).pause();
+  const Operation& read = recorder.read_group(*open.group);
+  scheduler.run_for(Timing{}.hedge_delay + 10ms);
+  const Counters counters = cluster.get_front_end().get_counters();
+  EXPECT_EQ(std::map(counters.begin(), counters.end()).at("front_end_hedges"), 1);
+  ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1s));
+  EXPECT_EQ(std::ranges::count_if(read.outcomes, [](const auto& entry) { return entry.second == "ok"; }),
+            256);
+}
+
 }  // namespace
 }  // namespace tgfs::simulation
