@@ -75,6 +75,7 @@ struct PathLookup::Query {
   uint64_t number = 0;
   GatherId exchange = 0;
   std::vector<std::string> states;
+  Coordinator::TimerId conflict_timer;
 
   Result<std::vector<ListingEntry>> merge_states() const {
     return merge_listings(std::vector<std::string_view>(states.begin(), states.end()));
@@ -102,10 +103,11 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
       std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation()});
   const auto finish_query = [this, query](const Coverage& coverage) {
     coordinator_.cancel_exchange(query->exchange);
+    coordinator_.cancel_timer(query->conflict_timer);
     coordinator_.end_operation(query->number);
     query->on_done(query->build_answer(coordinator_.get_roster(), coverage));
   };
-  auto add_state = [query, is_listing, finish_query](std::string_view state) -> Status {
+  auto add_state = [this, query, is_listing, deadlines, finish_query](std::string_view state) -> Status {
     if (is_listing) {
       query->states.emplace_back(state);
       return {};
@@ -113,7 +115,13 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
     const auto entries = decode_value<std::vector<ListingEntry>>(state);
     if (!entries || entries->empty()) return make_error(EBADMSG, "malformed answer to a stat");
     query->states.emplace_back(state);
-    if (is_conclusive(query->path, *entries)) finish_query({});
+    if (is_conclusive(query->path, *entries)) {
+      finish_query({});
+    } else if (query->states.size() == 1) {
+      // A hung node that might have the file too must leave time for the open that follows a stat.
+      query->conflict_timer = coordinator_.start_timer(coordinator_.get_time() + deadlines.timeout / 4,
+                                                       [finish_query] { finish_query({}); });
+    }
     return {};
   };
   query->exchange = coordinator_.start_exchange(

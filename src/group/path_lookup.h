@@ -25,7 +25,8 @@ class PathLookup {
 
   struct Query;
 
-  // A stat ends at the first answer that no other node could change.
+  // A stat ends at the first answer that no other node could change, or else a quarter of the timeout after
+  // its first answer.
   void query_nodes(const Path& path, bool is_listing, const RangeSet& targets, const Deadlines& deadlines,
                    Callback<Answer> on_done);
 

@@ -32,8 +32,10 @@ class DistributedSubtree final : public Subtree {
   void open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) override {
     if (path.components.size() == 1) return on_done(make_path_error(EISDIR, path));
     resolve_file_traits(service_, path, flags, path.get_selector_count() > 0,
-                        [this, path, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
+                        [this, path = path, start = std::chrono::steady_clock::now(),
+                         on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) mutable {
                           if (!traits) return on_done(forward_error(traits));
+                          path.options.add_lookup_duration(std::chrono::steady_clock::now() - start);
                           open_members(path, *traits, on_done);
                         });
   }

@@ -92,7 +92,7 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   // The nodes keep at least half of the timeout.
-  route->path.options.lookup_duration = std::min(lookup_duration, route->path.options.timeout / 2);
+  route->path.options.add_lookup_duration(lookup_duration);
   route->subtree->open_file(route->path, flags, std::move(on_done));
 }
 

@@ -40,6 +40,11 @@ struct GroupOptions {
   std::string where;  // Empty selects every member.
   // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
   Duration lookup_duration{};
+
+  // Always leaves the open a third of `timeout`.
+  void add_lookup_duration(Duration duration) {
+    lookup_duration = std::min(lookup_duration + duration, timeout * 2 / 3);
+  }
 };
 
 inline constexpr Duration kMinTimeout = std::chrono::milliseconds(1);
