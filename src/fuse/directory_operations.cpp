@@ -60,10 +60,10 @@ std::vector<DirectoryEntry> add_dot_entries(Listing listing) {
 // does not pass FUSE_CAP_PARALLEL_DIROPS on.
 void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* /*info*/) {
   MountState& state = get_state(request);
-  const auto reply = [&state, request](Listing listing) {
+  const auto reply = [&state, request, id, thread = fuse_req_ctx(request)->pid](Listing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) == 0)
-      state.directories[opened.fh] = {add_dot_entries(std::move(listing))};
+      state.directories[opened.fh] = {add_dot_entries(std::move(listing)), id, thread};
   };
   state.file_system.list_directory(state.inodes.get_inode(id).path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));

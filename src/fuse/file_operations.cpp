@@ -30,6 +30,7 @@ void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
 void start_open(fuse_req_t request, const std::string& path, int flags,
                 std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
+  state.listed_lookup = {};
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
   state.file_system.open_file(path, flags,
@@ -96,6 +97,7 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
                 fuse_file_info* info) {
   MountState& state = get_state(request);
+  state.listed_lookup = {};
   const FileHandle handle = state.files.at(info->fh);
   const uint64_t position = offset;
   const uint64_t start = position == handle.position ? handle.write_end : position;

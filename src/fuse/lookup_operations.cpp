@@ -13,6 +13,7 @@ namespace {
 constexpr double kDirectoryEntryTimeoutSeconds = 1.0;
 // Saves the stat that follows a real file's lookup a second trip to the node.
 constexpr double kSizeTimeoutSeconds = 0.002;
+constexpr Duration kListedLookupTimeout = std::chrono::milliseconds(2);
 
 // sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of
 // a generated file has this size, which makes such a read arrive here and fail; the caller then falls back to
@@ -26,6 +27,17 @@ void reply_entry(fuse_req_t request, const std::string& path, const FileStatus& 
   if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
 }
 
+void record_listed_lookup(fuse_req_t request, fuse_ino_t parent, const std::string& path,
+                          const FileStatus& status) {
+  MountState& state = get_state(request);
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  const auto is_listing = [&](const auto& entry) {
+    return entry.second.inode == parent && entry.second.thread == thread;
+  };
+  if (!std::ranges::any_of(state.directories, is_listing)) return;
+  state.listed_lookup = {thread, path, status, std::chrono::steady_clock::now() + kListedLookupTimeout};
+}
+
 void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
@@ -36,9 +48,16 @@ void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   }
   if (const auto attributes = state.file_system.predict_attributes(path))
     return reply_entry(request, path, {*attributes});
-  const auto reply = make_callback<FileStatus>(
-      request, OnInterrupt::kFail,
-      [request, path](const FileStatus& status) { reply_entry(request, path, status); });
+  if (const ListedLookup& listed = state.listed_lookup; listed.thread == fuse_req_ctx(request)->pid &&
+                                                        listed.path == path &&
+                                                        std::chrono::steady_clock::now() < listed.expiry) {
+    return reply_entry(request, path, listed.status);
+  }
+  const auto reply = make_callback<FileStatus>(request, OnInterrupt::kFail,
+                                               [request, parent, path](const FileStatus& status) {
+                                                 record_listed_lookup(request, parent, path, status);
+                                                 reply_entry(request, path, status);
+                                               });
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
                                  thread = fuse_req_ctx(request)->pid,
                                  start = Clock::now()](const Result<FileStatus>& status) {

@@ -17,7 +17,17 @@ struct FileHandle {
 
 struct DirectoryHandle {
   std::vector<DirectoryEntry> entries;
+  fuse_ino_t inode = 0;
+  pid_t thread = 0;  // That opened it.
   bool has_been_read = false;
+};
+
+// `ls -l` looks each file up three times: for its status, its security label and its ACL.
+struct ListedLookup {
+  pid_t thread = 0;
+  std::string path;
+  FileStatus status;
+  TimePoint expiry;
 };
 
 struct MountState : std::enable_shared_from_this<MountState> {
@@ -29,6 +39,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   InodeTable inodes;
   InterruptMonitor interrupts;
   WalkTimer walk_timer;
+  ListedLookup listed_lookup;  // The latest by a thread that is listing the file's directory.
   absl::flat_hash_map<uint64_t, FileHandle> files;
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;

@@ -1,12 +1,10 @@
 #include "namespace/member_file.h"
 
 #include "namespace/generated_file.h"
+#include "namespace/read_ahead.h"
 
 namespace tgfs {
 namespace {
-
-// The most that one read of a single real file fetches, so that it does not delay other messages.
-constexpr uint64_t kMaxRangeBytes = uint64_t{2} << 20;
 
 class MemberFile final : public GeneratedFile {
  public:
@@ -21,7 +19,13 @@ class MemberFile final : public GeneratedFile {
     if (report_cursor_) return on_done(read_report(size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
     if (should_replace_) return on_done(Chunks{});
-    read_range({offset, std::min(size, kMaxRangeBytes)}, std::move(on_done));
+    if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
+    read_range(
+        {offset, read_ahead_.get_fetch_size(size)},
+        [this, self = shared_from_this(), offset, size, on_done = std::move(on_done)](Result<Chunks> chunks) {
+          if (chunks) chunks->front() = read_ahead_.store_bytes(offset, size, chunks->front());
+          on_done(std::move(chunks));
+        });
   }
 
   void write(uint64_t offset, std::string_view data, Callback<void> on_done) override {
@@ -119,6 +123,7 @@ class MemberFile final : public GeneratedFile {
   }
 
   Status record_report(Report report) {
+    read_ahead_ = {};
     report_ = group_.get_results().add_report(report.operation, std::move(report.chunks));
     if (!is_single_real_file()) {
       is_complete_ = report.is_complete || (!traits_.is_group && !report.member_error);
@@ -139,6 +144,7 @@ class MemberFile final : public GeneratedFile {
 
   ScopedGroup group_;
   MemberFileTraits traits_;
+  ReadAhead read_ahead_;
   bool should_replace_;        // O_TRUNC is deferred, so that the first write replaces each file atomically.
   bool needs_write_at_close_;  // O_TRUNC or O_CREAT, and no write yet.
   bool is_complete_ = true;

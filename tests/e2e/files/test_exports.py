@@ -153,3 +153,42 @@ def test_truncated_log_keeps_the_later_output_of_its_writer(cluster, directories
         os.truncate(cluster.mount / "nodes/@all/files/rw/log", 0)
         log.write("new\n")
     assert [(path / "log").read_text() for path in directories.paths] == ["new\n"] + 7 * [""]
+
+
+def test_single_file_of_a_view_opens_while_another_node_hangs(start_cluster, directories, tmp_path):
+    server = start_cluster(generate_workload(1, 1))
+    (directories.paths[0] / "core").write_text("only here")
+    directories.paths[1].rmdir()
+    directories.paths[1].symlink_to(server.mount / "jobs/sim/0")
+    (tmp_path / "views.toml").write_text('[views.dumps]\nsubtree = "files/data"\n')
+    options = ("--export", f"data={directories.template}", "--views", tmp_path / "views.toml")
+    cluster = start_cluster(generate_workload(2, 1), *options)
+    server.pause_daemons(*server.get_daemons("front_end"))
+    try:
+        assert cluster.run("read", "views/dumps/core").stdout == "only here"
+    finally:
+        server.resume_daemons()
+
+
+def test_long_sequential_read_sees_its_own_writes_and_growth(cluster, directories):
+    content = random.Random(1).randbytes(12 << 20)
+    real_path = directories.paths[2] / "data"
+    real_path.write_bytes(content)
+    with (cluster.mount / "nodes/sim2/files/rw/data").open("r+b", buffering=0) as file:
+        prefix = b"".join(file.read(100_000) for _ in range(60))
+        os.pwrite(file.fileno(), b"new", len(prefix))
+        assert prefix + file.readall() == content[: len(prefix)] + b"new" + content[len(prefix) + 3 :]
+        with real_path.open("ab") as real_file:
+            real_file.write(b"appended")
+        assert file.readall() == b"appended"
+
+
+def test_long_listing_has_each_size_and_leaves_no_stale_one(cluster, directories):
+    for size in range(10, 30):
+        (directories.paths[1] / str(size)).write_bytes(bytes(size))
+    directory = cluster.mount / "nodes/sim1/files/ro"
+    rows = subprocess.check_output(["ls", "-l", directory], text=True).splitlines()[1:]
+    assert [int(row.split()[4]) for row in rows] == list(range(10, 30))
+    for size in range(5):
+        os.truncate(directories.paths[1] / "29", size)
+        assert (directory / "29").stat().st_size == size
