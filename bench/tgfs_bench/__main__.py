@@ -6,7 +6,16 @@ import signal
 import sys
 from pathlib import Path
 
-from tgfs_bench import cluster_options, faults, file_tools, interference, main_job, resources
+from tgfs_bench import (
+    cluster_options,
+    contents,
+    faults,
+    file_tools,
+    hedging,
+    interference,
+    main_job,
+    resources,
+)
 
 # Each of these measures one cluster.
 BENCHMARKS = {
@@ -20,6 +29,9 @@ BENCHMARKS = {
     "small-read": interference.measure_small_read,
     "relay-faults": faults.measure_relay_faults,
     "hung-nodes": faults.measure_hung_nodes,
+    "hedging": hedging.measure_hedging,
+    "transfer": contents.measure_stack_transfer,
+    "changing": contents.measure_changing_contents,
     "idle": resources.measure_idle_cost,
     "overflow": resources.measure_overflow,
     "leaks": resources.measure_leaks,

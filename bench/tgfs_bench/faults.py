@@ -36,17 +36,19 @@ def time_read_with_fault(
         timer.join()
 
 
-def measure_relay_faults(client: TimedClient, arguments: argparse.Namespace) -> Json:
-    """A read during which a relay is killed or paused, at each level. Every read must be complete."""
+def sample_relay_faults(
+    client: TimedClient, arguments: argparse.Namespace, fault_names: list[str], healthy_ms: float
+) -> Json:
     cluster, generator = client.cluster, random.Random(arguments.seed)
-    figures = {"healthy": client.sample_reads(arguments.samples)}
-    max_delay_s = figures["healthy"]["p50_ms"] / 1000 / 3
+    figures = {}
+    max_delay_s = healthy_ms / 1000 / 3
     faults = {
         "kill": (cluster.kill_daemons, cluster.start_daemons),
         "pause": (cluster.pause_daemons, cluster.resume_daemons),
     }
     for level in sorted(group_relays_by_level(cluster)):
-        for name, (inject_fault, end_fault) in faults.items():
+        for name in fault_names:
+            inject_fault, end_fault = faults[name]
             latencies_s = []
             for _ in range(arguments.faults):
                 relay = generator.choice(group_relays_by_level(cluster)[level])
@@ -56,6 +58,12 @@ def measure_relay_faults(client: TimedClient, arguments: argparse.Namespace) -> 
                 cluster.wait_until_healthy()
             figures[f"{name}_level_{level}"] = summarize_latencies(latencies_s)
     return figures
+
+
+def measure_relay_faults(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """A read during which a relay is killed or paused, at each level. Every read must be complete."""
+    healthy = client.sample_reads(arguments.samples)
+    return {"healthy": healthy} | sample_relay_faults(client, arguments, ["kill", "pause"], healthy["p50_ms"])
 
 
 def measure_hung_nodes(client: TimedClient, arguments: argparse.Namespace) -> Json:
