@@ -1,0 +1,48 @@
+# The hedge delay
+
+A parent that hears nothing from a relay for the hedge delay also sends the operation to that relay's children.
+A read with a hung relay should be complete within 500 ms. A needless hedge costs a TLS handshake and a second
+request for each child.
+
+## Measurements
+
+`bench/run hedging --nodes 16000 --samples 15 --faults 3 --up-arguments="--hedge-delay D"`, with the daemons of
+commit 9351cb0 on an otherwise idle 32-core AMD EPYC. Three runs of each delay, in alternating order. Every read
+was complete and correct. Ranges are over the runs, and times are in ms.
+
+| hedge delay | 50 | 100 | 250 | 400 |
+| --- | --- | --- | --- | --- |
+| progress interval | 20 | 40 | 100 | 100 |
+| healthy: read p50 | 68-70 | 61-63 | 61-63 | 59-62 |
+| healthy: worst read | 166 | 66 | 72 | 68 |
+| healthy: hedges by the front end | 21-27 | 0 | 0 | 0 |
+| healthy: new connections | 699-2,716 | 0 | 0 | 0 |
+| every core busy: read p50 | 361-619 | 119-131 | 116-121 | 116-120 |
+| every core busy: worst read of each run | 1,663-2,803 | 205-232 | 135-171 | 138-159 |
+| every core busy: hedges by the front end | 1,913-2,301 | 2-4 | 0 | 0 |
+| every core busy: new connections | 30,504-34,665 | 192-627 | 0 | 0 |
+| paused upper relay: read p50 | 74-149 | 121-124 | 273-275 | 428-431 |
+| paused lower relay: read p50 | 86-146 | 133-152 | 273-282 | 425-427 |
+| paused relay: worst read | 220 | 157 | 287 | 436 |
+
+Counts cover 15 reads and 15 writes. Relays do not report their hedges, so the machine's count of new TCP
+connections stands in for them. It misses a hedge that reuses the links of an earlier one.
+
+## What failed
+
+At 50 ms, below the latency of a healthy read, hedges are a positive feedback loop: their handshakes take CPU
+time, which delays more relays. With busy cores the daemons opened twice as many connections as the tree has
+links, and reads took three to five times as long. Nothing limits the rate of hedges, so the delay needs a margin
+above the scheduling delays of a loaded machine.
+
+100 ms halves the latency with a paused relay and is free on an idle machine. With busy cores it hedges in every
+run, and the worst read is 48-86 ms slower.
+
+## Choice
+
+250 ms stays: it is the smallest delay measured that never hedged needlessly, and its worst read leaves 213 ms of
+the target. Busy cores are the normal state of a cluster that runs a job, whereas a hung relay is rare and delays
+only the operations that start before its parent marks it as slow.
+
+`--hedge-delay` also sets the progress interval, to two fifths of the delay and at most 100 ms, so no value of the
+option makes a relay that waits for a slow node look silent.
