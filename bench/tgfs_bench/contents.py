@@ -26,7 +26,7 @@ def add_traffic_figure(sample_reads: Callable[[int], Json], sample_count: int) -
 
 def measure_stack_transfer(client: TimedClient, arguments: argparse.Namespace) -> Json:
     """The first and later reads of stacks, their loopback traffic, and each role's largest heap."""
-    figures = {**client.launch_figures, "read": add_traffic_figure(client.sample_reads, arguments.samples)}
+    figures = client.launch_figures | {"read": add_traffic_figure(client.sample_reads, arguments.samples)}
     for role, daemons in group_daemons_by_role(client).items():
         figures[f"{role}_heap_kb"] = max(read_kilobytes(daemon, "status", "RssAnon") for daemon in daemons)
     return figures

@@ -68,7 +68,7 @@ def check_distinct_contents(report: Json) -> None:
 
 
 def measure_overflow(client: TimedClient, _: argparse.Namespace) -> Json:
-    """Reads of a distinct 4 KB stack and of distinct small files from every rank, and each role's peak memory."""
+    """Reads of each rank's distinct 4 KB stack and distinct small files, and each role's peak memory."""
     data_file = client.data_file
     start = time.perf_counter()
     data = data_file.read_bytes()
