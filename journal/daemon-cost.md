@@ -70,3 +70,6 @@ and 9% in the first two user functions after the wakeup. A relay takes 27-29 us 
 
 An idle simulated node server has 0.32 MB PSS and uses 0.006% of a core. A node server that shares its program
 with no other process but a front end has 4.0 MB PSS, of which 1.1 MB is anonymous and the rest is clean file pages.
+By `smaps`, the program's text is 4.4 MB resident and 2.4 MB of the PSS; the anonymous part is mostly 468 KB of
+relocated constants and 456 KB of heap. Unmapping the text with `madvise` would lower the figure but free nothing, since
+the pages stay in the page cache, so it was not done. A smaller program for node servers alone is not built.

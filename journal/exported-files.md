@@ -73,4 +73,18 @@ command in ms: 9 alternating samples (7 at 16,000 nodes), and 3 for `cp` and `cl
 | `diff`, alternating with `clush` | 14 / 15 | 41 / 59 | |
 
 A small `cp` costs 1.7 to 3 times a read: each node starts a thread, and creates, flushes and renames a file. The
-cause of its worst times at 16,000 nodes was not found.
+slow runs at 16,000 nodes that were later examined were [bursts of hedges](hedge-rate.md). Without one, five
+alternating runs took 0.73, 0.46, 0.36, 0.51 and 0.37 s, against 0.21 to 0.27 s for the read.
+
+## One large file
+
+Each read of a single file was two trips, and crossed the tree one level at a time. After 2 MiB of sequential reads,
+a descriptor now fetches up to 8 MiB, whose parts are pipelined. `cat` of 256 MiB through one relay, alternately:
+3.12, 3.10, 2.74 s before, and 1.48, 1.56, 1.51 s after. Raising glibc's trim and mmap thresholds in all daemons gave
+0.97 s in one run. It was not kept, because an idle node server would then retain up to 32 MB.
+
+## One file of a view
+
+Its open starts with a `stat`, which waited for every node, since a second node with the file would make it a
+directory. With one node on a hung mount and another paused 4 s later, the two took 7.0 s of a 5 s timeout. The `stat`
+now waits a quarter of the timeout after its first answer, and its time is deducted from the open's: 4.5 s.

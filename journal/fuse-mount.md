@@ -16,8 +16,8 @@ for a hung node before the selector's `timeout` is even known, and can turn the 
 
 The layout does not tell files from directories in exports and views, so those lookups ask. With one node paused,
 opening `nodes/@all:timeout=1s/files/e/a/b/f` took 1.24 s, against 0.95 s for a stack group. The mount now adds up
-the lookups of the calling thread and deducts them from the open's budget: 0.97 s. The deduction is capped at half
-the timeout, because the attribution is a heuristic.
+the lookups of the calling thread and deducts them from the open's budget: 0.97 s. The deduction is capped at two
+thirds of the timeout, because the attribution is a heuristic.
 
 Each lookup of a file returns a new inode, since the kernel serializes writes on one inode. `st_ino` is a hash of the
 path, so that `cp` does not conclude that the file was replaced.
@@ -55,6 +55,11 @@ It is now fetched in OPENDIR.
 0.15 s. On the stub a first `ls -l` took 7.9-9.4 s, of which 6.4-7.6 s was system time in `ls`; the largest item in its
 profile is page allocation. Only directories get attributes from READDIRPLUS, because a listing has no sizes:
 `ls -l` of 16,000 exported files took 6-9 s.
+
+That was three trips a file, because `ls` also looks it up for its security label and its ACL. An entry timeout in the
+kernel would hide a change from any program's next `stat`, so a lookup is reused only for 2 ms, and only for the thread
+that has the directory open. Operations fell from 48,000 to 16,100, and the time, on a busier machine and alternately,
+from 19.5, 16.6, 22.2 s to 9.1, 11.8, 9.7 s. Sizes in listings would remove the last trip, and are not built.
 
 ## When to truncate
 

@@ -79,6 +79,7 @@ def measure_overflow(client: TimedClient, _: argparse.Namespace) -> Json:
     check_equal(
         "the number of ok and omitted members", figures["ok"] + figures["omitted"], client.model.rank_count
     )
+    data_file.close()  # An open file keeps its last result.
     for file_name in ("status", "registers", "stack", "status"):
         start = time.perf_counter()
         with client.cluster.open_job_file(file_name) as group_file:

@@ -1,6 +1,8 @@
 import os
 import random
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -155,18 +157,23 @@ def test_truncated_log_keeps_the_later_output_of_its_writer(cluster, directories
     assert [(path / "log").read_text() for path in directories.paths] == ["new\n"] + 7 * [""]
 
 
-def test_single_file_of_a_view_opens_while_another_node_hangs(start_cluster, directories, tmp_path):
+def test_single_file_of_a_view_opens_in_time_while_nodes_hang(start_cluster, directories, tmp_path):
     server = start_cluster(generate_workload(1, 1))
     (directories.paths[0] / "core").write_text("only here")
     directories.paths[1].rmdir()
     directories.paths[1].symlink_to(server.mount / "jobs/sim/0")
     (tmp_path / "views.toml").write_text('[views.dumps]\nsubtree = "files/data"\n')
     options = ("--export", f"data={directories.template}", "--views", tmp_path / "views.toml")
-    cluster = start_cluster(generate_workload(2, 1), *options)
+    cluster = start_cluster(generate_workload(3, 1), *options)
+    late_pause = threading.Timer(4, cluster.pause_daemons, [cluster.get_topology()["sim2"]])
     server.pause_daemons(*server.get_daemons("front_end"))
     try:
+        start = time.monotonic()
+        late_pause.start()
         assert cluster.run("read", "views/dumps/core").stdout == "only here"
+        assert time.monotonic() - start < 6  # The stat and the open share one timeout of 5 s.
     finally:
+        late_pause.join()
         server.resume_daemons()
 
 
