@@ -19,7 +19,7 @@ CommandLine::CommandLine()
 void CommandLine::add_session_option(CLI::App& command) {
   command
       .add_option("--session", context_.session_directory,
-                  "The session's directory (default: $TGFS_SESSION).")
+                  "The session's directory (default: $TGFS_SESSION or /tmp/tgfs-UID).")
       ->type_name("DIR");
 }
 

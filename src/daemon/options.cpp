@@ -48,7 +48,7 @@ void visit_options(const Visitor& visit) {
   visit("--workload", &Options::workload_file, "FILE", "Simulation: the workload file.");
   visit("--simulate", &Options::simulated_node_count, "NODES",
         "Simulation: the built-in hung job on this many nodes.");
-  visit("--ranks-per-node", &Options::ranks_per_node, "N", "Simulation: the size of the built-in job.");
+  visit("--ranks-per-node", &Options::ranks_per_node, "N", "Simulation: the hung job's ranks on each node.");
   visit("--daemons", &Options::daemon_set, "SET",
         "Simulation: what to start. Default: the initial nodes and their relays.");
   visit("--local-relay", &Options::local_relay, "NAME",

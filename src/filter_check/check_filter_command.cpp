@@ -99,7 +99,7 @@ Result<ExitStatus> check_filter(const CheckArguments& arguments) {
 void add_check_filter_command(CommandLine& command_line) {
   auto arguments = std::make_shared<CheckArguments>();
   CLI::App& command = command_line.add_command(
-      "check-filter", "Test a filter plug-in for associativity and commutativity.",
+      "check-filter", "Tests a filter plug-in for associativity and commutativity.",
       [arguments](const CommandContext& /*context*/) { return check_filter(*arguments); });
   command.add_option("PLUGIN", arguments->plugin_path, "The plug-in's file, NAME.so.")
       ->required()

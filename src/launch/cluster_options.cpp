@@ -74,9 +74,9 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
                   "The directory of filter plug-ins, on every host.");
   add_text_option(command, "--network", "CIDR", plan.network, "The network that the daemons listen on.");
   add_duration_option(command, "--hedge-delay", plan.hedge_delay,
-                      "The silence after which an operation bypasses a relay.");
+                      "The silence after which an operation bypasses a relay (default: 250ms).");
   add_duration_option(command, "--orphan-timeout", plan.orphan_timeout,
-                      "The time after which a daemon without a front end exits.");
+                      "The time after which a daemon without a front end exits (default: 10m).");
 }
 
 Result<LaunchPlan> resolve_cluster_options(const ClusterOptions& options) {
