@@ -1,7 +1,7 @@
 # Design review
 
-The modules were written in parallel against agreed headers. This review, by a model that wrote none of them, read the
-C++, Python and shell sources for repeated logic, dependencies, dead code and vocabulary.
+This review, by a model, covers repeated logic, dependencies, dead code and vocabulary in the C++, Python and shell
+sources.
 
 A search for repeated runs of six lines found 21 pairs, all of which match only in shape: declarations and option
 tables. The real repetition was in functions of 3 to 15 lines with different names, which only reading found.
