@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <array>
 #include <climits>
 
 namespace tgfs {
@@ -10,6 +11,7 @@ namespace {
 // Keepalive only releases the links of vanished hosts. The overlay's heartbeats detect failures.
 constexpr int kKeepaliveIdleSeconds = 120;
 constexpr int kDeferAcceptSeconds = 30;
+constexpr size_t kPortAttemptCount = 64;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -26,9 +28,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
   return result;
 }
 
-}  // namespace
-
-Result<FileDescriptor> create_listening_socket(const SocketAddress& address) {
+Result<FileDescriptor> bind_and_listen(const SocketAddress& address) {
   auto socket = create_socket(address);
   if (!socket) return socket;
   set_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -39,6 +39,21 @@ Result<FileDescriptor> create_listening_socket(const SocketAddress& address) {
     return make_system_error("cannot listen on " + address.to_string());
   }
   return socket;
+}
+
+}  // namespace
+
+Result<FileDescriptor> create_listening_socket(const SocketAddress& address) {
+  if (address.get_port() != 0) return bind_and_listen(address);
+  std::array<uint16_t, kPortAttemptCount> random_values{};
+  if (getentropy(random_values.data(), sizeof random_values) != 0) return make_system_error("getentropy");
+  for (const uint16_t value : random_values) {
+    SocketAddress candidate = address;
+    candidate.set_port(
+        static_cast<uint16_t>(kMinDefaultPort + value % (kMaxDefaultPort - kMinDefaultPort + 1)));
+    if (auto socket = bind_and_listen(candidate)) return socket;
+  }
+  return bind_and_listen(address);
 }
 
 Result<FileDescriptor> start_connection(const SocketAddress& destination, const SocketAddress& own_address) {
