@@ -93,7 +93,8 @@ void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, 
   DaemonRuntime& runtime = daemon.get_runtime();
   const NodeConfig node_config = {
       .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views),
-      .resume_stopped_processes = [&provider] { provider.resume_stopped_processes(); }};
+      .resume_stopped_processes = [&provider] { provider.resume_stopped_processes(); },
+      .leave_processes_stopped = [&provider] { provider.leave_processes_stopped(); }};
   daemon.run(*create_node_server(runtime.get_environment(), daemon.build_config(), node_config),
              node_config.resume_stopped_processes);
 }

@@ -46,11 +46,16 @@ Status run_daemon(const DaemonOptions& options) {
   if (!files) return forward_error(files);
   // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.
   FileDescriptor name_lock;
-  run_node_server(*settings, *create_real_process_provider(settings->config.identity.name), *files,
-                  [&](const Result<std::string>& address) {
-                    if (address) name_lock = acquire_node_name(settings->config);
-                    report_readiness(address);
-                  });
+  const DaemonConfig& config = settings->config;
+  const auto provider = create_real_process_provider(config.identity.name);
+  run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
+    if (address) {
+      const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);
+      name_lock = acquire_node_name(server_id);
+      provider->attach_stop_record(server_id);
+    }
+    report_readiness(address);
+  });
 }
 
 }  // namespace

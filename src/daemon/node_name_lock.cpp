@@ -38,8 +38,8 @@ void terminate_listener(const sockaddr* address) {
 
 }  // namespace
 
-FileDescriptor acquire_node_name(const DaemonConfig& config) {
-  const Digest digest = compute_digest(fmt::format("{} {}", config.join_address, config.identity.name));
+FileDescriptor acquire_node_name(std::string_view server_id) {
+  const Digest digest = compute_digest(server_id);
   // An abstract address needs no file, and the kernel releases it with the process.
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to(&name.sun_path[1], "tgfs-node-{}-{:x}", ::geteuid(), digest.low);

@@ -2,14 +2,13 @@
 #pragma once
 
 #include "common/file_descriptor.h"
-#include "overlay/daemon_config.h"
 
 namespace tgfs {
 
-// Ends this user's earlier node server with the name and front end of `config` on this host, and waits for
+// Ends this user's earlier node server with this `server_id` (front end and name) on this host, and waits for
 // its exit. If it was paused, it would otherwise apply the writes in its socket buffers after later ones. The
 // result identifies this process to the next server while it stays open. It is empty if the name stays in
 // use, such as by another user, which must not prevent a start.
-FileDescriptor acquire_node_name(const DaemonConfig& config);
+FileDescriptor acquire_node_name(std::string_view server_id);
 
 }  // namespace tgfs

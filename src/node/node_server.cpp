@@ -15,11 +15,13 @@ NodeResult unwrap_result(NodeId node, Result<NodeResult> result) {
 }  // namespace
 
 NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
-                       std::function<void()> resume_stopped_processes)
+                       std::function<void()> resume_stopped_processes,
+                       std::function<void()> leave_processes_stopped)
     : ChildDaemon(environment, std::move(config)),
       scheduler_(environment, [this] { update_wakeup(); }),
       runner_(scheduler_, {get_config().identity.name, std::move(root)}, get_config().plugin_directory),
-      resume_stopped_processes_(std::move(resume_stopped_processes)) {}
+      resume_stopped_processes_(std::move(resume_stopped_processes)),
+      leave_processes_stopped_(std::move(leave_processes_stopped)) {}
 
 void NodeServer::handle_request(LinkId link, Request& request, Operation& operation) {
   const OperationId id{operation.session.epoch, operation.number};
@@ -115,6 +117,7 @@ void NodeServer::shut_down(bool should_resume) {
   has_shut_down_ = true;
   if (!should_resume) resume_stopped_processes_ = nullptr;
   if (resume_stopped_processes_) resume_stopped_processes_();
+  if (!should_resume && leave_processes_stopped_) leave_processes_stopped_();
 }
 
 void NodeServer::prepare_exit(const Exit* request) {

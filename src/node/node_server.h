@@ -13,7 +13,7 @@ namespace tgfs {
 class NodeServer final : public ChildDaemon {
  public:
   NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
-             std::function<void()> resume_stopped_processes);
+             std::function<void()> resume_stopped_processes, std::function<void()> leave_processes_stopped);
 
  private:
   // The epoch and the number of an operation.
@@ -48,6 +48,7 @@ class NodeServer final : public ChildDaemon {
   CallScheduler scheduler_;
   OperationRunner runner_;
   std::function<void()> resume_stopped_processes_;
+  std::function<void()> leave_processes_stopped_;
 };
 
 }  // namespace tgfs

@@ -90,22 +90,49 @@ Status ProcessController::stop_process(const ProcessPointer& process) {
 Status ProcessController::send_signal(const ProcessPointer& process, int signal_number) {
   const std::lock_guard lock(mutex_);
   if (is_stop_signal(signal_number) && is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
-  if (Status status = process->send_signal(signal_number); !status) return status;
+  bool is_new_stop = false;
   if (is_stop_signal(signal_number)) {
     // Releases the descriptors of processes that were killed while stopped.
     std::erase_if(stopped_processes_, [](const auto& entry) { return !entry.second->send_signal(0); });
-    stopped_processes_[process->get_key()] = process;
-  } else if (signal_number == SIGCONT || signal_number == SIGKILL) {
-    stopped_processes_.erase(process->get_key());
+    is_new_stop = stopped_processes_.emplace(process->get_key(), process).second;
+    save_stop_record();  // Before the signal, so that a crash leaves no stop unrecorded.
   }
-  return {};
+  Status status = process->send_signal(signal_number);
+  const bool should_erase = status ? signal_number == SIGCONT || signal_number == SIGKILL : is_new_stop;
+  if (should_erase && stopped_processes_.erase(process->get_key()) != 0) save_stop_record();
+  return status;
 }
 
 void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
   for (const auto& [key, process] : stopped_processes_) std::ignore = process->send_signal(SIGCONT);
   stopped_processes_.clear();
+  save_stop_record();
+  stop_record_.reset();
   is_shut_down_ = true;
+}
+
+void ProcessController::attach_stop_record(StopRecord record) {
+  const std::lock_guard lock(mutex_);
+  for (const uint64_t key : record.load_keys()) {
+    const auto process = Process::open(extract_pid(key));
+    if (process && (*process)->get_key() == key) stopped_processes_.emplace(key, *process);
+  }
+  stop_record_ = std::move(record);
+}
+
+void ProcessController::delete_stop_record() {
+  const std::lock_guard lock(mutex_);
+  if (stop_record_) std::ignore = stop_record_->save_keys({});
+  stop_record_.reset();
+}
+
+void ProcessController::save_stop_record() {
+  if (!stop_record_) return;
+  std::vector<uint64_t> keys;
+  keys.reserve(stopped_processes_.size());
+  for (const auto& [key, process] : stopped_processes_) keys.push_back(key);
+  std::ignore = stop_record_->save_keys(keys);  // A full or read-only /tmp must not prevent a stop.
 }
 
 }  // namespace tgfs::process

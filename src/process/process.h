@@ -42,9 +42,14 @@ class Process {
 
 inline constexpr std::string_view kDaemonCommand = "tgfsd";
 
-// Distinguishes processes that had one PID at different times. PIDs have at most 22 bits.
+inline constexpr unsigned kPidBitCount = 22;
+
+// Distinguishes processes that had one PID at different times.
 inline uint64_t make_process_key(pid_t pid, const ProcessStat& stat) {
-  return stat.start_ticks << 22U | static_cast<uint64_t>(pid);
+  return stat.start_ticks << kPidBitCount | static_cast<uint64_t>(pid);
+}
+inline pid_t extract_pid(uint64_t process_key) {
+  return static_cast<pid_t>(process_key % (1U << kPidBitCount));
 }
 
 }  // namespace tgfs::process

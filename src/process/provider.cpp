@@ -132,9 +132,9 @@ class JobListDirectory : public ProcfsDirectory {
   }
 };
 
-class RealProcessProvider : public ProcessProvider {
+class ProcfsProvider : public RealProcessProvider {
  public:
-  explicit RealProcessProvider(std::string node_name) { state_->node_name = std::move(node_name); }
+  explicit ProcfsProvider(std::string node_name) { state_->node_name = std::move(node_name); }
 
   EntryPointer get_root() override {
     return make_fixed_directory({{"jobs", std::make_shared<JobListDirectory>(state_)},
@@ -142,6 +142,10 @@ class RealProcessProvider : public ProcessProvider {
   }
 
   void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }
+  void leave_processes_stopped() override { state_->controller.delete_stop_record(); }
+  void attach_stop_record(std::string_view server_id) override {
+    state_->controller.attach_stop_record(process::StopRecord(server_id));
+  }
 
  private:
   StatePointer state_ = std::make_shared<process::ProviderState>();
@@ -149,8 +153,8 @@ class RealProcessProvider : public ProcessProvider {
 
 }  // namespace
 
-std::unique_ptr<ProcessProvider> create_real_process_provider(std::string node_name) {
-  return std::make_unique<RealProcessProvider>(std::move(node_name));
+std::unique_ptr<RealProcessProvider> create_real_process_provider(std::string node_name) {
+  return std::make_unique<ProcfsProvider>(std::move(node_name));
 }
 
 }  // namespace tgfs

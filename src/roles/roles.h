@@ -21,6 +21,7 @@ namespace tgfs {
 struct NodeConfig {
   EntryPointer root;  // This node's part of the global namespace: `nodes/NAME/`, `jobs/` and `views/`.
   std::function<void()> resume_stopped_processes;
+  std::function<void()> leave_processes_stopped;  // Called instead at a shutdown without `should_resume`.
 };
 
 struct FrontEndConfig {

@@ -62,6 +62,8 @@ class ProcessProvider {
   virtual EntryPointer get_root() = 0;
   // Resumes every process that a `stop` through this provider left stopped. Does not block.
   virtual void resume_stopped_processes() = 0;
+  // Ensures that no later provider resumes those processes.
+  virtual void leave_processes_stopped() {}
 };
 
 // Returns the part of generated `content` that `range` selects.

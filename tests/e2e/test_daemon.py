@@ -223,3 +223,52 @@ def test_simulation_reaps_its_daemons_and_ends_them(start_daemon, node_count):
     simulation.send_signal(signal.SIGINT)
     assert simulation.wait(TIMEOUT_S) == 0
     assert not any(process.is_running() for process in descendants)
+
+
+def write_control_command(session, process, command):
+    session.run("write", f"nodes/worker/proc/{process.pid}/ctl", stdin=command)
+
+
+def start_worker_node(start_daemon, session):
+    node = start_daemon("node", "--name", "worker")
+    node.read_address()
+    wait_until(lambda: [(item.pid, item.state) for item in session.get_daemons("node")] == [(node.pid, "up")])
+    return node
+
+
+@pytest.fixture
+def sleeping_processes():
+    with psutil.Popen(["sleep", "300"]) as first, psutil.Popen(["sleep", "300"]) as second:
+        yield first, second
+        first.kill()
+        second.kill()
+
+
+@pytest.mark.usefixtures("front_end")
+def test_down_resumes_only_what_a_killed_node_server_left_stopped(start_daemon, session, sleeping_processes):
+    stopped_by_session, stopped_by_user = sleeping_processes
+    node = start_worker_node(start_daemon, session)
+    for process in sleeping_processes:
+        write_control_command(session, process, "stop")
+    write_control_command(session, stopped_by_user, "resume")
+    stopped_by_user.suspend()
+    for _ in range(2):
+        node.kill()
+        node.wait()
+        node = start_worker_node(start_daemon, session)
+    assert stopped_by_session.status() == psutil.STATUS_STOPPED
+    assert session.run("down").returncode == 0
+    assert stopped_by_session.status() != psutil.STATUS_STOPPED
+    assert stopped_by_user.status() == psutil.STATUS_STOPPED
+
+
+def test_next_session_does_not_undo_leave_stopped(start_daemon, session, front_end, sleeping_processes):
+    process = sleeping_processes[0]
+    start_worker_node(start_daemon, session)
+    write_control_command(session, process, "stop")
+    session.run("down", "--leave-stopped")
+    front_end.wait(TIMEOUT_S)
+    assert start_daemon("front_end", "--listen", front_end.address).read_address() == front_end.address
+    start_worker_node(start_daemon, session)
+    assert session.run("down").returncode == 0
+    assert process.status() == psutil.STATUS_STOPPED
