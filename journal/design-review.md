@@ -43,9 +43,4 @@ table in `docs/architecture.md`.
 
 ## Open
 
-- `overlay/partial_result.h` and `filter/plugin_call.cpp` each pack a `MemberId` into 64 bits.
-- `group/group_manager.cpp` and `namespace/layout.cpp` each recognize a control file by its path.
-- `group/path_lookup.cpp` repeats `kDirectoryAttributes`, and lists the root, which `namespace` answers first.
-- `roles/front_end.cpp` and `launch/health.cpp` each spell the names of the health counters.
-- `transport` parses two numbers and creates a socket pair itself, and `launch` repeats its `get_host_name`.
 - `process/process.cpp` and `launch/session_processes.cpp` each pin and signal a process.

@@ -13,6 +13,16 @@ namespace tgfs {
 enum class Role : uint8_t { kFrontEnd, kRelay, kNode };
 enum class Health : uint8_t { kUp, kSuspect, kDown };
 
+constexpr std::string_view get_role_name(Role role) {
+  if (role == Role::kFrontEnd) return "front_end";
+  return role == Role::kRelay ? "relay" : "node";
+}
+
+constexpr std::string_view get_health_name(Health health) {
+  if (health == Health::kUp) return "up";
+  return health == Health::kSuspect ? "suspect" : "down";
+}
+
 // What a daemon tells the front end when it joins.
 struct DaemonIdentity {
   std::string name;  // Unique in the session. A later incarnation replaces an earlier one.
@@ -36,5 +46,9 @@ struct DaemonStatus {
 };
 
 using Counters = std::vector<std::pair<std::string, uint64_t>>;
+
+inline std::string get_health_counter_name(Role role, Health health) {
+  return fmt::format("{}s_{}", get_role_name(role), get_health_name(health));
+}
 
 }  // namespace tgfs

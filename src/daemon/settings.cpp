@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "common/host_name.h"
 #include "transport/host_address.h"
 
 namespace tgfs {

@@ -11,13 +11,7 @@ namespace {
 
 PluginCall& get_call(tgfs_filter_call* call) { return *static_cast<PluginCall*>(call); }
 
-MemberId unpack_member(tgfs_filter_member member) {
-  return {static_cast<NodeId>(member >> 32), static_cast<uint32_t>(member)};
-}
-
 }  // namespace
-
-tgfs_filter_member pack_member(MemberId member) { return uint64_t{member.node} << 32 | member.index; }
 
 PluginCall::PluginCall(const FilterSpec& spec, size_t max_output_bytes)
     : tgfs_filter_call{},
@@ -84,7 +78,7 @@ void PluginCall::append_members(const void* members, size_t count) {
   for (size_t index = 0; index < count; ++index) {
     tgfs_filter_member member = 0;
     std::memcpy(&member, static_cast<const char*>(members) + index * sizeof member, sizeof member);
-    list.members.push_back(unpack_member(member));
+    list.members.push_back(unpack_member_id(member));
   }
 }
 

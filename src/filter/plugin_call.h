@@ -11,8 +11,6 @@
 
 namespace tgfs {
 
-tgfs_filter_member pack_member(MemberId member);
-
 class PluginCall : public tgfs_filter_call {
  public:
   // `spec` outlives the call.

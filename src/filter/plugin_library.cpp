@@ -45,7 +45,7 @@ struct RequestHandler {
       if (request.labels[index] == kNoLabel) continue;
       const tgfs_filter_bytes content = to_plugin_bytes(request.contents[request.labels[index] - 1]);
       PluginCall call(spec);
-      auto state = call.take_output("map", plugin.map(&call, pack_member({request.node, index}), content));
+      auto state = call.take_output("map", plugin.map(&call, pack_member_id({request.node, index}), content));
       if (state) {
         states.push_back(std::move(*state));
       } else {

@@ -9,18 +9,11 @@
 namespace tgfs {
 namespace {
 
-bool is_control_file(const Path& path) {
-  const size_t root_index = is_merged_path(path) ? 0 : 2;
-  return has_literal_component(path, path.components.size() - 1, "ctl") &&
-         (has_literal_component(path, root_index, kJobsDirectory) ||
-          has_literal_component(path, root_index, "proc"));
-}
-
 Status check_write(const Path& path, const WriteRequest& request) {
   if (request.data.size() > kMaxWriteBytes) {
     return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, request.data.size());
   }
-  if (!is_control_file(path)) return {};
+  if (classify_path(path) != PathKind::kControlFile) return {};
   const auto command = parse_control_command(request.data);
   return command ? Status{} : forward_error(command);
 }

@@ -10,7 +10,6 @@
 namespace tgfs {
 namespace {
 
-constexpr Attributes kDirectory{.type = FileType::kDirectory};
 constexpr size_t kMaxHintCount = 1024;
 constexpr Duration kHintTimeout = std::chrono::milliseconds(100);
 
@@ -25,10 +24,11 @@ bool is_conclusive(const Path& path, std::span<const ListingEntry> entries) {
 }
 
 FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entries) {
-  if (has_directory(entries)) return {entries.size() == 1 ? entries.front().attributes : kDirectory};
+  if (has_directory(entries))
+    return {entries.size() == 1 ? entries.front().attributes : kDirectoryAttributes};
   if (path.get_selector_count() > 0)
     return {std::ranges::max(entries, {}, &ListingEntry::attributes).attributes};
-  if (entries.size() > 1 || entries.front().node_count > 1) return {kDirectory};
+  if (entries.size() > 1 || entries.front().node_count > 1) return {kDirectoryAttributes};
   return {entries.front().attributes, entries.front().size};
 }
 
@@ -52,12 +52,13 @@ std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<Listing
   std::unordered_map<std::string, size_t> duplicate_indexes;
   uint64_t index = 0;
   for (const ListingEntry& entry : entries) {
-    const Attributes attributes = can_conflict && entry.node_count > 1 ? kDirectory : entry.attributes;
+    const Attributes attributes =
+        can_conflict && entry.node_count > 1 ? kDirectoryAttributes : entry.attributes;
     for (uint32_t offset = 0; offset < entry.names.count; ++offset) {
       std::string name = get_name(entry.names, offset);
       if (duplicates.contains(index++) && !duplicate_indexes.try_emplace(name, listing.size()).second) {
         if (can_conflict || attributes.type == FileType::kDirectory)
-          listing[duplicate_indexes[name]].attributes = kDirectory;
+          listing[duplicate_indexes[name]].attributes = kDirectoryAttributes;
         continue;
       }
       listing.push_back({std::move(name), attributes});
@@ -136,7 +137,7 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
 void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
   const Roster& roster = coordinator_.get_roster();
   const RangeSet targets = select_targets(roster, path);
-  if (is_roster_directory(path, targets)) return on_done(FileStatus{kDirectory});
+  if (is_roster_directory(path, targets)) return on_done(FileStatus{kDirectoryAttributes});
   const std::string key = format_components(path);
   const Callback<Answer> report_status = [this, path, key,
                                           on_done = std::move(on_done)](const Result<Answer>& answer) {
@@ -163,14 +164,9 @@ void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
 void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   const Roster& roster = coordinator_.get_roster();
   Listing listing;
-  if (path.components.empty()) {
-    for (const auto name : {kJobsDirectory, kNodesDirectory, kViewsDirectory})
-      listing.entries.push_back({std::string(name), kDirectory});
-    return on_done(std::move(listing));
-  }
   if (path.components.size() == 1 && !is_merged_path(path)) {
     roster.get_nodes().for_each([&](uint64_t node) {
-      listing.entries.push_back({roster.get_entries()[node].identity.name, kDirectory});
+      listing.entries.push_back({roster.get_entries()[node].identity.name, kDirectoryAttributes});
     });
     return on_done(std::move(listing));
   }

@@ -18,9 +18,7 @@ constexpr Duration kCountersTimeout = std::chrono::seconds(30);
 
 HealthCounts get_health_counts(const Counters& counters, Role role) {
   std::map<std::string, uint64_t> values(counters.begin(), counters.end());
-  const auto get_count = [&](Health health) {
-    return values[fmt::format("{}s_{}", get_role_name(role), get_health_name(health))];
-  };
+  const auto get_count = [&](Health health) { return values[get_health_counter_name(role, health)]; };
   return {get_count(Health::kUp), get_count(Health::kSuspect) + get_count(Health::kDown)};
 }
 
@@ -32,16 +30,6 @@ std::string format_messages(const MessagesByName& messages) {
     text += fmt::format("\n  {}: {}", fold_names(names), escape_control_characters(message));
   }
   return text;
-}
-
-std::string_view get_role_name(Role role) {
-  if (role == Role::kFrontEnd) return "front_end";
-  return role == Role::kRelay ? "relay" : "node";
-}
-
-std::string_view get_health_name(Health health) {
-  if (health == Health::kUp) return "up";
-  return health == Health::kSuspect ? "suspect" : "down";
 }
 
 MessagesByName describe_unhealthy_daemons(const std::vector<DaemonStatus>& topology) {

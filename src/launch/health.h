@@ -16,9 +16,6 @@ using MessagesByName = std::map<std::string, std::string>;
 // Returns the line "  NAMES: MESSAGE" for each distinct message, each after a newline.
 std::string format_messages(const MessagesByName& messages);
 
-std::string_view get_role_name(Role role);
-std::string_view get_health_name(Health health);
-
 // Returns the state and its reason for each daemon that is not up.
 MessagesByName describe_unhealthy_daemons(const std::vector<DaemonStatus>& topology);
 

@@ -4,13 +4,13 @@
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
-#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <filesystem>
 #include <optional>
 
+#include "common/host_name.h"
 #include "common/time.h"
 #include "process/polling.h"
 #include "process/process.h"
@@ -102,11 +102,9 @@ int choose_exit_signal(ProcessKind kind, Duration elapsed) {
 }  // namespace
 
 std::string get_session_tag(const SessionDirectory& session) {
-  utsname system{};
-  uname(&system);
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(session.get_path(), error);
-  return fmt::format("{}:{}", system.nodename, error ? session.get_path() : path.string());
+  return fmt::format("{}:{}", get_host_name(), error ? session.get_path() : path.string());
 }
 
 std::string get_tgfs_path() {

@@ -1,1 +1,1 @@
-tgfs_add_module(namespace tgfs_path absl::strings)
+tgfs_add_module(namespace tgfs_overlay tgfs_path absl::strings)

@@ -2,7 +2,7 @@
 
 #include "namespace/distributed_subtree.h"
 #include "namespace/groups_subtree.h"
-#include "namespace/layout.h"
+#include "overlay/layout.h"
 
 namespace tgfs {
 namespace {

@@ -1,8 +1,8 @@
 // An open file whose members are on the nodes: a group file, or one ordinary file.
 #pragma once
 
-#include "namespace/layout.h"
 #include "namespace/scoped_group.h"
+#include "overlay/layout.h"
 
 namespace tgfs {
 

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "namespace/layout.h"
+#include "overlay/layout.h"
 
 namespace tgfs {
 

@@ -1,4 +1,4 @@
-// The top-level directories that node servers provide.
+// The directories that node servers provide, and what their fixed layout implies about a path.
 #pragma once
 
 #include <string_view>
@@ -19,5 +19,21 @@ inline bool has_literal_component(const Path& path, size_t index, std::string_vi
 // Outside `nodes/`, the nodes' trees are merged: a file is also a directory with an entry for each node that
 // has it.
 inline bool is_merged_path(const Path& path) { return !has_literal_component(path, 0, kNodesDirectory); }
+
+enum class PathKind : uint8_t {
+  kUnknown,
+  kDirectory,
+  kGeneratedFile,
+  kControlFile,
+  kExported,  // A real file or directory.
+};
+
+PathKind classify_path(const Path& path);
+
+// Returns the attributes that every path of `kind` has.
+std::optional<Attributes> get_implied_attributes(PathKind kind);
+
+// True for a path in `nodes/`, `jobs/` or `views/`.
+bool is_distributed_path(const Path& path);
 
 }  // namespace tgfs

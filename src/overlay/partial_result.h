@@ -11,11 +11,6 @@ namespace tgfs {
 
 enum class Outcome : uint8_t { kOk, kFailed, kTimedOut, kUnknown, kOmitted };
 
-inline uint64_t pack_member_id(MemberId member) { return uint64_t{member.node} << 32 | member.index; }
-inline MemberId unpack_member_id(uint64_t packed) {
-  return {static_cast<NodeId>(packed >> 32), static_cast<uint32_t>(packed)};
-}
-
 struct Failure {
   Outcome outcome = Outcome::kFailed;
   Error error;

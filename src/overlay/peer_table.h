@@ -1,6 +1,6 @@
 // A parent's links to the daemons below it, and its failure detector.
 //
-// Silence is counted in timer ticks, not in elapsed time, so a parent that was itself paused blames no child.
+// Silence is counted in timer ticks, not in elapsed time, so a parent that was paused suspects no child.
 #pragma once
 
 #include <map>

@@ -54,7 +54,7 @@ class Relay final : public ChildDaemon {
   GatherId next_gather_ = 1;
   TimePoint report_time_ = kNever;
   // A relay that has received nothing by this time is itself cut off. Its timers stop until the next message,
-  // so it blames no child and reports no progress, and its parent bypasses it.
+  // so it suspects no child and reports no progress, and its parent bypasses it.
   TimePoint isolation_time_ = kNever;
 };
 

@@ -46,8 +46,12 @@ class FrontEndMachine final : public FrontEnd {
 
   Counters get_counters() override {
     constexpr size_t kHealthCount = 3;
-    Counters counters{{"nodes_up", 0},  {"nodes_suspect", 0},  {"nodes_down", 0},
-                      {"relays_up", 0}, {"relays_suspect", 0}, {"relays_down", 0}};
+    Counters counters;
+    for (const Role role : {Role::kNode, Role::kRelay}) {
+      for (size_t index = 0; index < kHealthCount; ++index) {
+        counters.emplace_back(get_health_counter_name(role, static_cast<Health>(index)), 0);
+      }
+    }
     for (const RosterEntry& entry : coordinator_.get_roster().get_entries()) {
       const size_t first_index = entry.identity.role == Role::kNode ? 0 : kHealthCount;
       if (!entry.is_removed) ++counters[first_index + static_cast<size_t>(get_reported_health(entry))].second;

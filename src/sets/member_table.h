@@ -23,6 +23,11 @@ struct MemberId {
   TGFS_FIELDS(node, index)
 };
 
+inline uint64_t pack_member_id(MemberId member) { return uint64_t{member.node} << 32 | member.index; }
+inline MemberId unpack_member_id(uint64_t packed) {
+  return {static_cast<NodeId>(packed >> 32), static_cast<uint32_t>(packed)};
+}
+
 // Members are indexed in MemberId order: node `n` has the indexes from offsets[n] to before offsets[n + 1].
 struct MemberTable {
   std::vector<uint32_t> offsets{0};

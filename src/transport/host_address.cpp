@@ -3,13 +3,13 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
-#include <sys/utsname.h>
 
 #include <algorithm>
-#include <charconv>
 #include <functional>
 #include <vector>
 
+#include "common/host_name.h"
+#include "common/parsing.h"
 #include "transport/tcp_socket.h"
 
 namespace tgfs {
@@ -50,12 +50,6 @@ Result<SocketAddress> look_up_host(const std::string& host) {
 
 }  // namespace
 
-std::string get_host_name() {
-  utsname names{};
-  uname(&names);
-  return names.nodename;
-}
-
 Result<SocketAddress> resolve_address(std::string_view text) {
   if (auto numeric_address = SocketAddress::parse(text)) return numeric_address;
   const auto parts = split_host_and_port(text);
@@ -87,14 +81,12 @@ Result<SocketAddress> find_address_in_network(std::string_view cidr) {
   const size_t slash = cidr.find('/');
   const auto network = SocketAddress::parse(cidr.substr(0, slash));
   const std::string_view length_text = slash == std::string_view::npos ? "" : cidr.substr(slash + 1);
-  size_t prefix_length = 0;
-  const auto parsed = std::from_chars(length_text.begin(), length_text.end(), prefix_length);
-  if (!network || parsed.ec != std::errc() || parsed.ptr != length_text.end() ||
-      prefix_length > network->get_host_bit_count()) {
+  const auto prefix_length = parse_unsigned<size_t>(length_text);
+  if (!network || !prefix_length || *prefix_length > network->get_host_bit_count()) {
     return make_error(EINVAL, "network must be in CIDR notation, such as 10.1.0.0/16, got '{}'", cidr);
   }
   for (const SocketAddress& address : list_interface_addresses()) {
-    if (address.is_loopback() == network->is_loopback() && address.has_prefix(*network, prefix_length)) {
+    if (address.is_loopback() == network->is_loopback() && address.has_prefix(*network, *prefix_length)) {
       return address;
     }
   }

@@ -8,8 +8,6 @@
 
 namespace tgfs {
 
-std::string get_host_name();
-
 // Resolves `HOST[:PORT]`, preferring IPv4. This host's own name gives its main address, if it has one, even
 // where /etc/hosts maps the name to loopback.
 Result<SocketAddress> resolve_address(std::string_view text);

@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <cstring>
+
+#include "common/parsing.h"
 
 namespace tgfs {
 
@@ -15,10 +16,11 @@ Result<HostAndPort> split_host_and_port(std::string_view text) {
   const size_t colon = text.rfind(':');
   if (colon != std::string_view::npos && (colon == text.find(':') || text[colon - 1] == ']')) {
     host = text.substr(0, colon);
-    const auto parsed = std::from_chars(text.begin() + colon + 1, text.end(), port);
-    if (parsed.ec != std::errc() || parsed.ptr != text.end()) {
+    const auto parsed_port = parse_unsigned<uint16_t>(text.substr(colon + 1));
+    if (!parsed_port) {
       return make_error(EINVAL, "the port of address '{}' must be a number up to 65535", text);
     }
+    port = *parsed_port;
   }
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   if (host.empty()) return make_error(EINVAL, "address '{}' has no host", text);

@@ -4,7 +4,6 @@
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <new>
 
 namespace tgfs {
@@ -90,10 +89,10 @@ Result<HandshakeState> TlsNegotiation::get_retry_condition(int return_value) con
 }
 
 void warm_up_tls(const TlsContext& context) {
-  std::array<int, 2> sockets{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()) != 0) return;
-  TlsNegotiation client(context, FileDescriptor(sockets[0]), TlsSide::kClient);
-  TlsNegotiation server(context, FileDescriptor(sockets[1]), TlsSide::kServer);
+  auto sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+  if (!sockets) return;
+  TlsNegotiation client(context, std::move(sockets->first), TlsSide::kClient);
+  TlsNegotiation server(context, std::move(sockets->second), TlsSide::kServer);
   for (TlsNegotiation* side : {&client, &server, &client, &server}) side->continue_handshake();
   server.take_stream();
 }

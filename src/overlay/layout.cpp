@@ -1,5 +1,3 @@
-#include "namespace/layout.h"
-
 #include "overlay/layout.h"
 
 namespace tgfs {
