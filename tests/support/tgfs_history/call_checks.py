@@ -4,6 +4,8 @@ from collections.abc import Iterator
 
 from tgfs_history.events import Event, Fault, History, Violation
 
+REPLY_MARGIN_S = 2  # The library waits this long after a call's deadline.
+
 
 def _compute_overlap(faults: list[Fault], kind: str, start: float, end: float) -> float:
     """Return for how long the front end had a fault of `kind` between `start` and `end`."""
@@ -27,17 +29,27 @@ def _is_documented_error(event: Event) -> bool:
     return event.kind in ("open", "select") and event.error == "EHOSTUNREACH"
 
 
+def _is_pause_timeout(event: Event, faults: list[Fault]) -> bool:
+    """Return whether the library timed out on a front end that was paused past the deadline.
+
+    Pauses must account for at least half of the reply margin; scheduling delays may account for the rest.
+    """
+    deadline = event.start + event.timeout_s
+    return (
+        event.error == "ETIMEDOUT"
+        and event.end >= deadline + REPLY_MARGIN_S
+        and _compute_overlap(faults, "pause", deadline, event.end) > 0
+        and _compute_overlap(faults, "pause", event.start, event.end) >= REPLY_MARGIN_S / 2
+    )
+
+
 def check_errors(history: History) -> Iterator[Violation]:
     """Only a front end that hangs, or has crashed since the client connected, gives no result."""
     connection_times: dict[int, float] = {}
     for event in history.events:
         if event.kind == "connect":
             connection_times[event.client] = event.start
-        if not event.error or _is_documented_error(event):
+        if not event.error or _is_documented_error(event) or _is_pause_timeout(event, history.faults):
             continue
-        if event.error == "ETIMEDOUT" and _compute_overlap(
-            history.faults, "pause", event.start + event.timeout_s, event.end
-        ):
-            continue  # The library stops waiting for a front end that is paused past the deadline.
         if not _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
             yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")

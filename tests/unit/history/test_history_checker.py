@@ -216,6 +216,14 @@ def test_call_times_out_only_if_the_front_end_is_paused_past_its_deadline(histor
     assert check_history(history) == []
 
 
+@pytest.mark.parametrize(("call_duration_s", "pause_duration_s"), [(6, 6), (7, 0.02)])
+def test_pause_does_not_explain_an_early_timeout_or_a_hang(history, call_duration_s, pause_duration_s):
+    read = history.add_event("read", "a", error="ETIMEDOUT")
+    read.end = read.start + call_duration_s
+    history.faults = [Fault("pause", "front_end", "front_end", read.end - pause_duration_s, read.end)]
+    history.expect_violation("promise 5", "ETIMEDOUT")
+
+
 def test_relay_fault_does_not_explain_an_absent_node(history):
     read = history.read_sum("a", 21, ok="0-6", timed_out="7")
     history.faults = [Fault("pause", "node", "sim1", read.start, read.end)]
