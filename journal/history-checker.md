@@ -27,3 +27,18 @@ One bug came from reading the protocol, because the scenarios kill a daemon befo
 node server that had been replaced applied a buffered `stop` after its successor's `resume`. No protocol message can
 overtake that buffer, so the successor now ends its predecessor. It tries SIGTERM first, because after SIGKILL
 the processes that the predecessor had stopped would stay stopped.
+
+## Independent check of e7ee7e7
+
+Each check ran once, and none failed.
+
+| Check | Extent |
+| --- | --- |
+| Histories: four scenarios, seeds 9101, 9102, 9111, 9112, 9121 and 9122; 35 s, 6 clients, timeouts of 5, 1 and 0.2 s | 24 runs, 54,689 operations, 861 faults |
+| Reads, quorum, relay faults, stragglers, churn and overflow through the mount | 64 nodes on both layouts; 16,000 nodes scattered, and reads and quorum also in runs |
+| Simulator | 20,000 new seeds |
+| Exports on 16 nodes during 28 relay faults | 396 replacements and 396 appends: no torn file on the sampled node, and each line once and in order in every file and in `tgfs tail -f` |
+| The further guarantees, by hand | All but faulty plug-ins and the replay of a closed group, which only the test suite checked |
+
+The histories have at most 27 nodes, and the load average fell from 150 to below 10 after the first eight runs, so they
+say little about short deadlines on an overloaded host. The checker does not cover exports, `max_bytes` or plug-ins.
