@@ -51,6 +51,7 @@ One race was found by reading: a worker thread could apply a stop after the fina
 
 - `tgfs agent` sets `O_ASYNC` after reading its request, and a pipe's writer raises the signal after waking the
   reader, so the request itself could look like a hangup. A model of it gave 0 of 2,000 runs, half on one core.
+  A launch test later failed once under load with that symptom. The handler now polls for the hangup first.
 - An inherited `SLURM_CPU_BIND`, `SLURM_MEM_PER_CPU` or `SLURM_DISTRIBUTION` did not fail the launch.
 
 ## Read without a finding

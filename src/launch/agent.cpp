@@ -1,6 +1,5 @@
 #include "launch/agent.h"
 
-#include <csignal>
 #include <iostream>
 
 #include "command/command.h"
@@ -18,14 +17,6 @@ std::string get_host_tag(const AgentRequest& request) { return request.session_t
 
 // A failed write means that the launcher is gone, which raises a signal.
 void print_report(const HostReport& report) { std::ignore = write_output(format_report(report)); }
-
-// Without a terminal, sshd sends no signal when the connection ends. Nothing follows the request, so the next
-// event on standard input is its end.
-void raise_hangup_at_end_of_input() {
-  fcntl(STDIN_FILENO, F_SETOWN, getpid());
-  fcntl(STDIN_FILENO, F_SETSIG, SIGHUP);
-  fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
-}
 
 StartingDaemon start_host_daemon(const AgentRequest& request, std::vector<std::string> arguments,
                                  const std::string& name) {
@@ -83,7 +74,7 @@ Status run_agent() {
     if (node_name == nullptr) return make_error(EINVAL, "SLURMD_NODENAME is not set");
     request->host = node_name;
   } else {
-    raise_hangup_at_end_of_input();
+    catch_end_of_input();
   }
   if (request->should_stop) return stop_daemons(*request);
 
