@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "command/options.h"
 #include "common/error.h"
 #include "common/time.h"
 
@@ -25,7 +26,7 @@ struct Options {
 
   // Returns the path of the directories of `rank_set` in the job. More selector options can be appended.
   std::string format_selection(std::string_view rank_set) const {
-    return fmt::format("jobs/{}/@{}:timeout={}", job, rank_set, timeout);
+    return fmt::format("jobs/{}/@{}:timeout={}", job, escape_selector_set(std::string(rank_set)), timeout);
   }
 };
 

@@ -79,11 +79,6 @@ Result<ExitStatus> run_stacks(const CommandContext& context, const Options& opti
 }
 
 // Each check returns the error message, or an empty string.
-std::string check_duration(const std::string& text) {
-  const auto duration = parse_duration(text);
-  return duration ? "" : duration.error().message;
-}
-
 std::string check_ranks(const std::string& text) {
   const auto ranks = parse_range_list(text);
   if (ranks && ranks->empty()) return "the set is empty";
@@ -110,7 +105,7 @@ void add_sampling_options(CLI::App& command, Options& options) {
   add_option("-n,--samples", "N", options.sample_count, "Reads N times, and reports which ranks moved.")
       ->check(CLI::Range(1U, kMaxSampleCount).description(""));
   add_duration_option(command, "--interval", options.interval, "The time between samples (default: 200ms).");
-  add_option("--timeout", "TIME", options.timeout, "The deadline of each operation.")->check(check_duration);
+  add_timeout_option(command, options.timeout);
   add_option("--format", "FORMAT", options.format, "text, json, dot, folded or html.")
       ->check(CLI::IsMember({"text", "json", "dot", "folded", "html"}).description(""));
 }

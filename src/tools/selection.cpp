@@ -35,8 +35,7 @@ Result<std::string> add_options(const Selection& selection, std::string path, st
 std::string Selection::format_options() const { return ":format=json" + format_option("timeout", timeout); }
 
 std::string Selection::format_nodes(std::string_view options) const {
-  return fmt::format("nodes/@{}{}{}", absl::StrReplaceAll(nodes, {{"/", "%2F"}, {":", "%3A"}}),
-                     format_options(), options);
+  return fmt::format("nodes/@{}{}{}", escape_selector_set(nodes), format_options(), options);
 }
 
 std::string format_option(std::string_view key, std::string_view value) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "command/command.h"
+#include "command/options.h"
 #include "tools/group_report.h"
 
 namespace tgfs::tools {
@@ -38,9 +38,7 @@ CLI::App& add_tool(CommandLine& command_line, const std::string& name, const std
   command.add_option("-w,--nodes", selection.nodes, "The set of nodes.")
       ->type_name("SET")
       ->capture_default_str();
-  command.add_option("--timeout", selection.timeout, "The deadline of each operation.")
-      ->type_name("TIME")
-      ->capture_default_str();
+  add_timeout_option(command, selection.timeout);
   return command;
 }
 

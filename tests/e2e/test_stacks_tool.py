@@ -64,6 +64,13 @@ def test_text_shows_tree_and_smallest_classes(start_jobs):
     ]
 
 
+def test_ranks_option_takes_a_stepped_range(start_jobs):
+    assert summarize_classes(read_report(start_jobs(), "--ranks", "0-8/2")) == [
+        ("halo", 2),
+        ("PMPI_Barrier", 3),
+    ]
+
+
 def test_options_select_frames(start_jobs):
     cluster = start_jobs()
     expected = [("spin", 1), ("halo", 2), ("PMPI_Recv", 32), ("PMPI_Barrier", 93)]
