@@ -34,5 +34,19 @@ critical path. Fan-out 8 has 11% more daemons than fan-out 32 at 16,000 nodes, a
 faster in three of four runs, by at most 6%, but the ranges of 32, 64 and 128 overlap, and 128 brings the front
 end within 6% of its 512 KB target.
 
-On loopback, 32 is the best overall. These figures say nothing of separate machines, where relays run in parallel
-and each level adds a network round trip.
+On loopback, 32 is the best overall.
+
+## Separate machines
+
+40 one-core machines, each with 16 node servers and their relay; round trips of 2 ms or more. Three runs of each
+fan-out in turn, 100 reads a run. This loop checked only that the first result was complete.
+
+| fan-out | network levels | read p50, ms | worst read, ms |
+| --- | --- | --- | --- |
+| 4 | 3 | 16.8-18.1 | 38 |
+| 8 | 2 | 14.5-14.8 | 37 |
+| 32 | 2 | 13.5-16.1 | 47 |
+| 64 | 1 | 9.8-10.0 | 37 |
+
+Here the depth decides: each level costs 3 to 5 ms, and the width little. The default stays 32. It is the best on
+loopback, and has the same depth as 64 for 1,000 machines (two network levels) and for 16,000 (three).
