@@ -7,9 +7,11 @@ function(tgfs_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Builds the current directory's sources as the static library tgfs_<name>, linked to the other arguments.
+# Builds the sources in and below the current directory as the static library tgfs_<name>, linked to the other
+# arguments.
 function(tgfs_add_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/kernels/[^/]+$")
   add_library(tgfs_${name} STATIC ${sources})
   target_link_libraries(tgfs_${name} PUBLIC ${ARGN})
 endfunction()

@@ -1,3 +1,3 @@
 add_executable(tgfs_filter_stages main.cpp)
-target_link_libraries(tgfs_filter_stages PRIVATE tgfs_filter_check tgfs_path)
+target_link_libraries(tgfs_filter_stages PRIVATE tgfs_check_filter tgfs_selectors)
 set_target_properties(tgfs_filter_stages PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -4,9 +4,9 @@
 #include <chrono>
 #include <random>
 
+#include "base/selectors/path.h"
 #include "filter/factory.h"
-#include "filter_check/local_read.h"
-#include "path/path.h"
+#include "tgfs/check_filter/local_read.h"
 
 namespace tgfs {
 namespace {

@@ -12,7 +12,7 @@
 #include <csignal>
 #include <vector>
 
-#include "common/digest.h"
+#include "base/common/digest.h"
 #include "sockets.h"
 
 namespace tgfs::bench {

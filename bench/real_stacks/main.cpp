@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "process/provider.h"
-#include "tree/composition.h"
+#include "provider/entry/composition.h"
+#include "provider/process/provider.h"
 
 namespace tgfs {
 namespace {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "common/daemon_info.h"
-#include "common/error.h"
-#include "common/time.h"
+#include "base/common/daemon_info.h"
+#include "base/common/error.h"
+#include "base/common/time.h"
 
 namespace tgfs {
 

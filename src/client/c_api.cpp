@@ -1,6 +1,6 @@
 #include "client/c_api.h"
 
-#include "path/path.h"
+#include "base/selectors/path.h"
 
 namespace tgfs {
 namespace {

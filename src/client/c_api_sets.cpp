@@ -1,6 +1,6 @@
 // The C library's calls on sets of names.
+#include "base/sets/name_set.h"
 #include "client/c_api.h"
-#include "sets/name_set.h"
 
 namespace {
 

@@ -9,8 +9,8 @@
 #include <string_view>
 #include <vector>
 
-#include "common/error.h"
-#include "common/file_types.h"
+#include "base/common/error.h"
+#include "base/common/file_types.h"
 
 namespace tgfs::client {
 

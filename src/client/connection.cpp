@@ -2,8 +2,8 @@
 
 #include <poll.h>
 
-#include "client_protocol/unix_socket.h"
-#include "session/session_directory.h"
+#include "runtime/client_protocol/unix_socket.h"
+#include "runtime/session/session_directory.h"
 
 namespace tgfs {
 

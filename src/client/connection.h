@@ -5,10 +5,10 @@
 #include <mutex>
 #include <span>
 
-#include "client_protocol/frame.h"
-#include "client_protocol/messages.h"
-#include "common/file_descriptor.h"
-#include "common/time.h"
+#include "base/common/file_descriptor.h"
+#include "base/common/time.h"
+#include "runtime/client_protocol/frame.h"
+#include "runtime/client_protocol/messages.h"
 
 namespace tgfs {
 

@@ -1,1 +1,1 @@
-tgfs_add_module(filter tgfs_path absl::strings nlohmann_json::nlohmann_json static::re2)
+tgfs_add_module(filter tgfs_selectors absl::strings nlohmann_json::nlohmann_json static::re2)

@@ -4,8 +4,8 @@
 #include <array>
 #include <map>
 
-#include "filter/builtin_filters.h"
-#include "filter/plugin_filter.h"
+#include "filter/builtin/builtin_filters.h"
+#include "filter/plugin/plugin_filter.h"
 #include "filter/transform.h"
 
 namespace tgfs {

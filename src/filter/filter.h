@@ -10,11 +10,11 @@
 #include <string_view>
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/digest.h"
-#include "common/error.h"
-#include "path/options.h"
-#include "sets/member_table.h"
+#include "base/common/bytes.h"
+#include "base/common/digest.h"
+#include "base/common/error.h"
+#include "base/selectors/options.h"
+#include "base/sets/member_table.h"
 
 namespace tgfs {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/parsing.h"
+#include "base/common/parsing.h"
 
 namespace tgfs {
 

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/error.h"
+#include "base/common/error.h"
+#include "base/selectors/options.h"
 #include "filter/line_pattern.h"
-#include "path/options.h"
 
 namespace tgfs {
 

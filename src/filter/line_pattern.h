@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/error.h"
-#include "filter/digest_index.h"
-#include "sets/range_set.h"
+#include "base/common/error.h"
+#include "base/sets/range_set.h"
+#include "filter/builtin/digest_index.h"
 
 namespace re2 {
 class RE2;

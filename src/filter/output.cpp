@@ -2,8 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
-#include "common/lines.h"
-#include "common/text.h"
+#include "base/common/lines.h"
+#include "base/common/text.h"
 
 namespace tgfs {
 namespace {

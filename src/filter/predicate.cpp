@@ -4,9 +4,9 @@
 #include <array>
 #include <compare>
 
-#include "common/lines.h"
+#include "base/common/lines.h"
+#include "filter/builtin/number.h"
 #include "filter/line_pattern.h"
-#include "filter/number.h"
 
 namespace tgfs {
 namespace {

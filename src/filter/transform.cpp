@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/lines.h"
+#include "base/common/lines.h"
 
 namespace tgfs {
 namespace {

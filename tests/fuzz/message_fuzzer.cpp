@@ -1,9 +1,9 @@
 // Decodes the input as each kind of value that one daemon sends to another, or saves.
 #include "fuzz_target.h"
-#include "overlay/merge.h"
-#include "overlay/messages.h"
-#include "overlay/roster.h"
-#include "overlay/route.h"
+#include "protocol/overlay/merge.h"
+#include "protocol/overlay/messages.h"
+#include "protocol/overlay/roster.h"
+#include "protocol/overlay/route.h"
 
 namespace tgfs {
 namespace {

@@ -1,9 +1,9 @@
 #include <algorithm>
 
+#include "base/sets/name_set.h"
+#include "base/sets/name_syntax.h"
+#include "base/sets/name_table.h"
 #include "fuzz_target.h"
-#include "sets/name_set.h"
-#include "sets/name_syntax.h"
-#include "sets/name_table.h"
 
 namespace tgfs {
 namespace {

@@ -1,5 +1,5 @@
+#include "base/selectors/path.h"
 #include "fuzz_target.h"
-#include "path/path.h"
 
 void tgfs::run_fuzz_input(std::string_view input) {
   const auto path = parse_path(input);

@@ -1,5 +1,5 @@
 #include "fuzz_target.h"
-#include "simulated/workload.h"
+#include "provider/simulated/workload.h"
 
 namespace tgfs {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "roles/roles.h"
+#include "protocol/roles/roles.h"
 #include "simulator/daemon_process.h"
 #include "simulator/model.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "group/group_service.h"
+#include "protocol/front_end/group_service.h"
 #include "simulator/model.h"
 
 namespace tgfs::simulation {

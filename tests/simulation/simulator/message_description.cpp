@@ -2,7 +2,7 @@
 
 #include <boost/core/demangle.hpp>
 
-#include "overlay/messages.h"
+#include "protocol/overlay/messages.h"
 
 namespace tgfs::simulation {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulator/model.h"
 
-#include "tree/basic_entries.h"
+#include "provider/entry/basic_entries.h"
 
 namespace tgfs::simulation {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "provider/entry/entry.h"
 #include "simulator/scheduler.h"
-#include "tree/entry.h"
 
 namespace tgfs::simulation {
 

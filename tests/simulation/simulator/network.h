@@ -8,7 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "common/environment.h"
+#include "base/common/environment.h"
 #include "simulator/scheduler.h"
 
 namespace tgfs::simulation {

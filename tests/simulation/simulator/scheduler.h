@@ -10,7 +10,7 @@
 #include <string>
 #include <utility>
 
-#include "common/time.h"
+#include "base/common/time.h"
 
 namespace tgfs::simulation {
 

@@ -1,6 +1,6 @@
 # The end-to-end tests load these plug-ins too.
 set(plugin_directory ${PROJECT_BINARY_DIR}/tests/plugins)
-tgfs_add_unit_test(filter tgfs_filter_check tgfs_path rapidcheck)
+tgfs_add_unit_test(filter tgfs_check_filter tgfs_selectors rapidcheck)
 target_compile_definitions(filter_test PRIVATE PLUGIN_DIRECTORY="${plugin_directory}")
 
 # Builds `source` as the plug-in `name`, with the other arguments as preprocessor definitions.

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "base/selectors/path.h"
 #include "filter/factory.h"
-#include "filter_check/local_read.h"
-#include "path/path.h"
+#include "tgfs/check_filter/local_read.h"
 
 namespace tgfs {
 

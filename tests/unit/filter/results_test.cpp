@@ -1,5 +1,5 @@
 // The exact output of each built-in filter, and its options.
-#include "filter/number.h"
+#include "filter/builtin/number.h"
 #include "filter/predicate.h"
 #include "fixture.h"
 

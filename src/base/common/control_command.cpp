@@ -1,0 +1,105 @@
+#include "base/common/control_command.h"
+
+#include <strings.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <optional>
+
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+
+namespace tgfs {
+namespace {
+
+using Kind = ControlCommand::Kind;
+
+constexpr std::string_view kWhiteSpace = " \t\r\n";
+constexpr size_t kMaxCommandBytes = 4096;
+
+struct CommandSyntax {
+  std::string_view verb;
+  Kind kind;
+  std::string_view argument_name;  // Empty if the command takes no argument.
+};
+
+constexpr std::array<CommandSyntax, 6> kCommands{{{"stop", Kind::kStop, ""},
+                                                  {"resume", Kind::kResume, ""},
+                                                  {"kill", Kind::kKill, ""},
+                                                  {"signal", Kind::kSignal, "NAME"},
+                                                  {"mark", Kind::kMark, "TEXT"},
+                                                  {"step", Kind::kStep, ""}}};
+
+bool consume_prefix_ignoring_case(std::string_view& text, std::string_view prefix) {
+  if (text.size() < prefix.size() || strncasecmp(text.data(), prefix.data(), prefix.size()) != 0)
+    return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+// Parses a decimal number from 0 to SIGRTMAX.
+std::optional<int> parse_signal_number(std::string_view text) {
+  const auto number = parse_unsigned<int>(text);
+  return number > SIGRTMAX ? std::nullopt : number;
+}
+
+// Parses what follows RTMIN (`direction` 1) or RTMAX (`direction` -1).
+std::optional<int> parse_real_time_offset(std::string_view text, int base, int direction) {
+  if (text.empty()) return base;
+  if (!consume_prefix(text, direction > 0 ? "+" : "-")) return std::nullopt;
+  const std::optional<int> offset = parse_signal_number(text);
+  if (!offset || *offset > SIGRTMAX - SIGRTMIN) return std::nullopt;
+  return base + direction * *offset;
+}
+
+// Parses a signal as kill(1) does: `TERM`, `SIGTERM`, `15` or `RTMIN+1`.
+std::optional<int> parse_signal(std::string_view name) {
+  if (const std::optional<int> number = parse_signal_number(name); number > 0) return number;
+  consume_prefix_ignoring_case(name, "SIG");
+  if (consume_prefix_ignoring_case(name, "RTMIN")) return parse_real_time_offset(name, SIGRTMIN, 1);
+  if (consume_prefix_ignoring_case(name, "RTMAX")) return parse_real_time_offset(name, SIGRTMAX, -1);
+  for (int number = 1; number < SIGRTMIN; ++number) {
+    const char* abbreviation = sigabbrev_np(number);
+    std::string_view remainder = name;
+    if (abbreviation != nullptr && consume_prefix_ignoring_case(remainder, abbreviation) && remainder.empty())
+      return number;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<ControlCommand> parse_control_command(std::string_view data) {
+  if (data.size() > kMaxCommandBytes) {
+    return make_error(EINVAL, "a command has at most {} bytes, got {}", kMaxCommandBytes, data.size());
+  }
+  const std::string_view line = trim_text(data);
+  if (line.find('\n') != std::string_view::npos) {
+    return make_error(EINVAL, "ctl takes one command a write, got several lines: {:?}", line);
+  }
+  const std::string_view verb = line.substr(0, line.find_first_of(kWhiteSpace));
+  const std::string_view argument = trim_text(line.substr(verb.size()));
+  const auto* syntax = std::ranges::find(kCommands, verb, &CommandSyntax::verb);
+  if (syntax == kCommands.end()) {
+    return make_error(EINVAL,
+                      "unknown command {:?}: expected stop, resume, kill or signal NAME, or for simulated "
+                      "processes mark TEXT or step",
+                      verb);
+  }
+  if (syntax->argument_name.empty() && !argument.empty()) {
+    return make_error(EINVAL, "command '{}' takes no argument, got {:?}", verb, argument);
+  }
+  if (!syntax->argument_name.empty() && argument.empty()) {
+    return make_error(EINVAL, "command '{0}' needs an argument: {0} {1}", verb, syntax->argument_name);
+  }
+  if (syntax->kind != Kind::kSignal) return ControlCommand{syntax->kind, 0, line};
+  const std::optional<int> signal_number = parse_signal(argument);
+  if (!signal_number) {
+    return make_error(EINVAL, "unknown signal {:?}: expected a name such as TERM, USR1 or RTMIN+1", argument);
+  }
+  return ControlCommand{Kind::kSignal, *signal_number, line};
+}
+
+}  // namespace tgfs

@@ -1,0 +1,23 @@
+// The commands of a process's `ctl` file.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/common/error.h"
+
+namespace tgfs {
+
+struct ControlCommand {
+  // Only simulated processes take kMark and kStep.
+  enum class Kind : uint8_t { kStop, kResume, kKill, kSignal, kMark, kStep };
+
+  Kind kind = Kind::kStop;
+  int signal_number = 0;  // For kSignal.
+  std::string_view line;  // The command without surrounding white space; points into the parsed data.
+};
+
+// Parses one command. Returns EINVAL with the cause.
+Result<ControlCommand> parse_control_command(std::string_view data);
+
+}  // namespace tgfs

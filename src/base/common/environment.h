@@ -1,0 +1,60 @@
+// The boundary between the protocol's state machines and I/O. The daemons implement Environment over TLS
+// sockets, and the deterministic simulator in memory.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/common/error.h"
+#include "base/common/time.h"
+
+namespace tgfs {
+
+// Identifies an authenticated connection that carries whole messages in order. Never reused.
+using LinkId = uint64_t;
+inline constexpr LinkId kNoLink = 0;
+
+// A larger message closes its link.
+inline constexpr size_t kMaxMessageBytes = size_t{64} << 20;
+
+// No call blocks, and none calls back into the state machine before it returns.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual TimePoint get_time() = 0;
+  // Requests one call of `advance_time` at `time`, replacing the previous request. Input that is ready at
+  // that time is delivered first.
+  virtual void set_wakeup(TimePoint time) = 0;
+
+  // Starts to connect to `address` (HOST:PORT). Messages can be sent at once. Failure closes the link.
+  virtual LinkId open_link(const std::string& address) = 0;
+  // Does nothing if `link` is closed.
+  virtual void send_message(LinkId link, std::string_view message) = 0;
+  // Discards unsent messages. No further event of `link` is delivered. Does nothing if `link` is closed.
+  virtual void close_link(LinkId link) = 0;
+
+  // Runs `work` on another thread, then `on_done` on the state machine's. Work that blocks forever does not
+  // delay other work.
+  virtual void run_blocking(std::function<void()> work, std::function<void()> on_done) = 0;
+
+  // Ends the daemon after a bounded attempt to deliver the messages already sent.
+  virtual void request_exit(Status status) = 0;
+};
+
+// All calls come from one thread. The first call is `advance_time`.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // An accepted link is first seen here. `message` is valid during the call, even if the call closes `link`.
+  virtual void handle_message(LinkId link, std::string_view message) = 0;
+  // `error.code` is ECONNREFUSED if nothing listens, EKEYREJECTED if the peer has another key, and
+  // EPROTONOSUPPORT if it has another protocol version.
+  virtual void handle_link_closed(LinkId link, const Error& error) = 0;
+  virtual void advance_time() = 0;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,66 @@
+// Arguments of file operations, shared by every layer from the client to the providers.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/common/codec.h"
+
+namespace tgfs {
+
+// The most that one member returns from one read. A longer range fails with EFBIG.
+inline constexpr uint64_t kMaxReadBytes = uint64_t{64} << 20;
+// The most that one write takes. It is below the size at which the kernel splits a FUSE write.
+inline constexpr uint64_t kMaxWriteBytes = uint64_t{512} << 10;
+
+inline constexpr uint32_t kDefaultPermissions = 0666;
+
+enum class FileType : uint8_t { kFile, kDirectory };
+
+struct Attributes {
+  FileType type = FileType::kFile;
+  bool is_writable = false;
+
+  auto operator<=>(const Attributes&) const = default;
+  TGFS_FIELDS(type, is_writable)
+};
+
+inline constexpr Attributes kDirectoryAttributes{FileType::kDirectory, false};
+inline constexpr Attributes kReadOnlyFileAttributes{FileType::kFile, false};
+inline constexpr Attributes kWritableFileAttributes{FileType::kFile, true};
+
+struct DirectoryEntry {
+  std::string name;
+  Attributes attributes;
+
+  TGFS_FIELDS(name, attributes)
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = UINT64_MAX;
+  bool is_tail = false;  // Selects the last `length` bytes; `offset` is 0.
+
+  TGFS_FIELDS(offset, length, is_tail)
+};
+
+enum class WriteMode : uint8_t { kAtOffset, kAppend, kReplace };
+
+// A control file ignores `mode` and `offset`.
+struct WriteRequest {
+  std::string data;
+  WriteMode mode = WriteMode::kReplace;
+  uint64_t offset = 0;
+  uint32_t creation_permissions = kDefaultPermissions;  // Of a new file, before the node server's umask.
+
+  TGFS_FIELDS(data, mode, offset, creation_permissions)
+};
+
+enum class OpenMode : uint8_t {
+  kRead,
+  kWrite,      // Reads and writes.
+  kCreate,     // As kWrite; a missing exported file is a member, and its first write creates it.
+  kDirectory,  // The members are directories: the membership of a named group.
+};
+
+}  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(selectors tgfs_sets)

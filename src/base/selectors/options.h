@@ -1,0 +1,60 @@
+// The `key=value` options of a selector.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/common/codec.h"
+#include "base/common/file_types.h"
+#include "base/common/time.h"
+
+namespace tgfs {
+
+enum class Format : uint8_t { kText, kJson, kDot, kFolded };
+
+struct FilterSpec {
+  std::string name = "classes";
+  std::vector<std::pair<std::string, std::string>> options;  // Every option that GroupOptions does not name.
+
+  bool operator==(const FilterSpec&) const = default;
+  TGFS_FIELDS(name, options)
+};
+
+struct Quorum {
+  uint64_t member_count = 1;
+  std::optional<double> percent;  // If set, replaces `member_count`.
+};
+
+struct GroupOptions {
+  FilterSpec filter;
+  Format format = Format::kText;
+  Duration timeout = std::chrono::seconds(5);
+  Quorum quorum;
+  uint64_t max_bytes = uint64_t{64} << 20;
+  ByteRange range;    // `offset`, `length` and `tail`.
+  std::string where;  // Empty selects every member.
+  // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
+  Duration lookup_duration{};
+
+  // Always leaves the open a third of `timeout`.
+  void add_lookup_duration(Duration duration) {
+    lookup_duration = std::min(lookup_duration + duration, timeout * 2 / 3);
+  }
+};
+
+inline constexpr Duration kMinTimeout = std::chrono::milliseconds(1);
+inline constexpr Duration kMaxTimeout = std::chrono::hours(1);
+
+// Parses `key=value` items with `%XX` escapes. Returns EINVAL for a bad value, and for options that are
+// repeated or in conflict.
+Result<GroupOptions> parse_options(std::span<const std::string_view> items);
+
+// Parses `500ms`, `2s`, `1.5s`, `3m` or `1h`.
+Result<Duration> parse_duration(std::string_view text);
+
+}  // namespace tgfs

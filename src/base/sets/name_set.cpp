@@ -1,0 +1,278 @@
+#include "base/sets/name_set.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/common/lines.h"
+#include "base/sets/name_syntax.h"
+#include "base/sets/name_table.h"
+#include "base/sets/number_range.h"
+
+namespace tgfs {
+namespace {
+
+constexpr size_t kMaxDimensionCount = 16;
+
+// A range list in brackets, and the text that follows it.
+struct Dimension {
+  std::vector<NumberRange> ranges;
+  std::string suffix;
+  uint64_t value_count = 0;  // Saturates above NameSet::kMaxSize.
+  bool is_ascending = true;
+
+  Status add_range(std::string_view text) {
+    const auto range = parse_number_range(text);
+    if (!range) return forward_error(range);
+    if (!ranges.empty() && range->first <= ranges.back().last) is_ascending = false;
+    value_count = std::min(value_count + range->size(), NameSet::kMaxSize + 1);
+    ranges.push_back(*range);
+    return {};
+  }
+
+  bool contains(uint64_t value, size_t digit_count) const {
+    const auto has_value = [&](const NumberRange& range) {
+      return value >= range.first && value <= range.last && (value - range.first) % range.step == 0 &&
+             count_digits(value, range.width) == digit_count;
+    };
+    if (!is_ascending) return std::ranges::any_of(ranges, has_value);
+    const auto candidate = std::ranges::lower_bound(ranges, value, {}, &NumberRange::last);
+    return candidate != ranges.end() && has_value(*candidate);
+  }
+};
+
+// One comma-separated item, such as `r[0-3]n[0-7]`. Adjacent ranges without brackets form one term.
+struct Term {
+  std::string prefix;
+  std::vector<Dimension> dimensions;
+
+  bool is_range_list() const {
+    return prefix.empty() && dimensions.size() == 1 && dimensions[0].suffix.empty();
+  }
+};
+
+std::string_view get_prefix(const Term* term) { return term->prefix; }
+
+// Returns the length of the first term of `text`.
+size_t find_term_end(std::string_view text) {
+  bool is_in_brackets = false;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == ',' && !is_in_brackets) return index;
+    if (text[index] == '[' || text[index] == ']') is_in_brackets = text[index] == '[';
+  }
+  return text.size();
+}
+
+// Removes the text before the next `[` from `text`, and decodes it into `literal`.
+Status consume_literal(std::string_view& text, std::string& literal) {
+  const std::string_view escaped = text.substr(0, text.find('['));
+  if (escaped.find(']') != std::string_view::npos) return make_error(EINVAL, "']' has no matching '['");
+  text.remove_prefix(escaped.size());
+  return decode_escapes(escaped).map([&](std::string decoded) { literal = std::move(decoded); });
+}
+
+Status consume_dimension(std::string_view& text, Dimension& dimension) {
+  const size_t end = text.find(']');
+  if (end == std::string_view::npos) return make_error(EINVAL, "'[' has no matching ']'");
+  const Status status = for_each_field(text.substr(1, end - 1), ',',
+                                       [&](std::string_view range) { return dimension.add_range(range); });
+  text.remove_prefix(end + 1);
+  return status ? consume_literal(text, dimension.suffix) : status;
+}
+
+Status add_term(std::string_view text, std::vector<Term>& terms) {
+  if (text.empty()) return make_error(EINVAL, "a name is empty");
+  if (has_range_syntax(text)) {
+    if (terms.empty() || !terms.back().is_range_list()) terms.emplace_back().dimensions.emplace_back();
+    return terms.back().dimensions[0].add_range(text);
+  }
+  Term& term = terms.emplace_back();
+  Status status = consume_literal(text, term.prefix);
+  while (status && !text.empty()) {
+    if (term.dimensions.size() == kMaxDimensionCount) {
+      return make_error(EINVAL, "a name has more than {} range lists", kMaxDimensionCount);
+    }
+    status = consume_dimension(text, term.dimensions.emplace_back());
+  }
+  return status;
+}
+
+Status check_size(std::span<const Term> terms) {
+  uint64_t name_count = 0;
+  uint64_t expanded_run_count = 0;
+  for (const Term& term : terms) {
+    uint64_t term_size = 1;
+    uint64_t run_count = 0;
+    std::string_view prefix = term.prefix;
+    for (const Dimension& dimension : term.dimensions) {
+      const bool stays_folded = is_last_number(prefix, dimension.suffix);
+      run_count =
+          stays_folded ? (term_size - 1) * dimension.ranges.size() : term_size * dimension.value_count;
+      term_size = std::min(term_size * dimension.value_count, NameSet::kMaxSize + 1);
+      prefix = dimension.suffix.empty() ? std::string_view("0") : dimension.suffix;
+    }
+    name_count += term_size;
+    expanded_run_count += run_count;
+    if (name_count > NameSet::kMaxSize) return make_error(E2BIG, "more than {} names", NameSet::kMaxSize);
+  }
+  if (expanded_run_count > kMaxExpandedRunCount) {
+    return make_error(E2BIG, "more than {} names differ in more than their last number",
+                      kMaxExpandedRunCount);
+  }
+  return {};
+}
+
+Status parse_terms(std::string_view text, std::vector<Term>& terms) {
+  if (text.empty()) return {};
+  for (size_t begin = 0; begin <= text.size();) {
+    const size_t size = find_term_end(text.substr(begin));
+    if (Status status = add_term(text.substr(begin, size), terms); !status) return status;
+    begin += size + 1;
+  }
+  return check_size(terms);
+}
+
+bool match_dimensions(std::span<const Dimension> dimensions, std::string_view text) {
+  if (dimensions.empty()) return text.empty();
+  const Dimension& dimension = dimensions.front();
+  uint64_t value = 0;
+  for (size_t size = 1; size <= std::min(text.size(), kMaxDigitCount) && is_digit(text[size - 1]); ++size) {
+    value = value * 10 + static_cast<uint64_t>(text[size - 1] - '0');
+    const std::string_view rest = text.substr(size);
+    const bool has_suffix =
+        dimensions.size() == 1 ? rest == dimension.suffix : rest.starts_with(dimension.suffix);
+    if (has_suffix && dimension.contains(value, size) &&
+        match_dimensions(dimensions.subspan(1), rest.substr(dimension.suffix.size()))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void append_runs(const std::string& prefix, std::span<const Dimension> dimensions,
+                 std::vector<NameRun>& runs) {
+  for (const NumberRange& range : dimensions.front().ranges) {
+    NameRun run{prefix, dimensions.front().suffix, range.width, range.first, range.step};
+    run.count = static_cast<uint32_t>(range.size());
+    if (dimensions.size() == 1) {
+      runs.push_back(std::move(run));
+      continue;
+    }
+    for (uint32_t index = 0; index < run.count; ++index) {
+      append_runs(get_name(run, index), dimensions.subspan(1), runs);
+    }
+  }
+}
+
+// Returns the names in the order written, with their repetitions.
+std::vector<NameRun> get_written_runs(std::span<const Term> terms) {
+  std::vector<NameRun> runs;
+  for (const Term& term : terms) {
+    if (term.dimensions.empty()) {
+      append_name(runs, term.prefix);
+    } else {
+      append_runs(term.prefix, term.dimensions, runs);
+    }
+  }
+  return runs;
+}
+
+std::vector<NameRun> remove_duplicates(std::vector<NameRun> runs) {
+  if (runs.size() == 1 || NameTable(runs).find_duplicates().empty()) return runs;
+  return NameTable().find_missing(runs);
+}
+
+}  // namespace
+
+struct NameSet::Data {
+  std::vector<Term> terms;
+  std::vector<const Term*> terms_by_prefix;
+};
+
+Result<NameSet> NameSet::parse(std::string_view text) {
+  auto data = std::make_shared<Data>();
+  if (const Status status = parse_terms(text, data->terms); !status) {
+    return make_error(status.error().code, "set {}: {}", quote_excerpt(text), status.error().message);
+  }
+  for (const Term& term : data->terms) data->terms_by_prefix.push_back(&term);
+  std::ranges::sort(data->terms_by_prefix, {}, get_prefix);
+  NameSet set;
+  set.data_ = std::move(data);
+  return set;
+}
+
+bool NameSet::contains(std::string_view name) const {
+  if (!data_) return false;
+  // The prefix of a matching term ends before a digit, or is the whole name.
+  for (size_t size = 0; size <= name.size(); ++size) {
+    if (size < name.size() && !is_digit(name[size])) continue;
+    const std::string_view prefix = name.substr(0, size);
+    auto term = std::ranges::lower_bound(data_->terms_by_prefix, prefix, {}, get_prefix);
+    for (; term != data_->terms_by_prefix.end() && (*term)->prefix == prefix; ++term) {
+      if (match_dimensions((*term)->dimensions, name.substr(size))) return true;
+    }
+  }
+  return false;
+}
+
+std::vector<std::string> NameSet::expand() const {
+  if (!data_) return {};
+  const NameTable table(get_written_runs(data_->terms));
+  const RangeSet duplicates = table.find_duplicates();
+  std::unordered_set<std::string> seen_duplicates;
+  std::vector<std::string> names;
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    std::string name = table.get_name(index);
+    if (!duplicates.contains(index) || seen_duplicates.insert(name).second) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+std::vector<NameRun> NameSet::get_runs() const {
+  if (!data_) return {};
+  return remove_duplicates(get_written_runs(data_->terms));
+}
+
+std::string fold_names(std::span<const std::string> names) {
+  std::vector<NameRun> runs;
+  for (const std::string& name : names) append_name(runs, name);
+  const NameTable table(remove_duplicates(std::move(runs)));
+  return table.format_names(RangeSet::from_range(0, table.size()));
+}
+
+Result<RangeSet> parse_range_list(std::string_view text) {
+  if (text.empty()) return RangeSet();
+  std::vector<Range> ranges;
+  const Status status = for_each_field(text, ',', [&](std::string_view item) -> Status {
+    const auto range = parse_number_range(item);
+    if (!range) return forward_error(range);
+    if (range->step == 1) {
+      ranges.push_back({range->first, range->last + 1});
+      return {};
+    }
+    if (ranges.size() + range->size() > NameSet::kMaxSize) {
+      return make_error(E2BIG, "range list {} has more than {} values", quote_excerpt(text),
+                        NameSet::kMaxSize);
+    }
+    for (uint64_t value = range->first; value <= range->last; value += range->step) {
+      ranges.push_back({value, value + 1});
+    }
+    return {};
+  });
+  if (!status) return forward_error(status);
+  if (!std::ranges::is_sorted(ranges, {}, &Range::begin)) std::ranges::sort(ranges, {}, &Range::begin);
+  RangeSet values;
+  for (const Range& range : ranges) values.insert_range(range.begin, range.end);
+  return values;
+}
+
+std::string format_range_list(const RangeSet& values) {
+  std::string text;
+  for (const Range& range : values.get_ranges()) {
+    if (!text.empty()) text += ',';
+    text += fmt::format_int(range.begin).c_str();
+    if (range.end - range.begin > 1) text.append("-").append(fmt::format_int(range.end - 1).c_str());
+  }
+  return text;
+}
+
+}  // namespace tgfs

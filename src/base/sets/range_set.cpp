@@ -1,0 +1,128 @@
+#include "base/sets/range_set.h"
+
+#include <algorithm>
+
+namespace tgfs {
+
+RangeSet RangeSet::from_range(uint64_t begin, uint64_t end) {
+  RangeSet set;
+  set.insert_range(begin, end);
+  return set;
+}
+
+void RangeSet::insert_range(uint64_t begin, uint64_t end) {
+  if (begin >= end) return;
+  if (ranges_.empty() || begin > ranges_.back().end) {
+    ranges_.push_back({begin, end});
+    return;
+  }
+  if (begin >= ranges_.back().begin) {
+    ranges_.back().end = std::max(ranges_.back().end, end);
+    return;
+  }
+  auto* first = std::ranges::lower_bound(ranges_, begin, {}, &Range::end);
+  auto* last = std::ranges::upper_bound(ranges_, end, {}, &Range::begin);
+  if (first == last) {
+    ranges_.insert(first, {begin, end});
+    return;
+  }
+  *first = {std::min(begin, first->begin), std::max(end, (last - 1)->end)};
+  ranges_.erase(first + 1, last);
+}
+
+void RangeSet::erase_range(uint64_t begin, uint64_t end) {
+  if (begin >= end) return;
+  const auto overlapping = find_overlapping({begin, end});
+  if (overlapping.empty()) return;
+  const Range bounds{overlapping.front().begin, overlapping.back().end};
+  ranges_.erase(overlapping.data(), overlapping.data() + overlapping.size());
+  insert_range(bounds.begin, begin);
+  insert_range(end, bounds.end);
+}
+
+std::span<const Range> RangeSet::find_overlapping(Range range) const {
+  const auto* first = std::ranges::upper_bound(ranges_, range.begin, {}, &Range::end);
+  return {first, std::ranges::lower_bound(first, ranges_.end(), range.end, {}, &Range::begin)};
+}
+
+uint64_t RangeSet::size() const {
+  uint64_t count = 0;
+  for (const Range& range : ranges_) count += range.end - range.begin;
+  return count;
+}
+
+bool RangeSet::contains(uint64_t value) const { return !find_overlapping({value, value + 1}).empty(); }
+
+bool RangeSet::includes(const RangeSet& other) const { return (other - *this).empty(); }
+
+RangeSet& RangeSet::operator|=(const RangeSet& other) {
+  if (other.ranges_.size() > 1) return *this = *this | other;
+  if (!other.empty()) insert_range(other.ranges_[0].begin, other.ranges_[0].end);
+  return *this;
+}
+
+RangeSet& RangeSet::operator-=(const RangeSet& other) {
+  if (other.ranges_.size() > 1) return *this = *this - other;
+  if (!other.empty()) erase_range(other.ranges_[0].begin, other.ranges_[0].end);
+  return *this;
+}
+
+RangeSet RangeSet::operator|(const RangeSet& other) const {
+  RangeSet result;
+  const auto* next = other.ranges_.begin();
+  for (const Range& range : ranges_) {
+    for (; next != other.ranges_.end() && next->begin < range.begin; ++next) {
+      result.insert_range(next->begin, next->end);
+    }
+    result.insert_range(range.begin, range.end);
+  }
+  for (; next != other.ranges_.end(); ++next) result.insert_range(next->begin, next->end);
+  return result;
+}
+
+RangeSet RangeSet::operator-(const RangeSet& other) const {
+  RangeSet result;
+  for (const Range& range : ranges_) {
+    uint64_t begin = range.begin;
+    for (const Range& removed : other.find_overlapping(range)) {
+      result.insert_range(begin, removed.begin);
+      begin = removed.end;
+    }
+    result.insert_range(begin, range.end);
+  }
+  return result;
+}
+
+RangeSet RangeSet::operator&(const RangeSet& other) const {
+  if (other.ranges_.size() < ranges_.size()) return other & *this;
+  RangeSet result;
+  for (const Range& range : ranges_) {
+    for (const Range& match : other.find_overlapping(range)) {
+      result.insert_range(std::max(range.begin, match.begin), std::min(range.end, match.end));
+    }
+  }
+  return result;
+}
+
+void RangeSet::encode(ByteWriter& writer) const {
+  writer.write_varint(ranges_.size());
+  uint64_t previous_end = 0;
+  for (const Range& range : ranges_) {
+    writer.write(range.begin - previous_end, range.end - range.begin);
+    previous_end = range.end;
+  }
+}
+
+void RangeSet::decode(ByteReader& reader) {
+  ranges_.clear();
+  uint64_t previous_end = 0;
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    const uint64_t begin = previous_end + reader.read_varint();
+    const uint64_t end = begin + reader.read_varint();
+    if (begin < previous_end || end <= begin) throw DecodeError("range is empty or overflows");
+    insert_range(begin, end);
+    previous_end = end;
+  }
+}
+
+}  // namespace tgfs

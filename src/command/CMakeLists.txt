@@ -1,1 +1,0 @@
-tgfs_add_module(command tgfs_path absl::strings)

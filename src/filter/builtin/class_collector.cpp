@@ -1,0 +1,107 @@
+#include "filter/builtin/class_collector.h"
+
+#include <algorithm>
+
+#include "filter/builtin/class_state.h"
+
+namespace tgfs {
+namespace {
+
+// Creates slots. The inline contents of one state share one allocation.
+class SlotBuilder {
+ public:
+  explicit SlotBuilder(std::span<const ClassEntry> entries) {
+    for (const ClassEntry& entry : entries) inline_size_ += entry.is_inline ? entry.size : 0;
+  }
+
+  ContentSlot create_slot(const ClassEntry& entry, NodeId holder) {
+    ContentSlot slot{.digest = entry.digest, .size = entry.size, .holder = holder};
+    if (!entry.is_inline) return slot;
+    if (!buffer_) buffer_ = std::make_shared<std::string>(inline_size_, '\0');
+    char* data = buffer_->data() + std::exchange(used_size_, used_size_ + entry.size);
+    std::copy_n(entry.data, entry.size, data);
+    slot.bytes = {{data, entry.size}, buffer_};
+    slot.state = ContentState::kAvailable;
+    return slot;
+  }
+
+ private:
+  size_t inline_size_ = 0;
+  size_t used_size_ = 0;
+  std::shared_ptr<std::string> buffer_;
+};
+
+}  // namespace
+
+Status ClassCollector::add_state(std::string_view state) {
+  return catch_decode_error([&]() -> Status {
+    ClassState input;
+    ByteReader(state).read(input);
+    const std::vector<LabelSummary> summaries = partition_.summarize_labels(input.labels);
+    if (std::ranges::count(std::span(summaries).subspan(1), 0U, &LabelSummary::member_count) != 0) {
+      throw DecodeError("class without members");
+    }
+    SlotBuilder builder(input.entries);
+    std::vector<uint32_t> translation(summaries.size(), kNoLabel);
+    for (size_t label = 1; label < summaries.size(); ++label) {
+      const ClassEntry& entry = input.entries[label - 1];
+      const LabelSummary& summary = summaries[label];
+      const uint32_t index = digest_index_.find_or_insert(entry.digest, slots_);
+      if (index == slots_.size()) {
+        slots_.push_back(builder.create_slot(entry, members_.get_node(summary.first_index)));
+        first_indexes_.push_back(summary.first_index);
+      }
+      slots_[index].member_count += summary.member_count;
+      first_indexes_[index] = std::min(first_indexes_[index], summary.first_index);
+      translation[label] = index + 1;
+    }
+    partition_.add_labels(input.labels, translation);
+    return {};
+  });
+}
+
+void ClassCollector::reassign_holders(const RangeSet& excluded_nodes) {
+  bool has_unassigned_slot = false;
+  for (ContentSlot& slot : slots_) {
+    if (slot.state != ContentState::kMissing) continue;
+    if (excluded_nodes.contains(slot.holder)) slot.holder = kNoNode;
+    has_unassigned_slot = has_unassigned_slot || slot.holder == kNoNode;
+  }
+  if (!has_unassigned_slot) return;
+  partition_.for_each_run([&](const Partition::Run& run) {
+    ContentSlot& slot = slots_[run.label - 1];
+    if (slot.state != ContentState::kMissing) return;
+    for (uint32_t index = run.begin; slot.holder == kNoNode && index < run.begin + run.count;) {
+      const NodeId node = members_.get_node(index);
+      if (!excluded_nodes.contains(node)) slot.holder = node;
+      index = members_.offsets[node + 1];
+    }
+  });
+}
+
+RangeSet ClassCollector::find_members(ContentState state) {
+  RangeSet indexes;
+  if (std::ranges::find(slots_, state, &ContentSlot::state) == slots_.end()) return indexes;
+  partition_.for_each_run([&](const Partition::Run& run) {
+    if (slots_[run.label - 1].state == state) indexes.insert_range(run.begin, run.begin + run.count);
+  });
+  return indexes;
+}
+
+void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit) {
+  std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
+  order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].state != ContentState::kAvailable) continue;
+    order.emplace_back(uint64_t{UINT32_MAX - slots_[index].member_count} << 32 | first_indexes_[index],
+                       index);
+  }
+  std::ranges::sort(order);
+  std::vector<std::string> names = partition_.format_members();
+  for (const auto& [key, index] : order) {
+    Bytes content = std::exchange(slots_[index].bytes, {});
+    visit({content.view, slots_[index].member_count, std::move(names[index]), std::move(content.owner)});
+  }
+}
+
+}  // namespace tgfs

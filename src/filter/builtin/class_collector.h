@@ -1,0 +1,48 @@
+// Collects the states of a ClassStateFilter. A subclass renders the classes.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "filter/builtin/digest_index.h"
+#include "filter/builtin/partition.h"
+#include "filter/filter.h"
+
+namespace tgfs {
+
+struct ContentClass {
+  std::string_view content;
+  uint32_t member_count = 0;
+  std::string members;  // Folded names.
+  std::shared_ptr<const void> content_owner;
+};
+
+class ClassCollector : public Collector {
+ public:
+  explicit ClassCollector(const MemberTable& members) : members_(members), partition_(members) {}
+
+  Status add_state(std::string_view state) final;
+  std::span<ContentSlot> get_contents() final { return slots_; }
+  void reassign_holders(const RangeSet& excluded_nodes) final;
+  RangeSet find_members(ContentState state) override;
+
+ protected:
+  // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
+  // takes its content out of its slot, so that contents are freed while the output grows.
+  void take_classes(const std::function<void(ContentClass)>& visit);
+  // Label `n` of the partition is slot `n - 1`.
+  Partition& get_partition() { return partition_; }
+  const MemberTable& get_members() const { return members_; }
+
+ private:
+  const MemberTable& members_;
+  Partition partition_;
+  DigestIndex digest_index_;
+  std::vector<ContentSlot> slots_;
+  std::vector<uint32_t> first_indexes_;  // The lowest table index of each slot's members.
+};
+
+}  // namespace tgfs

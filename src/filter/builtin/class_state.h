@@ -1,0 +1,50 @@
+// The state of the filters that group members by equal content: a table of the distinct contents, then the
+// label of each member (label_codec.h). Label `n` is element `n - 1` of the table.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/common/codec.h"
+#include "filter/builtin/label_codec.h"
+#include "filter/filter.h"
+
+namespace tgfs {
+
+// A content, named by its digest or held inline.
+struct ClassEntry {
+  Digest digest;
+  const char* data = nullptr;  // Points to a member's content, or into a state that holds it inline.
+  uint32_t size = 0;
+  bool is_inline = false;
+
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
+};
+
+struct ClassState {
+  std::vector<ClassEntry> entries;
+  EncodedLabels labels;
+
+  void decode(ByteReader& reader);
+};
+
+// The distinct contents of one node's members, in the order of their first members.
+struct NodeClasses {
+  absl::InlinedVector<ClassEntry, 32> entries;
+  NodeLabels labels;
+};
+
+NodeClasses classify_members(std::span<const Result<Bytes>> members);
+
+// The node and relay parts of such a filter. A subclass supplies the collector.
+class ClassStateFilter : public Filter {
+ public:
+  Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
+                                  std::vector<RetainedContent>& retained) final;
+  Result<std::string> merge_states(std::span<const std::string_view> states) final;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,138 @@
+#include "filter/builtin/partition.h"
+
+#include <algorithm>
+
+namespace tgfs {
+namespace {
+
+using Run = Partition::Run;
+
+// With shorter runs on average, an array is cheaper.
+constexpr uint32_t kMinMeanRunLength = 32;
+
+RangeSet collect_nodes(const EncodedLabels& labels) {
+  RangeSet nodes;
+  uint64_t node_count = 0;
+  for (const NodeRange& range : labels.ranges) {
+    nodes.insert_range(range.first_node, range.get_nodes().end);
+    node_count += range.node_count;
+  }
+  if (nodes.size() != node_count) throw DecodeError("node ranges overlap");
+  return nodes;
+}
+
+template <typename Visitor>
+void decode_runs(const EncodedLabels& labels, const MemberTable& members, Visitor visit) {
+  LabelReader reader(labels);
+  for (const NodeRange& range : labels.ranges) {
+    const Range indexes = members.get_indexes(range.get_nodes());
+    if (indexes.end - indexes.begin != range.member_count) {
+      throw DecodeError("member count differs from the group's");
+    }
+    auto index = static_cast<uint32_t>(indexes.begin);
+    reader.read_labels(range.member_count, [&](uint32_t label, uint32_t count) {
+      visit(Run{index, count, label});
+      index += count;
+    });
+  }
+}
+
+auto make_run_writer(std::vector<Run>& runs) {
+  return [&runs](const Run& run) {
+    if (run.label != kNoLabel) runs.push_back(run);
+  };
+}
+
+template <typename Element>
+auto make_run_writer(std::vector<Element>& array) {
+  return [data = array.data()](const Run& run) {
+    std::fill_n(data + run.begin, run.count, static_cast<Element>(run.label - 1));
+  };
+}
+
+template <typename Visitor>
+void visit_runs(std::vector<Run>& runs, const Visitor& visit) {
+  std::ranges::sort(runs, {}, &Run::begin);
+  for (const Run& run : runs) visit(run);
+}
+
+template <typename Element, typename Visitor>
+void visit_runs(std::vector<Element>& array, const Visitor& visit) {
+  for (uint32_t begin = 0, end = 0; begin < array.size(); begin = end) {
+    while (end < array.size() && array[end] == array[begin]) ++end;
+    const auto label = static_cast<Element>(array[begin] + 1);
+    if (label != kNoLabel) visit(Run{begin, end - begin, label});
+  }
+}
+
+std::vector<std::string> fold_labels(std::vector<Run>& runs, const NameTable& names, uint32_t max_label) {
+  std::vector<LabelRun> sequence;
+  uint32_t end = 0;
+  visit_runs(runs, [&](const Run& run) {
+    if (run.begin > end) sequence.push_back({max_label, run.begin - end});
+    sequence.push_back({run.label - 1, run.count});
+    end = run.begin + run.count;
+  });
+  if (end < names.size()) sequence.push_back({max_label, names.size() - end});
+  return names.format_partition(sequence, max_label);
+}
+
+template <typename Element>
+std::vector<std::string> fold_labels(std::vector<Element>& array, const NameTable& names,
+                                     uint32_t max_label) {
+  return names.format_partition(array, max_label);
+}
+
+}  // namespace
+
+[[gnu::flatten]] std::vector<LabelSummary> Partition::summarize_labels(const EncodedLabels& labels) const {
+  if (!(collect_nodes(labels) & nodes_).empty()) throw DecodeError("states cover the same node");
+  std::vector<LabelSummary> summaries(size_t{labels.max_label} + 1);
+  decode_runs(labels, members_, [data = summaries.data()](const Run& run) {
+    LabelSummary& summary = data[run.label];
+    summary.member_count += run.count;
+    if (run.begin < summary.first_index) summary.first_index = run.begin;
+  });
+  return summaries;
+}
+
+template <typename Array>
+void Partition::convert_to_array() {
+  if (std::holds_alternative<Array>(storage_)) return;
+  Array array(members_.offsets.back(), static_cast<typename Array::value_type>(kNoLabel - 1));
+  for_each_run(make_run_writer(array));
+  storage_ = std::move(array);
+}
+
+[[gnu::flatten]] void Partition::add_labels(const EncodedLabels& labels,
+                                            std::span<const uint32_t> translation) {
+  nodes_ |= collect_nodes(labels);
+  max_label_ = std::max(max_label_, std::ranges::max(translation));
+  const Runs* runs = std::get_if<Runs>(&storage_);
+  if (runs == nullptr ||
+      runs->size() + labels.get_max_run_count() > members_.offsets.back() / kMinMeanRunLength) {
+    if (max_label_ <= UINT8_MAX) {
+      convert_to_array<NarrowArray>();
+    } else {
+      convert_to_array<WideArray>();
+    }
+  }
+  std::visit(
+      [&](auto& storage) {
+        decode_runs(labels, members_, [translation, write_run = make_run_writer(storage)](const Run& run) {
+          write_run(Run{run.begin, run.count, translation[run.label]});
+        });
+      },
+      storage_);
+}
+
+void Partition::for_each_run(const std::function<void(const Run&)>& visit) {
+  std::visit([&](auto& storage) { visit_runs(storage, visit); }, storage_);
+}
+
+std::vector<std::string> Partition::format_members() {
+  return std::visit([&](auto& storage) { return fold_labels(storage, members_.names, max_label_); },
+                    storage_);
+}
+
+}  // namespace tgfs

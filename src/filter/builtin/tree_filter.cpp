@@ -1,0 +1,134 @@
+// The filter `tree`: the classes of stacks, rendered as a call-prefix tree.
+
+#include "base/common/lines.h"
+#include "base/common/stack_formats.h"
+#include "base/common/text.h"
+#include "filter/builtin/builtin_filters.h"
+#include "filter/builtin/class_state.h"
+#include "filter/builtin/prefix_tree.h"
+#include "filter/output.h"
+#include "filter/transform.h"
+
+namespace tgfs {
+namespace {
+
+constexpr uint32_t kNone = PrefixNode::kNone;
+
+void render_json(Output& output, std::span<ContentClass> classes) {
+  output.append_json_array(build_prefix_tree(classes), [&](const PrefixNode& node) {
+    output.append(R"({"frame": )");
+    output.append_json_string(node.frame);
+    output.append(R"(, "parent": )");
+    output.append(node.parent == kNone ? "null" : fmt::format_int(node.parent).c_str());
+    output.append(R"(, "count": )");
+    output.append(fmt::format_int(node.member_count).c_str());
+    output.append(R"(, "members": ")");
+    if (node.class_index != kNone) output.append_owned(std::move(classes[node.class_index].members));
+    output.append("\"}");
+  });
+}
+
+// Indents only where the tree branches, so that deep stacks stay narrow.
+void render_text(Output& output, std::span<ContentClass> classes) {
+  std::string indentation;
+  for (std::vector<uint32_t> indentation_sizes; const PrefixNode& node : build_prefix_tree(classes)) {
+    indentation.resize(node.parent == kNone ? 0 : indentation_sizes[node.parent]);
+    output.append_formatted("{:>8}  {}", node.member_count, indentation);
+    if (!node.is_first_child || !node.is_last_child) {
+      output.append("+- ");
+      indentation += node.is_last_child ? "   " : "|  ";
+    }
+    indentation_sizes.push_back(static_cast<uint32_t>(indentation.size()));
+    output.append_escaped(node.frame);
+    output.append("\n");
+    if (node.class_index == kNone) continue;
+    output.append_formatted("{:>8}  {}  members: ", "", indentation);
+    output.append_owned(std::move(classes[node.class_index].members));
+    output.append("\n");
+  }
+}
+
+// Truncates `text` to `max_size`: Graphviz refuses very long strings and very wide nodes.
+std::string format_dot_label(std::string_view text, size_t max_size) {
+  return escape_dot_label(escape_control_characters(text.substr(0, max_size))) +
+         (text.size() > max_size ? "..." : "");
+}
+
+void render_dot(Output& output, std::span<const ContentClass> classes) {
+  constexpr size_t kMaxFrameBytes = 1024;
+  constexpr size_t kMaxMembersBytes = 64;
+  output.append("digraph stacks {\n  node [shape=box];\n");
+  for (size_t index = 0; const PrefixNode& node : build_prefix_tree(classes)) {
+    output.append_formatted("  n{} [label=\"", index);
+    output.append_owned(format_dot_label(node.frame, kMaxFrameBytes));
+    if (node.class_index != kNone) {
+      const ContentClass& entry = classes[node.class_index];
+      output.append_formatted("\\n{}: {}", format_member_count(entry.member_count),
+                              format_dot_label(entry.members, kMaxMembersBytes));
+    }
+    output.append("\"];\n");
+    if (node.parent != kNone) {
+      output.append_formatted("  n{} -> n{} [label=\"{}\"];\n", node.parent, index, node.member_count);
+    }
+    ++index;
+  }
+  output.append("}\n");
+}
+
+void render_folded(Output& output, std::span<const ContentClass> classes) {
+  for (const ContentClass& entry : classes) {
+    for (std::string_view lines = entry.content; !lines.empty();) {
+      output.append_owned(escape_folded_frame(escape_control_characters(take_line(lines))));
+      output.append(lines.empty() ? " " : ";");
+    }
+    output.append_formatted("{}\n", entry.member_count);
+  }
+}
+
+class TreeCollector final : public ClassCollector {
+ public:
+  using ClassCollector::ClassCollector;
+
+  Result<Chunks> render(Format format) override {
+    std::vector<ContentClass> classes;
+    take_classes([&classes](ContentClass entry) { classes.push_back(std::move(entry)); });
+    Output output;
+    switch (format) {
+      case Format::kText:
+        render_text(output, classes);
+        break;
+      case Format::kJson:
+        render_json(output, classes);
+        break;
+      case Format::kDot:
+        render_dot(output, classes);
+        break;
+      case Format::kFolded:
+        render_folded(output, classes);
+        break;
+    }
+    return output.take_chunks();
+  }
+};
+
+class TreeFilter final : public ClassStateFilter {
+ public:
+  std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t /*max_bytes*/) override {
+    return std::make_unique<TreeCollector>(members);
+  }
+
+  bool supports_format(Format /*format*/) const override { return true; }
+};
+
+// Makes equal frame sequences equal contents. An empty content becomes one empty frame.
+void terminate_last_line(Result<Bytes>& member) {
+  if (!member->view.ends_with('\n')) member = make_bytes(std::string(member->view) + '\n');
+}
+
+}  // namespace
+
+std::shared_ptr<Filter> create_tree_filter(FilterOptions& /*options*/) {
+  return prepend_transform(terminate_last_line, std::make_shared<TreeFilter>());
+}
+
+}  // namespace tgfs

@@ -1,0 +1,139 @@
+#include "filter/plugin/plugin_filter.h"
+
+#include <nlohmann/json.hpp>
+
+#include "filter/builtin/class_state.h"
+#include "filter/output.h"
+
+namespace tgfs {
+namespace {
+
+class PluginFilter final : public Filter {
+ public:
+  PluginFilter(std::shared_ptr<PluginHost> host, FilterSpec spec)
+      : host_(std::move(host)), spec_(std::move(spec)) {}
+
+  Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
+                                  std::vector<RetainedContent>& /*retained*/) override {
+    // A digest costs less than the copies of an equal content.
+    const NodeClasses classes = classify_members(members);
+    PluginMapRequest request{node, {}, {classes.labels.begin(), classes.labels.end()}};
+    for (const ClassEntry& entry : classes.entries) request.contents.emplace_back(entry.data, entry.size);
+    auto reply = send_request(std::move(request));
+    if (!reply) return forward_error(reply);
+    for (const auto& [index, error] : reply->member_errors) {
+      if (index < members.size()) members[index] = add_plugin_name(error);
+    }
+    return std::move(reply->output);
+  }
+
+  Result<std::string> merge_states(std::span<const std::string_view> states) override {
+    if (states.size() == 1) return std::string(states[0]);
+    auto reply = send_request(PluginMergeRequest{{states.begin(), states.end()}});
+    if (!reply) return forward_error(reply);
+    return std::move(reply->output);
+  }
+
+  std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override;
+
+  Result<PluginReply> send_request(PluginRequest::Body body) {
+    auto reply = host_->send_request({spec_, std::move(body)});
+    if (!reply) return add_plugin_name(reply.error());
+    return reply;
+  }
+
+  tl::unexpected<Error> add_plugin_name(const Error& error) const {
+    return make_error(error.code, "plug-in '{}': {}", spec_.name, error.message);
+  }
+
+ private:
+  std::shared_ptr<PluginHost> host_;
+  FilterSpec spec_;
+};
+
+// Returns the rendered output of `reply` with the names of its member lists.
+Result<std::string> insert_member_names(const PluginReply& reply, const MemberTable& members) {
+  std::string text;
+  size_t offset = 0;
+  for (PluginMemberList list : reply.member_lists) {
+    if (list.offset < offset || list.offset > reply.output.size())
+      return make_error(EBADMSG, "malformed reply");
+    std::ranges::sort(list.members);
+    RangeSet indexes;
+    for (const MemberId member : list.members) {
+      if (!members.contains(member))
+        return make_error(EBADMSG, "write_members got a value that is no member");
+      indexes.insert(members.get_index(member));
+    }
+    text.append(reply.output, offset, list.offset - offset) += members.names.format_names(indexes);
+    offset = list.offset;
+  }
+  return text.append(reply.output, offset);
+}
+
+class PluginCollector final : public Collector {
+ public:
+  PluginCollector(PluginFilter& filter, const MemberTable& members, uint64_t max_bytes)
+      : filter_(filter), members_(members), max_bytes_(max_bytes) {}
+
+  Status add_state(std::string_view state) override {
+    if (state_.empty() || state.empty()) {
+      state_ += state;
+      return {};
+    }
+    // A merge that hangs costs the front end one timeout a read, not one for each state.
+    if (timeout_error_) return tl::unexpected(*timeout_error_);
+    auto merged = filter_.merge_states(std::array<std::string_view, 2>{state_, state});
+    if (!merged && merged.error().code == ETIMEDOUT) timeout_error_ = merged.error();
+    return merged.map([this](std::string& result) { state_ = std::move(result); });
+  }
+
+  Result<Chunks> render(Format format) override {
+    const auto reply = filter_.send_request(PluginRenderRequest{state_, format});
+    if (!reply) return forward_error(reply);
+    auto chunks = format_result(*reply, format);
+    if (!chunks) return filter_.add_plugin_name(chunks.error());
+    return chunks;
+  }
+
+ private:
+  Result<Chunks> format_result(const PluginReply& reply, Format format) const {
+    if (reply.output.size() > max_bytes_) {
+      return make_error(EMSGSIZE, "render wrote {} bytes, more than max_bytes={}", reply.output.size(),
+                        max_bytes_);
+    }
+    auto text = insert_member_names(reply, members_);
+    if (!text) return forward_error(text);
+    if (format == Format::kJson) {
+      // The parser takes a NUL as the end of its input.
+      if (text->find('\0') != std::string::npos || !nlohmann::json::accept(*text)) {
+        return make_error(EBADMSG, "render did not write one JSON value");
+      }
+      return Chunks{make_bytes(std::move(*text))};
+    }
+    Output output;
+    output.append_indented_lines(*text);
+    return output.take_chunks();
+  }
+
+  PluginFilter& filter_;
+  const MemberTable& members_;
+  uint64_t max_bytes_;
+  std::string state_;
+  std::optional<Error> timeout_error_;
+};
+
+std::unique_ptr<Collector> PluginFilter::create_collector(const MemberTable& members, uint64_t max_bytes) {
+  return std::make_unique<PluginCollector>(*this, members, max_bytes);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec) {
+  auto filter = std::make_shared<PluginFilter>(std::move(host), std::move(spec));
+  const auto reply = filter->send_request(PluginCheckRequest{});
+  if (!reply) return make_error(EINVAL, "{}", reply.error().message);
+  return filter;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,80 @@
+// The messages between a daemon and the child process that runs a plug-in for it. Each request gets one
+// reply.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "base/common/codec.h"
+#include "base/selectors/options.h"
+#include "base/sets/member_table.h"
+
+namespace tgfs {
+
+// The plug-in process ends with SIGALRM if one request takes longer. The daemon's event loop waits for the
+// reply, so this must stay below Timing::suspect_timeout.
+inline constexpr std::chrono::seconds kPluginTimeout{1};
+inline constexpr size_t kMaxPluginResultBytes = size_t{16} << 20;
+
+struct PluginCheckRequest {};
+
+struct PluginMapRequest {
+  NodeId node = 0;
+  std::vector<std::string_view> contents;  // Distinct.
+  std::vector<uint32_t> labels;            // For each member, 1 + the index of its content, or kNoLabel.
+
+  TGFS_FIELDS(node, contents, labels)
+};
+
+struct PluginMergeRequest {
+  std::vector<std::string_view> states;
+
+  TGFS_FIELDS(states)
+};
+
+struct PluginRenderRequest {
+  std::string_view state;
+  Format format = Format::kText;
+
+  TGFS_FIELDS(state, format)
+};
+
+struct PluginRequest {
+  using Body = std::variant<PluginCheckRequest, PluginMapRequest, PluginMergeRequest, PluginRenderRequest>;
+
+  FilterSpec spec;
+  Body body;
+
+  TGFS_FIELDS(spec, body)
+};
+
+// Members whose folded names belong at `offset` in a rendered result.
+struct PluginMemberList {
+  uint64_t offset = 0;
+  std::vector<MemberId> members;
+
+  TGFS_FIELDS(offset, members)
+};
+
+struct PluginReply {
+  std::optional<Error> error;  // Of the whole request.
+  std::string output;          // A state or a rendered result.
+  std::vector<std::pair<uint32_t, Error>> member_errors;
+  std::vector<PluginMemberList> member_lists;
+
+  TGFS_FIELDS(error, output, member_errors, member_lists)
+};
+
+// Blocking transfers on a stream socket. They return EAGAIN after the socket's timeout, and EPIPE or
+// ECONNRESET if the peer has closed it.
+Status send_plugin_message(int socket, std::string_view message);
+// The returned message points into `buffer`.
+Result<std::string_view> receive_plugin_message(int socket, std::string& buffer, size_t max_size);
+
+}  // namespace tgfs

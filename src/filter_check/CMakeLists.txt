@@ -1,1 +1,0 @@
-tgfs_add_module(filter_check tgfs_filter tgfs_command)

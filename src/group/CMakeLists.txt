@@ -1,1 +1,0 @@
-tgfs_add_module(group tgfs_overlay tgfs_path)

@@ -1,2 +1,0 @@
-tgfs_add_module(launch tgfs_client tgfs_command tgfs_daemon_options tgfs_files tgfs_process
-                absl::flat_hash_set static::re2)

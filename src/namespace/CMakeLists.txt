@@ -1,1 +1,0 @@
-tgfs_add_module(namespace tgfs_overlay tgfs_path absl::strings)

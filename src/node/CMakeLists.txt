@@ -1,1 +1,0 @@
-tgfs_add_module(node tgfs_overlay tgfs_tree tgfs_path)

@@ -1,1 +1,0 @@
-tgfs_add_module(path tgfs_sets)

@@ -1,1 +1,0 @@
-tgfs_add_module(process tgfs_tree tgfs_unwind)

@@ -1,0 +1,1 @@
+tgfs_add_module(front_end tgfs_overlay tgfs_selectors)

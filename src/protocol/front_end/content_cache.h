@@ -1,0 +1,26 @@
+// The front end's cache of recently fetched contents. Losing an entry costs only another fetch.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+
+#include "base/common/bytes.h"
+#include "base/common/digest.h"
+
+namespace tgfs {
+
+// Two generations: when the newer one is full, the older one is dropped.
+class ContentCache {
+ public:
+  std::optional<Bytes> find_content(const Digest& digest);
+  void add_content(const Digest& digest, Bytes bytes);
+
+ private:
+  using Generation = std::unordered_map<Digest, Bytes, DigestHash>;
+
+  Generation newer_;
+  Generation older_;
+  size_t newer_byte_count_ = 0;
+};
+
+}  // namespace tgfs

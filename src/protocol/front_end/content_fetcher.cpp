@@ -1,0 +1,192 @@
+#include "protocol/front_end/content_fetcher.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tgfs {
+namespace {
+
+// A read has at most kBatchBytes * kWindowBatchCount bytes in transit, which bounds each relay's memory and
+// the time that a heartbeat or another read waits behind it.
+constexpr uint32_t kBatchBytes = 1 << 20;
+constexpr ptrdiff_t kWindowBatchCount = 8;
+constexpr uint32_t kPartOverheadBytes = 32;
+// The contents of later slots would only evict these from the cache. They bypass it, and so can share the
+// buffer of their reply instead of having an allocation each.
+constexpr uint32_t kMaxCachedSlotCount = 1 << 16;
+
+uint32_t get_part_length(const ContentSlot& slot, uint32_t offset) {
+  return std::min(kBatchBytes, slot.size - offset);
+}
+
+}  // namespace
+
+ContentFetcher::ContentFetcher(Coordinator& coordinator, ContentCache& cache, Collector& collector,
+                               const Parameters& parameters, std::function<void()> on_progress)
+    : coordinator_(coordinator),
+      cache_(cache),
+      collector_(collector),
+      parameters_(parameters),
+      on_progress_(std::move(on_progress)) {}
+
+void ContentFetcher::fetch_new_contents(bool may_omit) {
+  retry_parts(std::exchange(unassigned_parts_, {}));
+  if (has_overflow_ && !may_omit) return;
+  const std::span<ContentSlot> slots = collector_.get_contents();
+  std::vector<uint32_t> indexes(slots.size() - decided_slot_count_);
+  std::iota(indexes.begin(), indexes.end(), decided_slot_count_);
+  uint64_t byte_count = admitted_byte_count_;
+  for (const uint32_t index : indexes) byte_count += slots[index].size;
+  has_overflow_ = byte_count > parameters_.max_bytes;
+  if (has_overflow_) {
+    if (!may_omit) return;
+    std::ranges::stable_sort(indexes, std::greater(),
+                             [slots](uint32_t index) { return slots[index].member_count; });
+  }
+  decided_slot_count_ = static_cast<uint32_t>(slots.size());
+  for (const uint32_t index : indexes) admit_content(index);
+  send_batches();
+}
+
+void ContentFetcher::admit_content(uint32_t slot_index) {
+  ContentSlot& slot = collector_.get_contents()[slot_index];
+  if (slot.size > parameters_.max_bytes - admitted_byte_count_) {
+    slot.state = ContentState::kOmitted;
+    return;
+  }
+  admitted_byte_count_ += slot.size;
+  if (slot.state != ContentState::kMissing) return;
+  const auto cached = slot_index < kMaxCachedSlotCount ? cache_.find_content(slot.digest) : std::nullopt;
+  if (cached || slot.size == 0) {
+    slot.bytes = cached.value_or(Bytes{});
+    slot.state = ContentState::kAvailable;
+    return;
+  }
+  ++missing_content_count_;
+  for (uint32_t offset = 0; offset < slot.size; offset += get_part_length(slot, offset)) {
+    queue_.push_back({slot.holder, slot_index, offset});
+  }
+}
+
+bool ContentFetcher::is_needed(const Part& part) const {
+  if (collector_.get_contents()[part.slot_index].state != ContentState::kMissing) return false;
+  const auto position = downloads_.find(part.slot_index);
+  return position == downloads_.end() || !position->second.received.contains(part.offset);
+}
+
+void ContentFetcher::send_batches() {
+  const auto is_in_window = [](const auto& entry) { return !entry.second.is_hedged; };
+  while (!queue_.empty() && std::ranges::count_if(batches_, is_in_window) < kWindowBatchCount) {
+    std::vector<Part> parts;
+    for (uint32_t byte_count = 0; !queue_.empty() && byte_count < kBatchBytes; queue_.pop_front()) {
+      Part part = queue_.front();
+      if (!is_needed(part)) continue;
+      const ContentSlot& slot = collector_.get_contents()[part.slot_index];
+      if (slot.holder != kNoNode) part.node = slot.holder;
+      byte_count += get_part_length(slot, part.offset) + kPartOverheadBytes;
+      parts.push_back(part);
+    }
+    if (!parts.empty()) send_batch(std::move(parts));
+  }
+}
+
+void ContentFetcher::send_batch(std::vector<Part> parts) {
+  const uint64_t id = next_batch_id_++;
+  Exchange exchange{.operation_number = parameters_.operation_number,
+                    .body = FetchOperation{},
+                    .deadlines = parameters_.deadlines};
+  exchange.deadlines.node = exchange.deadlines.end;
+  std::ranges::stable_sort(parts, {}, &Part::node);
+  for (const Part& part : parts) {
+    if (exchange.arguments.empty() || exchange.arguments.back().first != part.node) {
+      exchange.arguments.emplace_back(part.node, "");
+      exchange.targets.insert(part.node);
+    }
+    const ContentSlot& slot = collector_.get_contents()[part.slot_index];
+    ByteWriter(exchange.arguments.back().second)
+        .write(ContentRequest{part.slot_index, part.offset, get_part_length(slot, part.offset), slot.digest});
+  }
+  exchange.on_state = std::bind_front(&ContentFetcher::store_parts, this);
+  exchange.on_done = [this, id](const Coverage& /*coverage*/) {
+    Batch batch = std::move(batches_.extract(id).mapped());
+    coordinator_.cancel_timer(batch.hedge_timer);
+    retry_parts(std::move(batch.parts));
+    report_progress();
+  };
+  const auto hedge_batch = [this, id] {
+    batches_.at(id).is_hedged = true;
+    retry_parts(std::exchange(batches_.at(id).parts, {}));
+  };
+  const Duration hedge_delay =
+      std::min(coordinator_.get_timing().hedge_delay, parameters_.deadlines.timeout / 4);
+  batches_[id] = {coordinator_.start_exchange(std::move(exchange)),
+                  coordinator_.start_timer(coordinator_.get_time() + hedge_delay, hedge_batch),
+                  std::move(parts)};
+}
+
+Status ContentFetcher::store_parts(std::string_view state) {
+  const Bytes reply = make_bytes(std::string(state));
+  Status status = catch_decode_error([&]() -> Status {
+    for (ByteReader reader(reply.view); reader.get_remaining_size() > 0;) {
+      ContentPart part;
+      reader.read(part);
+      store_part(part, reply.owner);
+    }
+    return {};
+  });
+  report_progress();
+  return status;
+}
+
+void ContentFetcher::store_part(const ContentPart& part, const std::shared_ptr<const void>& owner) {
+  if (part.slot_index >= decided_slot_count_) throw DecodeError("part of a content that was not requested");
+  ContentSlot& slot = collector_.get_contents()[part.slot_index];
+  if (slot.state != ContentState::kMissing) return;
+  if (part.offset + part.bytes.size() > slot.size) throw DecodeError("part exceeds its content");
+  const bool should_cache = part.slot_index < kMaxCachedSlotCount;
+  auto content = !should_cache && part.bytes.size() == slot.size ? Bytes{part.bytes, owner}
+                                                                 : assemble_content(part, slot.size);
+  if (!content) return;
+  slot.bytes = std::move(*content);
+  slot.state = ContentState::kAvailable;
+  --missing_content_count_;
+  if (should_cache) cache_.add_content(slot.digest, slot.bytes);
+}
+
+std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, uint32_t content_size) {
+  if (part.bytes.size() == content_size) return make_bytes(std::string(part.bytes));
+  Download& download = downloads_[part.slot_index];
+  download.bytes.resize(content_size);
+  std::ranges::copy(part.bytes, download.bytes.begin() + part.offset);
+  download.received.insert_range(part.offset, part.offset + part.bytes.size());
+  if (download.received.size() < content_size) return std::nullopt;
+  return make_bytes(std::move(downloads_.extract(part.slot_index).mapped().bytes));
+}
+
+void ContentFetcher::retry_parts(std::vector<Part> parts) {
+  std::erase_if(parts, [this](const Part& part) { return !is_needed(part); });
+  for (const Part& part : parts) excluded_nodes_.insert(part.node);
+  if (!parts.empty())
+    collector_.reassign_holders(excluded_nodes_ | coordinator_.get_roster().get_failed_daemons());
+  for (const Part& part : parts) {
+    const NodeId holder = collector_.get_contents()[part.slot_index].holder;
+    if (holder == kNoNode) {
+      unassigned_parts_.push_back(part);
+      continue;
+    }
+    queue_.push_front({holder, part.slot_index, part.offset});
+  }
+  send_batches();
+}
+
+// Calls a copy, because the call may destroy `on_progress_`.
+void ContentFetcher::report_progress() { std::invoke(std::function(on_progress_)); }
+
+void ContentFetcher::cancel_batches() {
+  for (const auto& [id, batch] : std::exchange(batches_, {})) {
+    coordinator_.cancel_exchange(batch.exchange);
+    coordinator_.cancel_timer(batch.hedge_timer);
+  }
+}
+
+}  // namespace tgfs

@@ -1,0 +1,89 @@
+// Fetches the contents that a read's states name by digest, within `max_bytes` and a window of bytes in
+// transit.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "filter/filter.h"
+#include "protocol/front_end/content_cache.h"
+#include "protocol/overlay/coordinator.h"
+
+namespace tgfs {
+
+class ContentFetcher {
+ public:
+  struct Parameters {
+    uint64_t operation_number = 0;
+    Deadlines deadlines;
+    uint64_t max_bytes = 0;
+  };
+
+  // `on_progress` runs after each batch, and may destroy the fetcher.
+  ContentFetcher(Coordinator& coordinator, ContentCache& cache, Collector& collector,
+                 const Parameters& parameters, std::function<void()> on_progress);
+  ContentFetcher(const ContentFetcher&) = delete;
+  ContentFetcher& operator=(const ContentFetcher&) = delete;
+
+  // Starts to fetch the collector's new contents. If they exceed `max_bytes`, then with `may_omit` those with
+  // the fewest members are omitted, and without it all wait for a later call.
+  void fetch_new_contents(bool may_omit);
+  // Returns whether every content has arrived or has no holder left.
+  bool is_idle() const { return missing_content_count_ == 0 || batches_.empty(); }
+  // Must precede destruction while the coordinator lives.
+  void cancel_batches();
+
+ private:
+  // A content of several parts, of which some have arrived.
+  struct Download {
+    std::string bytes;
+    RangeSet received;
+  };
+
+  struct Part {
+    NodeId node = kNoNode;  // The holder to ask, or that was asked.
+    uint32_t slot_index = 0;
+    uint32_t offset = 0;
+  };
+
+  struct Batch {
+    GatherId exchange = 0;
+    Coordinator::TimerId hedge_timer;
+    std::vector<Part> parts;
+    bool is_hedged = false;
+  };
+
+  void admit_content(uint32_t slot_index);
+  bool is_needed(const Part& part) const;
+  void send_batches();
+  void send_batch(std::vector<Part> parts);
+  Status store_parts(std::string_view state);
+  // `owner` keeps `part.bytes` valid.
+  void store_part(const ContentPart& part, const std::shared_ptr<const void>& owner);
+  // Returns the whole content if `part` completes it.
+  std::optional<Bytes> assemble_content(const ContentPart& part, uint32_t content_size);
+  // Asks other holders for those of `parts` that have not arrived.
+  void retry_parts(std::vector<Part> parts);
+  void report_progress();
+
+  Coordinator& coordinator_;
+  ContentCache& cache_;
+  Collector& collector_;
+  Parameters parameters_;
+  std::function<void()> on_progress_;
+  uint64_t admitted_byte_count_ = 0;
+  uint32_t decided_slot_count_ = 0;
+  uint32_t missing_content_count_ = 0;  // Of those admitted.
+  bool has_overflow_ = false;
+  std::unordered_map<uint32_t, Download> downloads_;  // By slot index.
+  std::deque<Part> queue_;
+  std::vector<Part> unassigned_parts_;  // A later state may name another holder for these.
+  std::map<uint64_t, Batch> batches_;
+  uint64_t next_batch_id_ = 0;
+  RangeSet excluded_nodes_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,84 @@
+// The front end's operations on the distributed part of the namespace: `nodes/`, `jobs/` and `views/`.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/common/daemon_info.h"
+#include "base/common/file_types.h"
+#include "base/selectors/path.h"
+#include "filter/filter.h"
+
+namespace tgfs {
+
+using GroupHandle = uint64_t;
+
+template <typename Value>
+using Callback = std::function<void(Result<Value>)>;
+
+// The rendered result of a read, or the report of a write.
+struct Report {
+  uint64_t operation = 0;
+  bool is_complete = false;           // Every member is `ok` and nothing is missing.
+  std::optional<Error> member_error;  // The first member's error, if any member is not `ok`.
+  Chunks chunks;
+};
+
+struct FileStatus {
+  Attributes attributes;
+  std::optional<uint64_t> size;  // Only for one real file.
+};
+
+struct Listing {
+  std::vector<DirectoryEntry> entries;  // Real names: a leading `@` is not escaped.
+  std::string missing_nodes;            // The folded names of the nodes that did not answer.
+};
+
+// Single-threaded. Each callback runs exactly once, within the path's `timeout`, possibly before the call
+// returns. A callback may call the service.
+class GroupService {
+ public:
+  virtual ~GroupService() = default;
+
+  // For a path with selectors, returns the attributes of any one match. Bad options give EINVAL.
+  virtual void stat_path(const Path& path, Callback<FileStatus> on_done) = 0;
+  // For a path with selectors, returns the union over all matches.
+  virtual void list_directory(const Path& path, Callback<Listing> on_done) = 0;
+
+  // Fixes a membership. A path without a selector gives a group of one member.
+  virtual void open_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) = 0;
+  // Opens files of the members of `parent`, which was opened with OpenMode::kDirectory. The first component
+  // of `path` selects members by name, and the others are literal. The new handle shares the membership and
+  // the order of operations of `parent`, and stays valid after `parent` is closed.
+  virtual Result<GroupHandle> open_subgroup(GroupHandle parent, const Path& path) = 0;
+  // Operations already issued still run.
+  virtual void close_group(GroupHandle handle) = 0;
+  // Returns the folded names of the members.
+  virtual std::string format_members(GroupHandle handle) = 0;
+
+  virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
+  // Returns the unfiltered bytes of a group's only member, or that member's error.
+  virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<Bytes> on_done) = 0;
+  // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
+  virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;
+};
+
+// Administration of the session. Single-threaded, with callbacks as in GroupService.
+class SessionService {
+ public:
+  virtual ~SessionService() = default;
+
+  // Returns the front end, then every daemon of the roster.
+  virtual std::vector<DaemonStatus> get_topology() = 0;
+  virtual Counters get_counters() = 0;
+  // Takes daemons off the roster. Refuses the whole set if a name is unknown or a daemon is up.
+  virtual Status remove_daemons(const NameSet& names) = 0;
+  // Ends every reachable relay and node server, and returns the folded names of the nodes that did not
+  // confirm. The caller then ends the front end with Environment::request_exit.
+  virtual void shut_down(bool should_resume, Callback<std::string> on_done) = 0;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,27 @@
+// Fixes a group's membership in one trip through the tree, and applies the quorum.
+#pragma once
+
+#include "protocol/front_end/group_service.h"
+#include "protocol/front_end/membership.h"
+#include "protocol/overlay/coordinator.h"
+
+namespace tgfs {
+
+struct OpenedGroup {
+  uint64_t id = 0;  // The receiver passes it to Coordinator::remove_group when the group is closed.
+  Membership membership;
+};
+
+// What a percentage quorum is measured on: a job's ranks, or else the nodes.
+struct Share {
+  uint64_t reached_count = 0;
+  uint64_t missing_count = 0;
+  std::string_view unit;
+};
+
+// Returns EHOSTUNREACH if `quorum` is not met.
+Status check_quorum(const Quorum& quorum, uint64_t member_count, const Share& share);
+
+void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callback<OpenedGroup> on_done);
+
+}  // namespace tgfs

@@ -1,0 +1,41 @@
+#include "protocol/front_end/operation_queue.h"
+
+namespace tgfs {
+
+void OperationQueues::release_group(uint64_t group) {
+  if (--queues_.at(group).reference_count > 0) return;
+  queues_.erase(group);
+  coordinator_.remove_group(group);
+}
+
+void OperationQueues::enqueue_operation(uint64_t group, TimePoint deadline, Starter start) {
+  Queue& queue = queues_.at(group);
+  const auto position = queue.waiting.insert(queue.waiting.end(), {std::move(start)});
+  position->deadline_timer = coordinator_.start_timer(
+      deadline, [this, &queue, position] { take_operation(queue, position)([] {}); });
+  ++waiting_count_;
+  start_next(group);
+}
+
+void OperationQueues::start_next(uint64_t group) {
+  Queue& queue = queues_.at(group);
+  if (queue.is_running || queue.waiting.empty()) return;
+  queue.is_running = true;
+  retain_group(group);
+  take_operation(queue, queue.waiting.begin())([this, group] {
+    queues_.at(group).is_running = false;
+    start_next(group);
+    release_group(group);
+  });
+}
+
+OperationQueues::Starter OperationQueues::take_operation(Queue& queue,
+                                                         std::list<WaitingOperation>::iterator position) {
+  Starter start = std::move(position->start);
+  coordinator_.cancel_timer(position->deadline_timer);
+  queue.waiting.erase(position);
+  --waiting_count_;
+  return start;
+}
+
+}  // namespace tgfs

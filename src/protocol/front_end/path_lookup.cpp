@@ -1,0 +1,183 @@
+#include "protocol/front_end/path_lookup.h"
+
+#include <algorithm>
+
+#include "protocol/front_end/selector_split.h"
+#include "protocol/front_end/targets.h"
+#include "protocol/overlay/layout.h"
+#include "protocol/overlay/merge.h"
+
+namespace tgfs {
+namespace {
+
+constexpr size_t kMaxHintCount = 1024;
+constexpr Duration kHintTimeout = std::chrono::milliseconds(100);
+
+bool has_directory(std::span<const ListingEntry> entries) {
+  return std::ranges::any_of(
+      entries, [](const ListingEntry& entry) { return entry.attributes.type == FileType::kDirectory; });
+}
+
+// A file of a merged tree is a directory if another node has it too.
+bool is_conclusive(const Path& path, std::span<const ListingEntry> entries) {
+  return path.get_selector_count() > 0 || has_directory(entries);
+}
+
+FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entries) {
+  if (has_directory(entries))
+    return {entries.size() == 1 ? entries.front().attributes : kDirectoryAttributes};
+  if (path.get_selector_count() > 0)
+    return {std::ranges::max(entries, {}, &ListingEntry::attributes).attributes};
+  if (entries.size() > 1 || entries.front().node_count > 1) return {kDirectoryAttributes};
+  return {entries.front().attributes, entries.front().size};
+}
+
+// Returns whether `path` is a directory that the roster alone decides.
+bool is_roster_directory(const Path& path, const RangeSet& targets) {
+  const size_t depth = path.components.size();
+  if (!is_merged_path(path)) return depth == 1 || (depth == 2 && !targets.empty());
+  return depth == 0 || (depth == 1 && (has_literal_component(path, 0, kJobsDirectory) ||
+                                       has_literal_component(path, 0, kViewsDirectory)));
+}
+
+std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<ListingEntry> entries) {
+  std::ranges::stable_sort(
+      entries, {}, [](const ListingEntry& entry) { return std::tie(entry.names.prefix, entry.names.first); });
+  std::vector<NameRun> runs;
+  std::ranges::transform(entries, std::back_inserter(runs), &ListingEntry::names);
+  const RangeSet duplicates = NameTable(std::move(runs)).find_duplicates();
+  const bool can_conflict = path.get_selector_count() == 0;
+
+  std::vector<DirectoryEntry> listing;
+  std::unordered_map<std::string, size_t> duplicate_indexes;
+  uint64_t index = 0;
+  for (const ListingEntry& entry : entries) {
+    const Attributes attributes =
+        can_conflict && entry.node_count > 1 ? kDirectoryAttributes : entry.attributes;
+    for (uint32_t offset = 0; offset < entry.names.count; ++offset) {
+      std::string name = get_name(entry.names, offset);
+      if (duplicates.contains(index++) && !duplicate_indexes.try_emplace(name, listing.size()).second) {
+        if (can_conflict || attributes.type == FileType::kDirectory)
+          listing[duplicate_indexes[name]].attributes = kDirectoryAttributes;
+        continue;
+      }
+      listing.push_back({std::move(name), attributes});
+    }
+  }
+  return listing;
+}
+
+}  // namespace
+
+struct PathLookup::Query {
+  Path path;
+  RangeSet targets;
+  Callback<Answer> on_done;
+  uint64_t number = 0;
+  GatherId exchange = 0;
+  std::vector<std::string> states;
+  Coordinator::TimerId conflict_timer;
+
+  Result<std::vector<ListingEntry>> merge_states() const {
+    return merge_listings(std::vector<std::string_view>(states.begin(), states.end()));
+  }
+
+  Result<Answer> build_answer(const Roster& roster, const Coverage& coverage) const {
+    RangeSet missing_nodes = targets - coverage.covered;
+    for (const Failure& failure : coverage.failures) missing_nodes |= failure.nodes & targets;
+    if (!states.empty()) {
+      return merge_states().map([&](std::vector<ListingEntry>&& entries) {
+        return Answer{std::move(entries), missing_nodes};
+      });
+    }
+    if (!coverage.failures.empty()) return tl::unexpected(coverage.failures.front().error);
+    if (missing_nodes.empty()) return make_error(ENOENT, "nothing matches '{}'", format_components(path));
+    return make_error(coverage.covered.empty() ? EHOSTUNREACH : ENOENT,
+                      "nothing matches '{}' on the nodes that answered; missing nodes: {}",
+                      format_components(path), roster.format_names(missing_nodes));
+  }
+};
+
+void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& targets,
+                             const Deadlines& deadlines, Callback<Answer> on_done) {
+  const auto query =
+      std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation()});
+  const auto finish_query = [this, query](const Coverage& coverage) {
+    coordinator_.cancel_exchange(query->exchange);
+    coordinator_.cancel_timer(query->conflict_timer);
+    coordinator_.end_operation(query->number);
+    query->on_done(query->build_answer(coordinator_.get_roster(), coverage));
+  };
+  auto add_state = [this, query, is_listing, deadlines, finish_query](std::string_view state) -> Status {
+    if (is_listing) {
+      query->states.emplace_back(state);
+      return {};
+    }
+    const auto entries = decode_value<std::vector<ListingEntry>>(state);
+    if (!entries || entries->empty()) return make_error(EBADMSG, "malformed answer to a stat");
+    query->states.emplace_back(state);
+    if (is_conclusive(query->path, *entries)) {
+      finish_query({});
+    } else if (query->states.size() == 1) {
+      // A hung node that might have the file too must leave time for the open that follows a stat.
+      query->conflict_timer = coordinator_.start_timer(coordinator_.get_time() + deadlines.timeout / 4,
+                                                       [finish_query] { finish_query({}); });
+    }
+    return {};
+  };
+  query->exchange = coordinator_.start_exchange(
+      {.operation_number = query->number,
+       .body = LookupOperation{format_components(widen_node_selector(path)), is_listing},
+       .targets = targets,
+       .deadlines = deadlines,
+       .on_state = std::move(add_state),
+       .on_done = finish_query});
+}
+
+void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
+  const Roster& roster = coordinator_.get_roster();
+  const RangeSet targets = select_targets(roster, path);
+  if (is_roster_directory(path, targets)) return on_done(FileStatus{kDirectoryAttributes});
+  const std::string key = format_components(path);
+  const Callback<Answer> report_status = [this, path, key,
+                                          on_done = std::move(on_done)](const Result<Answer>& answer) {
+    if (!answer) return on_done(forward_error(answer));
+    if (hints_.size() >= kMaxHintCount) hints_.clear();
+    hints_[key] = answer->entries.front().node;
+    on_done(combine_statuses(path, answer->entries));
+  };
+  const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
+  const RangeSet live_targets = targets - roster.get_failed_daemons();
+  if (live_targets.size() <= 1) return query_nodes(path, false, targets, deadlines, report_status);
+
+  const auto hint = hints_.find(key);
+  const uint64_t first_node =
+      hint != hints_.end() && live_targets.contains(hint->second) ? hint->second : live_targets.front();
+  query_nodes(path, false, RangeSet::from_value(first_node),
+              coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)),
+              [this, path, targets, deadlines, report_status](Result<Answer> answer) {
+                if (answer && is_conclusive(path, answer->entries)) return report_status(std::move(answer));
+                query_nodes(path, false, targets, deadlines, report_status);
+              });
+}
+
+void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
+  const Roster& roster = coordinator_.get_roster();
+  Listing listing;
+  if (path.components.size() == 1 && !is_merged_path(path)) {
+    roster.get_nodes().for_each([&](uint64_t node) {
+      listing.entries.push_back({roster.get_entries()[node].identity.name, kDirectoryAttributes});
+    });
+    return on_done(std::move(listing));
+  }
+  const RangeSet targets = select_targets(roster, path);
+  if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
+  query_nodes(path, true, targets, coordinator_.compute_deadlines(path.options.timeout),
+              [&roster, path, on_done = std::move(on_done)](Result<Answer> answer) {
+                if (!answer) return on_done(forward_error(answer));
+                on_done(Listing{expand_entries(path, std::move(answer->entries)),
+                                roster.format_names(answer->missing_nodes)});
+              });
+}
+
+}  // namespace tgfs

@@ -1,0 +1,37 @@
+// `stat` and directory listings. The nodes answer them; the front end holds no copy of the namespace.
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "protocol/front_end/group_service.h"
+#include "protocol/overlay/coordinator.h"
+
+namespace tgfs {
+
+class PathLookup {
+ public:
+  explicit PathLookup(Coordinator& coordinator) : coordinator_(coordinator) {}
+
+  // Asks one node first, so that the lookups before an open do not each cost a trip to every node.
+  void stat_path(const Path& path, Callback<FileStatus> on_done);
+  void list_directory(const Path& path, Callback<Listing> on_done);
+
+ private:
+  struct Answer {
+    std::vector<ListingEntry> entries;
+    RangeSet missing_nodes;
+  };
+
+  struct Query;
+
+  // A stat ends at the first answer that no other node could change, or else a quarter of the timeout after
+  // its first answer.
+  void query_nodes(const Path& path, bool is_listing, const RangeSet& targets, const Deadlines& deadlines,
+                   Callback<Answer> on_done);
+
+  Coordinator& coordinator_;
+  std::unordered_map<std::string, NodeId> hints_;  // By path: the node that last had it.
+};
+
+}  // namespace tgfs

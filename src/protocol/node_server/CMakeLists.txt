@@ -1,0 +1,1 @@
+tgfs_add_module(node_server tgfs_overlay tgfs_entry tgfs_selectors)

@@ -1,0 +1,131 @@
+#include "protocol/node_server/call_scheduler.h"
+
+#include <algorithm>
+
+namespace tgfs {
+namespace {
+
+// A call that is seen past its deadline may be healthy: its operation had little time, or the node was
+// paused.
+constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
+
+tl::unexpected<Error> make_not_started_error() {
+  return make_error(kNotStartedCode, "still blocked in an earlier operation");
+}
+
+bool would_block(const Result<Bytes>& result) { return !result && result.error().code == EWOULDBLOCK; }
+
+}  // namespace
+
+void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
+                              std::function<void(Results)> on_done) {
+  Results results(calls->get_count());
+  std::vector<size_t> deferred_indexes;
+  for (size_t index = 0; index < results.size(); ++index) {
+    const bool must_wait = calls->get_delay(index) > Duration{} ||
+                           (!queues_.empty() && queues_.contains(calls->get_ordering_key(index)));
+    if (!must_wait) results[index] = calls->run_call(index, Blocking::kForbidden);
+    if (must_wait || would_block(results[index])) deferred_indexes.push_back(index);
+  }
+  if (deferred_indexes.empty()) return on_done(std::move(results));
+
+  const auto batch = std::make_shared<PendingBatch>(
+      PendingBatch{calls, deadline, std::move(results), 0, std::move(on_done)});
+  for (const size_t index : deferred_indexes) enqueue_call(batch, index);
+  batches_.push_back(batch);
+  finish_batches();
+}
+
+void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index) {
+  const TimePoint now = environment_.get_time();
+  const uint64_t key = batch->calls->get_ordering_key(index);
+  auto& queue = queues_[key];
+  if (!queue.empty() && queue.front().batch->stuck_time <= now) {
+    batch->results[index] = make_not_started_error();
+    return;
+  }
+  batch->results[index] = make_error(ETIMEDOUT, "blocked until the deadline");
+  ++batch->pending_count;
+  queue.push_back({batch, index, now + batch->calls->get_delay(index)});
+  run_queue(key);
+}
+
+void CallScheduler::run_queue(uint64_t key) {
+  while (queues_.contains(key)) {
+    QueuedCall& call = queues_.at(key).front();
+    if (call.start_time > environment_.get_time()) return;
+    Result<Bytes> result = call.batch->calls->run_call(call.index, Blocking::kForbidden);
+    if (would_block(result)) {
+      call.start_time = kNever;
+      return start_worker(key, call);
+    }
+    finish_first_call(key, std::move(result));
+  }
+}
+
+void CallScheduler::start_worker(uint64_t key, const QueuedCall& call) {
+  auto result = std::make_shared<Result<Bytes>>();
+  environment_.run_blocking([result, calls = call.batch->calls,
+                             index = call.index] { *result = calls->run_call(index, Blocking::kAllowed); },
+                            [this, result, key] {
+                              finish_first_call(key, std::move(*result));
+                              run_queue(key);
+                              finish_batches();
+                              on_worker_done_();
+                            });
+}
+
+void CallScheduler::finish_first_call(uint64_t key, Result<Bytes> result) {
+  auto& queue = queues_.at(key);
+  PendingBatch& batch = *queue.front().batch;
+  if (batch.on_done) batch.results[queue.front().index] = std::move(result);
+  --batch.pending_count;
+  queue.pop_front();
+  // A call whose batch has already been reported is not started.
+  while (!queue.empty() && !queue.front().batch->on_done) queue.pop_front();
+  if (queue.empty()) queues_.erase(key);
+}
+
+void CallScheduler::finish_batches() {
+  const TimePoint now = environment_.get_time();
+  const auto is_finished = [now](const auto& batch) {
+    return batch->pending_count == 0 || batch->deadline <= now;
+  };
+  // A callback may start another batch, so each search starts again.
+  for (auto position = std::ranges::find_if(batches_, is_finished); position != batches_.end();
+       position = std::ranges::find_if(batches_, is_finished)) {
+    const std::shared_ptr<PendingBatch> batch = *position;
+    batches_.erase(position);
+    batch->stuck_time = now + kOverdueGracePeriod;
+    std::exchange(batch->on_done, nullptr)(std::move(batch->results));
+  }
+}
+
+void CallScheduler::fail_blocked_calls() {
+  for (auto& [key, queue] : queues_) {
+    if (queue.front().batch->stuck_time > environment_.get_time()) continue;
+    for (; queue.size() > 1; queue.pop_back()) {
+      PendingBatch& batch = *queue.back().batch;
+      if (batch.on_done) batch.results[queue.back().index] = make_not_started_error();
+      --batch.pending_count;
+    }
+  }
+}
+
+void CallScheduler::advance_time() {
+  for (auto position = queues_.begin(); position != queues_.end();) run_queue((position++)->first);
+  fail_blocked_calls();
+  finish_batches();
+}
+
+TimePoint CallScheduler::get_wakeup() const {
+  TimePoint wakeup = kNever;
+  for (const auto& [key, queue] : queues_) {
+    wakeup = std::min(wakeup, queue.front().start_time);
+    if (queue.size() > 1) wakeup = std::min(wakeup, queue.front().batch->stuck_time);
+  }
+  for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->deadline);
+  return wakeup;
+}
+
+}  // namespace tgfs

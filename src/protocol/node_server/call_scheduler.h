@@ -1,0 +1,74 @@
+// Runs a node's calls into its providers: on the event loop where they cannot block, else on worker threads,
+// in order for each ordering key, and with a deadline for each batch.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/common/environment.h"
+#include "provider/entry/entry.h"
+
+namespace tgfs {
+
+// The error code of a call that was never started, because an earlier call with its key is past its deadline.
+// A call that has not returned at the deadline has ETIMEDOUT, and may still take effect.
+inline constexpr int kNotStartedCode = ETIME;
+
+// Calls with the indexes below `get_count`. Worker threads may run several at once.
+class CallBatch {
+ public:
+  virtual ~CallBatch() = default;
+
+  virtual size_t get_count() const = 0;
+  virtual uint64_t get_ordering_key(size_t index) const = 0;
+  virtual Duration get_delay(size_t /*index*/) const { return {}; }
+  virtual Result<Bytes> run_call(size_t index, Blocking blocking) = 0;
+};
+
+class CallScheduler {
+ public:
+  using Results = std::vector<Result<Bytes>>;
+
+  // `on_worker_done` runs after the scheduler has handled the end of a call on a worker thread.
+  CallScheduler(Environment& environment, std::function<void()> on_worker_done)
+      : environment_(environment), on_worker_done_(std::move(on_worker_done)) {}
+
+  // Calls `on_done` once, when every call has returned or at `deadline`, possibly before it returns.
+  void run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
+                 std::function<void(Results)> on_done);
+  void advance_time();
+  TimePoint get_wakeup() const;
+
+ private:
+  struct PendingBatch {
+    std::shared_ptr<CallBatch> calls;
+    TimePoint deadline;
+    Results results;
+    size_t pending_count = 0;
+    std::function<void(Results)> on_done;  // Empty once called.
+    TimePoint stuck_time = kNever;         // From then on, no call waits behind one of this batch.
+  };
+
+  struct QueuedCall {
+    std::shared_ptr<PendingBatch> batch;
+    size_t index = 0;
+    TimePoint start_time;  // kNever once the call is on a worker thread.
+  };
+
+  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index);
+  void run_queue(uint64_t key);
+  void start_worker(uint64_t key, const QueuedCall& call);
+  void finish_first_call(uint64_t key, Result<Bytes> result);
+  void fail_blocked_calls();
+  void finish_batches();
+
+  Environment& environment_;
+  std::function<void()> on_worker_done_;
+  std::map<uint64_t, std::list<QueuedCall>> queues_;  // By ordering key. No queue is empty.
+  std::list<std::shared_ptr<PendingBatch>> batches_;
+};
+
+}  // namespace tgfs

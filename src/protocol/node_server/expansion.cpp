@@ -1,0 +1,168 @@
+#include "protocol/node_server/expansion.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_set>
+
+#include "protocol/overlay/layout.h"
+
+namespace tgfs {
+namespace {
+
+constexpr size_t kMaxMatchCount = size_t{1} << 20;
+
+bool is_file(const Entry& entry) { return entry.get_attributes().type == FileType::kFile; }
+
+// A name that does not exist, or whose process exits during the expansion, is no match. Any other error fails
+// the expansion, so that no member is left out silently.
+Status ignore_absence(const Error& error) {
+  if (error.code == ENOENT || error.code == ENOTDIR || error.code == ESRCH) return {};
+  return tl::unexpected(error);
+}
+
+class PathWalker {
+ public:
+  PathWalker(const NodeTree& tree, const Path& path, const ExpansionOptions& options, Blocking blocking)
+      : tree_(tree), path_(path), options_(options), blocking_(blocking), is_merged_(is_merged_path(path)) {}
+
+  Result<Expansion> expand_root() && {
+    if (const Status status = visit_entry(tree_.root, *tree_.root, 0); !status) return forward_error(status);
+    return std::move(expansion_);
+  }
+
+ private:
+  Status visit_entry(const EntryPointer& entry, Entry& parent, size_t depth) {
+    if (depth == path_.components.size()) return add_match(entry, parent);
+    const PathComponent& component = path_.components[depth];
+    if (!is_file(*entry)) {
+      return component.is_selector ? visit_selected(*entry, depth)
+                                   : visit_child(*entry, component.text, depth);
+    }
+    if (!is_merged_ || depth + 1 != path_.components.size()) return {};
+    if (!component.is_selector)
+      return component.text == tree_.node_name ? add_match(entry, parent) : Status{};
+    add_scope(0);
+    if (component.names && !component.names->contains(tree_.node_name)) return {};
+    return capture_name(tree_.node_name, [&] { return add_match(entry, parent); });
+  }
+
+  Status visit_selected(Entry& directory, size_t depth) {
+    const auto children = directory.list_children(blocking_);
+    if (!children) return ignore_absence(children.error());
+    // One node's part of a job does not imply the job's other ranks.
+    add_scope(is_merged_ ? directory.get_job_size().value_or(0) : 0);
+    const std::optional<NameSet>& names = path_.components[depth].names;
+    if (!names && expansion_.matches.empty()) expansion_.matches.reserve(children->size());
+    for (const DirectoryEntry& child : *children) {
+      if (names && !names->contains(child.name)) continue;
+      Status status = capture_name(child.name, [&] { return visit_child(directory, child.name, depth); });
+      if (!status) return status;
+    }
+    return {};
+  }
+
+  Status visit_child(Entry& directory, std::string_view name, size_t depth) {
+    const bool may_create = options_.mode == OpenMode::kCreate && depth + 1 == path_.components.size();
+    const auto child =
+        may_create ? directory.prepare_child(name, blocking_) : directory.find_child(name, blocking_);
+    return child ? visit_entry(*child, directory, depth + 1) : ignore_absence(child.error());
+  }
+
+  template <typename Visitor>
+  Status capture_name(std::string_view name, const Visitor& visit) {
+    const size_t previous_size = prefix_.size();
+    prefix_.append(name).push_back('/');
+    ++selector_index_;
+    Status status = visit();
+    --selector_index_;
+    prefix_.resize(previous_size);
+    return status;
+  }
+
+  void add_scope(uint32_t job_size) { expansion_.scopes.push_back({selector_index_, prefix_, job_size}); }
+
+  Status add_match(const EntryPointer& entry, Entry& parent) {
+    if (options_.mode && is_file(*entry) == (options_.mode == OpenMode::kDirectory)) {
+      if (!path_.components.empty() && path_.components.back().is_selector) return {};
+      return is_file(*entry) ? make_error(ENOTDIR, "'{}' is not a directory", format_components(path_))
+                             : make_error(EISDIR, "'{}' is a directory", format_components(path_));
+    }
+    if (expansion_.matches.size() == kMaxMatchCount) {
+      return make_error(E2BIG, "the path has more than {} matches on one node", kMaxMatchCount);
+    }
+    if (!options_.predicate_file_name.empty()) {
+      auto file = (is_file(*entry) ? parent : *entry).find_child(options_.predicate_file_name, blocking_);
+      if (!file) return ignore_absence(file.error());
+      expansion_.predicate_files.push_back(std::move(*file));
+    }
+    expansion_.matches.push_back(entry);
+    if (prefix_.empty()) {
+      append_name(expansion_.names, format_components(path_));
+    } else {
+      append_name(expansion_.names, std::string_view(prefix_).substr(0, prefix_.size() - 1));
+    }
+    return {};
+  }
+
+  const NodeTree& tree_;
+  const Path& path_;
+  const ExpansionOptions& options_;
+  Blocking blocking_;
+  bool is_merged_;
+  uint32_t selector_index_ = 0;
+  std::string prefix_;
+  Expansion expansion_;
+};
+
+std::vector<ListingEntry> describe_matches(std::span<const EntryPointer> matches, NodeId node) {
+  std::vector<ListingEntry> entries;
+  for (const EntryPointer& match : matches) {
+    const Attributes attributes = match->get_attributes();
+    if (std::ranges::count(entries, attributes, &ListingEntry::attributes) == 0) {
+      entries.push_back({.attributes = attributes, .node = node, .size = match->get_size()});
+    }
+  }
+  return entries;
+}
+
+}  // namespace
+
+Result<Expansion> expand_path(const NodeTree& tree, const Path& path, const ExpansionOptions& options,
+                              Blocking blocking) {
+  return PathWalker(tree, path, options, blocking).expand_root();
+}
+
+Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tree, NodeId node,
+                                                              const LookupOperation& operation,
+                                                              Blocking blocking) {
+  const auto path = parse_path(operation.path);
+  if (!path) return forward_error(path);
+  const auto expansion = expand_path(tree, *path, {}, blocking);
+  if (!expansion) return forward_error(expansion);
+  if (expansion->matches.empty()) return std::nullopt;
+  if (!operation.is_listing) return describe_matches(expansion->matches, node);
+
+  std::map<Attributes, std::vector<NameRun>> names_by_attributes;
+  std::unordered_set<std::string> listed_names;
+  for (const EntryPointer& match : expansion->matches) {
+    const auto children = is_file(*match) && is_merged_path(*path)
+                              ? std::vector<DirectoryEntry>{{tree.node_name, match->get_attributes()}}
+                              : match->list_children(blocking);
+    if (!children) {
+      if (expansion->matches.size() > 1 && ignore_absence(children.error())) continue;
+      return forward_error(children);
+    }
+    for (const DirectoryEntry& child : *children) {
+      if (expansion->matches.size() > 1 && !listed_names.insert(child.name).second) continue;
+      append_name(names_by_attributes[child.attributes], child.name);
+    }
+  }
+  std::vector<ListingEntry> entries;
+  for (auto& [attributes, runs] : names_by_attributes) {
+    for (NameRun& run : runs)
+      entries.push_back({.names = std::move(run), .attributes = attributes, .node = node});
+  }
+  return entries;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,40 @@
+// Expands a path with selectors against one node's tree.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/selectors/path.h"
+#include "protocol/overlay/operation.h"
+#include "provider/entry/entry.h"
+
+namespace tgfs {
+
+struct NodeTree {
+  std::string node_name;
+  EntryPointer root;
+};
+
+struct ExpansionOptions {
+  std::optional<OpenMode> mode;  // Empty matches both files and directories.
+  std::string predicate_file_name;
+};
+
+struct Expansion {
+  std::vector<EntryPointer> matches;
+  std::vector<NameRun> names;
+  std::vector<SelectorScope> scopes;
+  std::vector<EntryPointer> predicate_files;  // One for each match, if `predicate_file_name` is set.
+};
+
+// A path without a match gives an empty expansion.
+Result<Expansion> expand_path(const NodeTree& tree, const Path& path, const ExpansionOptions& options,
+                              Blocking blocking);
+
+// Returns the state of `operation` for node `node`, or nothing if the path has no match.
+Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tree, NodeId node,
+                                                              const LookupOperation& operation,
+                                                              Blocking blocking);
+
+}  // namespace tgfs

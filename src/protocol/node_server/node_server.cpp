@@ -1,0 +1,127 @@
+#include "protocol/node_server/node_server.h"
+
+#include <algorithm>
+
+namespace tgfs {
+namespace {
+
+// Turns an error of the whole node into a failure of the result.
+NodeResult unwrap_result(NodeId node, Result<NodeResult> result) {
+  if (result) return std::move(*result);
+  if (result.error().code == kNotStartedCode) result.error().code = ETIMEDOUT;
+  return {.failures = {{.error = std::move(result.error()), .nodes = RangeSet::from_value(node)}}};
+}
+
+}  // namespace
+
+NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
+                       std::function<void()> resume_stopped_processes,
+                       std::function<void()> leave_processes_stopped)
+    : ChildDaemon(environment, std::move(config)),
+      scheduler_(environment, [this] { update_wakeup(); }),
+      runner_(scheduler_, {get_config().identity.name, std::move(root)}, get_config().plugin_directory),
+      resume_stopped_processes_(std::move(resume_stopped_processes)),
+      leave_processes_stopped_(std::move(leave_processes_stopped)) {}
+
+void NodeServer::handle_request(LinkId link, Request& request, Operation& operation) {
+  const OperationId id{operation.session.epoch, operation.number};
+  const OperationContext context{
+      .node = static_cast<NodeId>(request.targets.front()),
+      .number = operation.number,
+      .deadline = get_environment().get_time() + request.budget,
+      .argument = request.arguments.empty() ? std::string_view() : request.arguments.front().second};
+  if (std::holds_alternative<FetchOperation>(operation.body)) {
+    send_result(link, request.attempt, context.node,
+                unwrap_result(context.node, fetch_contents(id, context.argument)));
+    return;
+  }
+  const auto [position, is_new] = ledger_.try_emplace(id);
+  LedgerEntry& entry = position->second;
+  if (entry.result) return send_result(link, request.attempt, entry.node, *entry.result);
+  entry.node = context.node;
+  entry.waiting_attempts.emplace_back(link, request.attempt);
+  if (is_new) start_operation(id, context, operation.body);
+}
+
+void NodeServer::start_operation(OperationId id, const OperationContext& context, OperationBody& body) {
+  if (const auto* shutdown = std::get_if<ShutdownOperation>(&body)) {
+    shut_down(shutdown->should_resume);
+    return finish_operation(id, {});
+  }
+  if (has_shut_down_) return finish_operation(id, make_error(ESHUTDOWN, "the session is ending"));
+  OperationRunner::Completion on_done = std::bind_front(&NodeServer::finish_operation, this, id);
+  std::visit(
+      [&]<typename Body>(Body& operation) {
+        if constexpr (!std::is_same_v<Body, FetchOperation> && !std::is_same_v<Body, ShutdownOperation>) {
+          runner_.run_operation(context, std::move(operation), std::move(on_done));
+        }
+      },
+      body);
+}
+
+void NodeServer::finish_operation(OperationId id, Result<NodeResult> result) {
+  const auto position = ledger_.find(id);
+  if (position == ledger_.end()) return;
+  LedgerEntry& entry = position->second;
+  entry.result = unwrap_result(entry.node, std::move(result));
+  for (const auto& [link, attempt] : entry.waiting_attempts)
+    send_result(link, attempt, entry.node, *entry.result);
+  entry.waiting_attempts.clear();
+}
+
+void NodeServer::send_result(LinkId link, AttemptId attempt, NodeId node, const NodeResult& result) {
+  send_message(
+      get_environment(), link,
+      Reply{attempt,
+            {.covered = RangeSet::from_value(node), .failures = result.failures, .state = result.state}});
+}
+
+Result<NodeResult> NodeServer::fetch_contents(OperationId id, std::string_view requests) {
+  const auto position = ledger_.find(id);
+  if (position == ledger_.end() || !position->second.result) {
+    return make_error(ESTALE, "the node server restarted during the read");
+  }
+  std::vector<RetainedContent>& retained = position->second.result->retained;
+  std::ranges::sort(retained, {}, &RetainedContent::digest);
+  return catch_decode_error([&]() -> Result<NodeResult> {
+    std::string parts;
+    for (ByteReader reader(requests); reader.get_remaining_size() > 0;) {
+      ContentRequest request;
+      reader.read(request);
+      const auto content = std::ranges::lower_bound(retained, request.digest, {}, &RetainedContent::digest);
+      if (content == retained.end() || content->digest != request.digest) {
+        return make_error(EBADMSG, "the read has no content with the requested digest");
+      }
+      const Bytes part = select_range(content->bytes, {request.offset, request.length});
+      ByteWriter(parts).write(ContentPart{request.slot_index, request.offset, part.view});
+    }
+    return NodeResult{.state = std::move(parts)};
+  });
+}
+
+void NodeServer::handle_heartbeat(LinkId link, const Heartbeat& /*heartbeat*/) {
+  send_message(get_environment(), link, HealthReport{});
+}
+
+void NodeServer::reconcile_session() {
+  const SessionState& session = get_session();
+  // A new front end numbers its groups from the start.
+  if (std::exchange(epoch_, session.epoch) != session.epoch) runner_.retain_groups({});
+  runner_.retain_groups(session.open_groups);
+  std::erase_if(ledger_, [&session](const auto& entry) {
+    return !session.is_pending(entry.first.first, entry.first.second);
+  });
+}
+
+void NodeServer::shut_down(bool should_resume) {
+  has_shut_down_ = true;
+  if (!should_resume) resume_stopped_processes_ = nullptr;
+  if (resume_stopped_processes_) resume_stopped_processes_();
+  if (!should_resume && leave_processes_stopped_) leave_processes_stopped_();
+}
+
+void NodeServer::prepare_exit(const Exit* request) {
+  shut_down(request == nullptr || request->should_resume);
+}
+
+}  // namespace tgfs

@@ -1,0 +1,54 @@
+// The node server's state machine: runs each operation at most once, and answers repeats from its ledger.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "protocol/node_server/operation_runner.h"
+#include "protocol/overlay/child_daemon.h"
+
+namespace tgfs {
+
+class NodeServer final : public ChildDaemon {
+ public:
+  NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
+             std::function<void()> resume_stopped_processes, std::function<void()> leave_processes_stopped);
+
+ private:
+  // The epoch and the number of an operation.
+  using OperationId = std::pair<uint64_t, uint64_t>;
+
+  // Kept until the operation is no longer pending; from then on its requests are refused.
+  struct LedgerEntry {
+    NodeId node = kNoNode;
+    std::optional<NodeResult> result;  // Empty while the operation runs.
+    absl::InlinedVector<std::pair<LinkId, AttemptId>, 1> waiting_attempts;
+  };
+
+  void handle_request(LinkId link, Request& request, Operation& operation) override;
+  void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) override;
+  void reconcile_session() override;
+  void prepare_exit(const Exit* request) override;
+  void run_timers() override { scheduler_.advance_time(); }
+  TimePoint finish_event() override {
+    runner_.stop_idle_plugins(get_environment().get_time());
+    return scheduler_.get_wakeup();
+  }
+
+  void start_operation(OperationId id, const OperationContext& context, OperationBody& body);
+  void finish_operation(OperationId id, Result<NodeResult> result);
+  Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
+  void send_result(LinkId link, AttemptId attempt, NodeId node, const NodeResult& result);
+  void shut_down(bool should_resume);
+
+  std::map<OperationId, LedgerEntry> ledger_;
+  uint64_t epoch_ = 0;  // Of the runner's groups.
+  bool has_shut_down_ = false;
+  CallScheduler scheduler_;
+  OperationRunner runner_;
+  std::function<void()> resume_stopped_processes_;
+  std::function<void()> leave_processes_stopped_;
+};
+
+}  // namespace tgfs

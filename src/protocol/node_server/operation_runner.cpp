@@ -1,0 +1,225 @@
+#include "protocol/node_server/operation_runner.h"
+
+#include <algorithm>
+
+#include "filter/predicate.h"
+
+namespace tgfs {
+namespace {
+
+using Entries = std::vector<EntryPointer>;
+
+// Reads or writes one file of each member.
+class MemberCalls final : public CallBatch {
+ public:
+  using Access = std::variant<ByteRange, WriteRequest>;
+
+  MemberCalls(std::shared_ptr<const Entries> members, std::vector<std::string> relative_path, Access access)
+      : members_(std::move(members)), relative_path_(std::move(relative_path)), access_(std::move(access)) {}
+
+  size_t get_count() const override { return members_->size(); }
+  Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
+
+  uint64_t get_ordering_key(size_t index) const override {
+    const EntryPointer& member = (*members_)[index];
+    const uint64_t key = member->get_ordering_key();
+    return key != 0 ? key : std::hash<EntryPointer>{}(member);
+  }
+
+  Result<Bytes> run_call(size_t index, Blocking blocking) override {
+    Entry* file = (*members_)[index].get();
+    EntryPointer owner;
+    for (const std::string& name : relative_path_) {
+      auto child = file->find_child(name, blocking);
+      if (!child) return forward_error(child);
+      owner = std::move(*child);
+      file = owner.get();
+    }
+    if (const auto* range = std::get_if<ByteRange>(&access_)) return file->read(*range, blocking);
+    return file->write(std::get<WriteRequest>(access_), blocking).map([] { return Bytes{}; });
+  }
+
+ private:
+  std::shared_ptr<const Entries> members_;
+  std::vector<std::string> relative_path_;
+  Access access_;
+};
+
+// One walk of a path. Walks of one path run in order, so a hung mount holds one thread, not one for each
+// walk.
+template <typename Value>
+class WalkCall final : public CallBatch {
+ public:
+  WalkCall(uint64_t key, std::function<Result<Value>(Blocking)> walk) : key_(key), walk_(std::move(walk)) {}
+
+  size_t get_count() const override { return 1; }
+  uint64_t get_ordering_key(size_t /*index*/) const override { return key_; }
+
+  Result<Bytes> run_call(size_t /*index*/, Blocking blocking) override {
+    return walk_(blocking).map([this](Value&& value) {
+      value_ = std::move(value);
+      return Bytes{};
+    });
+  }
+
+  Value take_value() { return std::move(value_); }
+
+ private:
+  uint64_t key_;
+  std::function<Result<Value>(Blocking)> walk_;
+  Value value_;
+};
+
+template <typename Value, typename Walk, typename Handler>
+void run_walk(CallScheduler& scheduler, uint64_t key, TimePoint deadline, Walk walk, Handler on_done) {
+  auto call = std::make_shared<WalkCall<Value>>(key, std::move(walk));
+  scheduler.run_batch(call, deadline, [call, on_done = std::move(on_done)](CallScheduler::Results results) {
+    on_done(results.front().map([&call](const Bytes& /*empty*/) { return call->take_value(); }));
+  });
+}
+
+std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results& results, bool is_write) {
+  std::vector<Failure> failures;
+  for (uint32_t index = 0; index < results.size(); ++index) {
+    if (results[index]) continue;
+    Failure failure{.error = results[index].error(),
+                    .members = RangeSet::from_value(pack_member_id({node, index}))};
+    const int code = failure.error.code;
+    if (code == kNotStartedCode) failure.error.code = ETIMEDOUT;
+    if (is_write && (code == ETIMEDOUT || code == EINPROGRESS)) failure.outcome = Outcome::kUnknown;
+    if (!is_write && failure.error.code == ETIMEDOUT) failure.outcome = Outcome::kTimedOut;
+    add_failure(failures, std::move(failure));
+  }
+  return failures;
+}
+
+// Keeps the matches that satisfy `predicate`, and moves the other names out of `record.members`.
+void apply_predicate(const Predicate& predicate, const CallScheduler::Results& contents, Entries& matches,
+                     OpenRecord& record) {
+  const Entries candidates = std::exchange(matches, {});
+  size_t index = 0;
+  for (const NameRun& run : std::exchange(record.members, {})) {
+    for (uint32_t offset = 0; offset < run.count; ++offset, ++index) {
+      const bool is_member = contents[index] && predicate.matches(contents[index]->view);
+      if (is_member) matches.push_back(candidates[index]);
+      auto& rejected = contents[index] ? record.excluded : record.undecided;
+      append_name(is_member ? record.members : rejected, get_name(run, offset));
+    }
+  }
+}
+
+NodeResult describe_members(const Entries& members, OpenRecord record) {
+  record.has_writable_member = std::ranges::any_of(
+      members, [](const EntryPointer& member) { return member->get_attributes().is_writable; });
+  return {.state = encode_value(record)};
+}
+
+}  // namespace
+
+OperationRunner::OperationRunner(CallScheduler& scheduler, NodeTree tree, std::string plugin_directory)
+    : scheduler_(scheduler),
+      tree_(std::make_shared<const NodeTree>(std::move(tree))),
+      filters_(std::move(plugin_directory), PluginIsolation::kProcessUnlessPidsAreScarce) {}
+
+void OperationRunner::run_operation(const OperationContext& context, LookupOperation operation,
+                                    Completion on_done) {
+  using Listing = std::optional<std::vector<ListingEntry>>;
+  const uint64_t key = compute_digest(operation.path).low;
+  run_walk<Listing>(
+      scheduler_, key, context.deadline,
+      [tree = tree_, node = context.node, operation = std::move(operation)](Blocking blocking) {
+        return look_up_path(*tree, node, operation, blocking);
+      },
+      [on_done = std::move(on_done)](const Result<Listing>& listing) {
+        on_done(listing.map([](const Listing& entries) {
+          return entries ? NodeResult{.state = encode_value(*entries)} : NodeResult{};
+        }));
+      });
+}
+
+void OperationRunner::run_operation(const OperationContext& context, const OpenOperation& operation,
+                                    Completion on_done) {
+  auto path = parse_path(context.argument.empty() ? operation.path : context.argument);
+  if (!path) return on_done(forward_error(path));
+  auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
+  if (!predicate) return on_done(forward_error(predicate));
+  const auto members = groups_[context.number] = std::make_shared<Members>();
+
+  auto walk = [tree = tree_, path = std::move(*path),
+               options = ExpansionOptions{operation.mode, predicate->file_name}](Blocking blocking) {
+    return expand_path(*tree, path, options, blocking);
+  };
+  auto on_expansion = [this, context, members, predicate = std::move(*predicate),
+                       on_done = std::move(on_done)](Result<Expansion> expansion) {
+    if (!expansion) return on_done(forward_error(expansion));
+    *members = std::move(expansion->matches);
+    OpenRecord record{
+        .node = context.node, .members = std::move(expansion->names), .scopes = std::move(expansion->scopes)};
+    if (!predicate.matches) return on_done(describe_members(*members, std::move(record)));
+    const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
+    scheduler_.run_batch(
+        std::make_shared<MemberCalls>(files, std::vector<std::string>{}, ByteRange{}), context.deadline,
+        [members, predicate, record, on_done](const CallScheduler::Results& contents) mutable {
+          apply_predicate(predicate, contents, *members, record);
+          on_done(describe_members(*members, std::move(record)));
+        });
+  };
+  run_walk<Expansion>(scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
+                      std::move(on_expansion));
+}
+
+void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation,
+                                    Completion on_done) {
+  auto members = select_members(operation.files.group, context.argument);
+  if (!members) return on_done(forward_error(members));
+  auto filter = filters_.get_filter(operation.filter);
+  if (!filter) return on_done(forward_error(filter));
+  scheduler_.run_batch(std::make_shared<MemberCalls>(
+                           std::move(*members), std::move(operation.files.relative_path), operation.range),
+                       context.deadline,
+                       [node = context.node, filter = std::move(*filter),
+                        on_done = std::move(on_done)](CallScheduler::Results contents) {
+                         NodeResult result;
+                         auto state = filter->map_members(node, contents, result.retained);
+                         if (!state) return on_done(forward_error(state));
+                         result.state = std::move(*state);
+                         result.failures = collect_failures(node, contents, /*is_write=*/false);
+                         on_done(std::move(result));
+                       });
+}
+
+void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation,
+                                    Completion on_done) {
+  auto members = select_members(operation.files.group, context.argument);
+  if (!members) return on_done(forward_error(members));
+  scheduler_.run_batch(
+      std::make_shared<MemberCalls>(std::move(*members), std::move(operation.files.relative_path),
+                                    std::move(operation.request)),
+      context.deadline,
+      [node = context.node, on_done = std::move(on_done)](const CallScheduler::Results& results) {
+        on_done(NodeResult{.failures = collect_failures(node, results, /*is_write=*/true)});
+      });
+}
+
+Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_members(
+    uint64_t group, std::string_view argument) const {
+  const auto position = groups_.find(group);
+  if (position == groups_.end())
+    return make_error(ESTALE, "the node server restarted after the group was opened");
+  if (argument.empty()) return position->second;
+  const auto indexes = decode_value<RangeSet>(argument);
+  if (!indexes) return forward_error(indexes);
+  const Members& members = *position->second;
+  if (!RangeSet::from_range(0, members.size()).includes(*indexes)) {
+    return make_error(EBADMSG, "a selected index is beyond the node's {} members", members.size());
+  }
+  auto selected = std::make_shared<Members>();
+  indexes->for_each([&](uint64_t index) { selected->push_back(members[index]); });
+  return selected;
+}
+
+void OperationRunner::retain_groups(const RangeSet& open_groups) {
+  std::erase_if(groups_, [&open_groups](const auto& entry) { return !open_groups.contains(entry.first); });
+}
+
+}  // namespace tgfs

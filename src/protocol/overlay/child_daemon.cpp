@@ -1,0 +1,124 @@
+#include "protocol/overlay/child_daemon.h"
+
+#include <algorithm>
+
+namespace tgfs {
+
+ChildDaemon::ChildDaemon(Environment& environment, DaemonConfig config)
+    : environment_(environment), config_(std::move(config)) {}
+
+void ChildDaemon::handle_message(LinkId link, std::string_view bytes) {
+  auto message = decode_value<Message>(bytes);
+  if (!message) {
+    reject_link(link, message.error());
+  } else if (const auto* reply = std::get_if<JoinReply>(&*message); reply != nullptr && link == join_link_) {
+    close_join_link();
+    record_contact();
+    if (reply->refusal) exit_with_error(*reply->refusal);
+    if (!reply->refusal && config_.on_join) config_.on_join();
+  } else if (!handle_child_message(link, *message)) {
+    handle_parent_message(link, *message);
+  }
+  update_wakeup();
+}
+
+void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
+  if (auto* request = std::get_if<Request>(&message)) {
+    if (!accept_parent(link, request->incarnation) || request->targets.empty()) return;
+    auto operation = decode_value<Operation>(request->operation);
+    if (!operation) return reject_link(link, operation.error());
+    if (session_.update(operation->session)) reconcile_session();
+    const bool is_in_order = session_.is_pending(operation->session.epoch, operation->number);
+    if (is_in_order) handle_request(link, *request, *operation);
+  } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+    if (!accept_parent(link, heartbeat->incarnation)) return;
+    if (session_.update(heartbeat->session)) reconcile_session();
+    handle_heartbeat(link, *heartbeat);
+  } else if (const auto* exit = std::get_if<Exit>(&message)) {
+    if (!accept_parent(link, exit->incarnation)) return;
+    prepare_exit(exit);
+    environment_.request_exit({});
+  } else if (std::holds_alternative<Join>(message)) {
+    const std::string cause = fmt::format("the address to join is that of '{}'; the front end's is {}",
+                                          config_.identity.name, config_.join_address);
+    send_message(environment_, link, JoinReply{Error{EINVAL, cause}});
+  } else {
+    reject_link(link, {EPROTO, "unexpected message"});
+  }
+}
+
+bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
+  if (incarnation != config_.identity.incarnation) {
+    reject_link(link, {ESTALE, "the message is for another incarnation"});
+    return false;
+  }
+  record_contact();
+  return true;
+}
+
+void ChildDaemon::reject_link(LinkId link, const Error& error) {
+  environment_.close_link(link);
+  if (link == join_link_) join_link_ = kNoLink;
+  release_link(link, error);
+}
+
+void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
+  if (link == join_link_) {
+    join_link_ = kNoLink;
+    join_failure_ = error.message;
+    if (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT) exit_with_error(error);
+  } else {
+    release_link(link, error);
+  }
+  update_wakeup();
+}
+
+void ChildDaemon::advance_time() {
+  if (environment_.get_time() >= next_join_time_) try_join();
+  run_timers();
+  update_wakeup();
+}
+
+void ChildDaemon::update_wakeup() { environment_.set_wakeup(std::min(finish_event(), next_join_time_)); }
+
+void ChildDaemon::record_contact() {
+  next_join_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
+  join_interval_ = {};
+  orphaned_time_ = {};
+}
+
+void ChildDaemon::try_join() {
+  const Timing& timing = config_.timing;
+  orphaned_time_ += join_interval_;
+  join_link_age_ += join_interval_;
+  if (orphaned_time_ >= timing.orphan_timeout) {
+    exit_with_error(
+        {ETIMEDOUT, fmt::format("no contact with the front end at {} for {}: {}", config_.join_address,
+                                format_duration(timing.orphan_timeout), join_failure_)});
+    return;
+  }
+  handle_parent_loss();
+  if (join_link_age_ > 2 * timing.rejoin_timeout) close_join_link();
+  if (join_link_ == kNoLink) {
+    join_link_ = environment_.open_link(config_.join_address);
+    join_link_age_ = {};
+    send_message(environment_, join_link_, Join{config_.identity});
+  }
+  // The longest interval differs between daemons, which spreads their attempts.
+  const Duration shortest = timing.rejoin_timeout / 32;
+  const Duration longest = shortest * (16 + static_cast<int>(config_.identity.incarnation % 8));
+  join_interval_ = std::clamp(2 * join_interval_, shortest, longest);
+  next_join_time_ = environment_.get_time() + join_interval_;
+}
+
+void ChildDaemon::close_join_link() {
+  if (join_link_ != kNoLink) environment_.close_link(std::exchange(join_link_, kNoLink));
+}
+
+void ChildDaemon::exit_with_error(Error error) {
+  next_join_time_ = kNever;
+  prepare_exit(nullptr);
+  environment_.request_exit(tl::unexpected(std::move(error)));
+}
+
+}  // namespace tgfs

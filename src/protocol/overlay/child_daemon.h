@@ -1,0 +1,64 @@
+// What relays and node servers have in common: joining the session, accepting messages from parents, and
+// exiting when the session is gone.
+#pragma once
+
+#include <string>
+
+#include "base/common/environment.h"
+#include "protocol/overlay/daemon_config.h"
+#include "protocol/overlay/messages.h"
+
+namespace tgfs {
+
+class ChildDaemon : public StateMachine {
+ public:
+  ChildDaemon(Environment& environment, DaemonConfig config);
+
+  void handle_message(LinkId link, std::string_view bytes) final;
+  void handle_link_closed(LinkId link, const Error& error) final;
+  void advance_time() final;
+
+ protected:
+  // `operation` is pending in the newest session state.
+  virtual void handle_request(LinkId link, Request& request, Operation& operation) = 0;
+  virtual void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) = 0;
+  // Returns whether `link` leads to a child.
+  virtual bool handle_child_message(LinkId /*link*/, Message& /*message*/) { return false; }
+  virtual void release_link(LinkId /*link*/, const Error& /*error*/) {}
+  // Releases what the new session state no longer names.
+  virtual void reconcile_session() = 0;
+  // Called when no parent has sent a message for `rejoin_timeout`.
+  virtual void handle_parent_loss() {}
+  // `request` is null if the daemon exits by itself.
+  virtual void prepare_exit(const Exit* request) = 0;
+  virtual void run_timers() = 0;
+  // Called after each event. Returns when `run_timers` is next due.
+  virtual TimePoint finish_event() = 0;
+
+  void update_wakeup();
+  void reject_link(LinkId link, const Error& error);
+  Environment& get_environment() const { return environment_; }
+  const DaemonConfig& get_config() const { return config_; }
+  const SessionState& get_session() const { return session_; }
+
+ private:
+  void handle_parent_message(LinkId link, Message& message);
+  // Returns whether the message is for this incarnation; closes the link if not.
+  bool accept_parent(LinkId link, uint64_t incarnation);
+  void record_contact();
+  void try_join();
+  void close_join_link();
+  void exit_with_error(Error error);
+
+  Environment& environment_;
+  SessionState session_;
+  TimePoint next_join_time_{};
+  Duration join_interval_{};  // Between the previous attempt and the next; 0 while the daemon has a parent.
+  Duration orphaned_time_{};  // The sum of the join intervals, which leaves out this daemon's own pauses.
+  Duration join_link_age_{};
+  LinkId join_link_ = kNoLink;
+  std::string join_failure_ = "no answer";
+  DaemonConfig config_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,204 @@
+#include "protocol/overlay/coordinator.h"
+
+#include <algorithm>
+
+#include "protocol/overlay/tree_plan.h"
+
+namespace tgfs {
+
+using namespace std::chrono_literals;
+
+Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out,
+                         Roster roster, RosterWriter save_roster, JoinCheck check_join)
+    : environment_(environment),
+      timing_(timing),
+      fan_out_(fan_out),
+      roster_(std::move(roster)),
+      save_roster_(std::move(save_roster)),
+      check_join_(std::move(check_join)),
+      session_{.epoch = epoch},
+      router_(environment, timing, session_,
+              [this](GatherId id, PartialResult result, bool is_last) {
+                results_.push_back({id, std::move(result), is_last});
+              }),
+      route_(seal_route({})) {
+  timers_.emplace(TimerId{}, [this] { update_plan(); });
+}
+
+void Coordinator::handle_message(LinkId link, std::string_view bytes) {
+  received_byte_count_ += bytes.size();
+  auto message = decode_value<Message>(bytes);
+  if (message && std::holds_alternative<Join>(*message)) {
+    handle_join(link, std::get<Join>(*message).identity);
+  } else if (!message || !router_.handle_message(link, *message)) {
+    environment_.close_link(link);
+    router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
+  }
+  deliver_results();
+}
+
+void Coordinator::handle_link_closed(LinkId link, const Error& error) {
+  router_.handle_link_closed(link, error);
+  deliver_results();
+}
+
+void Coordinator::advance_time() {
+  router_.advance_time();
+  deliver_results();
+  const TimePoint now = get_time();
+  while (!timers_.empty() && timers_.begin()->first.first <= now) timers_.extract(timers_.begin()).mapped()();
+  deliver_results();
+}
+
+void Coordinator::deliver_results() {
+  PeerTable& peers = router_.get_peers();
+  if (peers.take_report_flag() && roster_.apply_report(peers.build_report())) schedule_plan();
+  while (!results_.empty()) {
+    ResultEvent event = std::move(results_.front());
+    results_.pop_front();
+    apply_result(std::move(event));
+  }
+  update_wakeup();
+}
+
+void Coordinator::update_wakeup() {
+  const TimePoint next_timer = timers_.empty() ? kNever : timers_.begin()->first.first;
+  environment_.set_wakeup(results_.empty() ? std::min(next_timer, router_.get_wakeup()) : get_time());
+}
+
+void Coordinator::handle_join(LinkId link, const DaemonIdentity& identity) {
+  Status status = check_join_ ? check_join_(identity) : Status();
+  if (is_exiting_) status = make_error(ESHUTDOWN, "the session has ended");
+  const Result<bool> needs_plan = status.and_then([&] { return roster_.join_daemon(identity); });
+  if (needs_plan.value_or(false)) schedule_plan();
+  send_message(environment_, link, needs_plan ? JoinReply{} : JoinReply{needs_plan.error()});
+}
+
+// A plan takes time in proportion to the roster, and so does its delay: a launch stays linear.
+void Coordinator::schedule_plan() {
+  if (std::exchange(is_plan_scheduled_, true)) return;
+  const auto daemon_count = static_cast<int64_t>(roster_.get_entries().size());
+  start_timer(get_time() + 2ms + daemon_count * 15us, [this] { update_plan(); });
+}
+
+void Coordinator::update_plan() {
+  is_plan_scheduled_ = false;
+  if (is_exiting_) return;
+  if (save_roster_) save_roster_(roster_.encode_daemons());
+  roster_.set_parents(plan_parents(roster_, fan_out_));
+  route_ = build_route(roster_);
+  router_.get_peers().set_route(route_, {session_.epoch, ++plan_count_});
+}
+
+Status Coordinator::remove_daemons(const NameSet& names) {
+  Status status = roster_.remove_daemons(names);
+  if (status) schedule_plan();
+  return status;
+}
+
+void Coordinator::send_exit(bool should_resume) {
+  is_exiting_ = true;
+  router_.get_peers().send_exit(should_resume);
+}
+
+uint64_t Coordinator::begin_operation() {
+  ++session_.version;
+  session_.pending_operations.insert(++operation_count_);
+  return operation_count_;
+}
+
+void Coordinator::end_operation(uint64_t number) {
+  ++session_.version;
+  session_.pending_operations.erase(number);
+}
+
+void Coordinator::add_group(uint64_t group) {
+  ++session_.version;
+  session_.open_groups.insert(group);
+}
+
+void Coordinator::remove_group(uint64_t group) {
+  ++session_.version;
+  session_.open_groups.erase(group);
+}
+
+Deadlines Coordinator::compute_deadlines(Duration timeout) {
+  const Duration margin = std::min<Duration>(std::clamp<Duration>(timeout / 20, 20ms, 500ms), timeout / 12);
+  // The scheduling delays of this process and of the caller do not shrink with the timeout.
+  const Duration caller_margin = std::max(margin, std::min<Duration>(100ms, timeout / 5));
+  const TimePoint end = get_time() + timeout - caller_margin;
+  return {.timeout = timeout, .node = end - margin, .end = end};
+}
+
+GatherId Coordinator::start_exchange(Exchange exchange) {
+  const GatherId id = next_id_++;
+  const bool has_expired = get_time() >= exchange.deadlines.end;
+  RangeSet skipped = has_expired ? exchange.targets : exchange.targets & roster_.get_failed_daemons();
+  RangeSet targets = exchange.targets - skipped;
+  if (targets.empty()) {
+    results_.push_back({.id = id, .is_last = true});
+  } else {
+    const Operation operation{session_, exchange.operation_number, std::move(exchange.body)};
+    router_.start_gather(id, {.operation = encode_value(operation),
+                              .route = route_,
+                              .targets = std::move(targets),
+                              .arguments = std::move(exchange.arguments),
+                              .node_deadline = exchange.deadlines.node});
+  }
+  const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });
+  exchanges_[id] = std::make_shared<ActiveExchange>(
+      ActiveExchange{std::move(exchange), {.skipped = std::move(skipped)}, timer});
+  return id;
+}
+
+void Coordinator::apply_result(ResultEvent event) {
+  const auto position = exchanges_.find(event.id);
+  if (position == exchanges_.end()) return;
+  const std::shared_ptr<ActiveExchange> active = position->second;  // `on_state` may cancel the exchange.
+  Coverage& coverage = active->coverage;
+  coverage.covered |= event.result.covered;
+  coverage.unreachable |= event.result.unreachable;
+  for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));
+  if (event.result.state && active->exchange.on_state) {
+    const Status status = active->exchange.on_state(*event.result.state);
+    if (!status) add_failure(coverage.failures, {.error = status.error(), .nodes = event.result.covered});
+  }
+  if (event.is_last) finish_exchange(event.id);
+}
+
+void Coordinator::finish_exchange(GatherId id) {
+  const auto position = exchanges_.find(id);
+  if (position == exchanges_.end()) return;
+  const std::shared_ptr<ActiveExchange> active = position->second;
+  cancel_exchange(id);
+  active->exchange.on_done(std::move(active->coverage));
+}
+
+void Coordinator::cancel_exchange(GatherId id) {
+  const auto entry = exchanges_.extract(id);
+  if (entry.empty()) return;
+  cancel_timer(entry.mapped()->deadline_timer);
+  router_.cancel_gather(id);
+}
+
+Coordinator::TimerId Coordinator::start_timer(TimePoint time, std::function<void()> on_expiry) {
+  const TimerId id{time, next_id_++};
+  timers_.emplace(id, std::move(on_expiry));
+  update_wakeup();
+  return id;
+}
+
+Counters Coordinator::get_counters() const {
+  const RouterCounters& router = router_.get_counters();
+  return {{"epoch", session_.epoch},
+          {"open_groups", session_.open_groups.size()},
+          {"pending_operations", session_.pending_operations.size()},
+          {"operations", operation_count_},
+          {"tree_plans", plan_count_},
+          {"received_bytes", received_byte_count_},
+          {"front_end_hedges", router.hedge_count},
+          {"front_end_retries", router.retry_count},
+          {"front_end_discarded_replies", router.discarded_reply_count}};
+}
+
+}  // namespace tgfs

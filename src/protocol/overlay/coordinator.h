@@ -1,0 +1,122 @@
+// The root of the overlay: admits daemons, keeps the tree planned, numbers operations and runs them to a
+// deadline.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "protocol/overlay/daemon_config.h"
+#include "protocol/overlay/roster.h"
+#include "protocol/overlay/router.h"
+
+namespace tgfs {
+
+// The deadlines of one operation, which leave time to return its result within the caller's timeout.
+struct Deadlines {
+  Duration timeout{};
+  TimePoint node;  // A node replies with what it has.
+  TimePoint end;   // The front end stops waiting.
+};
+
+// How an exchange ended. A target in none of these sets did not reply in time.
+struct Coverage {
+  RangeSet covered;
+  RangeSet unreachable;  // The operation may have reached these nodes.
+  RangeSet skipped;      // The operation was never sent to these nodes, which were known to have failed.
+  std::vector<Failure> failures;
+};
+
+// One trip down and up the tree.
+struct Exchange {
+  uint64_t operation_number = 0;
+  OperationBody body;
+  RangeSet targets;
+  NodeArguments arguments;
+  Deadlines deadlines;
+  // Receives states of disjoint nodes. An error fails the nodes of that state.
+  std::function<Status(std::string_view state)> on_state;
+  std::function<void(Coverage)> on_done;
+};
+
+// Callbacks run from the StateMachine calls only, and may call the coordinator.
+class Coordinator final : public StateMachine {
+ public:
+  using TimerId = std::pair<TimePoint, uint64_t>;
+  using RosterWriter = std::function<void(std::string_view roster)>;
+  using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
+
+  Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out, Roster roster,
+              RosterWriter save_roster, JoinCheck check_join);
+
+  void handle_message(LinkId link, std::string_view bytes) override;
+  void handle_link_closed(LinkId link, const Error& error) override;
+  void advance_time() override;
+
+  // Nodes accept an operation's requests only until `end_operation`, which must precede the caller's result.
+  uint64_t begin_operation();
+  void end_operation(uint64_t number);
+  // Nodes keep a group's members from `add_group` to `remove_group`.
+  void add_group(uint64_t group);
+  void remove_group(uint64_t group);
+
+  Deadlines compute_deadlines(Duration timeout);
+  GatherId start_exchange(Exchange exchange);
+  // Drops the exchange without calling it back. Does nothing if it has ended.
+  void cancel_exchange(GatherId id);
+  TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
+  void cancel_timer(TimerId id) { timers_.erase(id); }
+
+  Status remove_daemons(const NameSet& names);
+  // Ends every daemon that has a link, and refuses later joins.
+  void send_exit(bool should_resume);
+
+  TimePoint get_time() { return environment_.get_time(); }
+  const Timing& get_timing() const { return timing_; }
+  const Roster& get_roster() const { return roster_; }
+  const SessionState& get_session() const { return session_; }
+  Counters get_counters() const;
+
+ private:
+  struct ActiveExchange {
+    Exchange exchange;
+    Coverage coverage;
+    TimerId deadline_timer;
+  };
+
+  struct ResultEvent {
+    GatherId id = 0;
+    PartialResult result;
+    bool is_last = false;
+  };
+
+  void handle_join(LinkId link, const DaemonIdentity& identity);
+  void schedule_plan();
+  void update_plan();
+  void apply_result(ResultEvent event);
+  void finish_exchange(GatherId id);
+  void deliver_results();
+  void update_wakeup();
+
+  Environment& environment_;
+  Timing timing_;
+  uint32_t fan_out_;
+  Roster roster_;
+  RosterWriter save_roster_;
+  JoinCheck check_join_;
+  SessionState session_;
+  Router router_;
+  RoutePointer route_;
+  std::map<GatherId, std::shared_ptr<ActiveExchange>> exchanges_;
+  std::deque<ResultEvent> results_;
+  std::map<TimerId, std::function<void()>> timers_;
+  uint64_t next_id_ = 1;
+  uint64_t operation_count_ = 0;
+  uint64_t plan_count_ = 0;
+  uint64_t received_byte_count_ = 0;
+  bool is_plan_scheduled_ = false;
+  bool is_exiting_ = false;
+};
+
+}  // namespace tgfs

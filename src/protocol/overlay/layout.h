@@ -1,0 +1,39 @@
+// The directories that node servers provide, and what their fixed layout implies about a path.
+#pragma once
+
+#include <string_view>
+
+#include "base/selectors/path.h"
+
+namespace tgfs {
+
+inline constexpr std::string_view kNodesDirectory = "nodes";
+inline constexpr std::string_view kJobsDirectory = "jobs";
+inline constexpr std::string_view kViewsDirectory = "views";
+
+inline bool has_literal_component(const Path& path, size_t index, std::string_view name) {
+  return index < path.components.size() && !path.components[index].is_selector &&
+         path.components[index].text == name;
+}
+
+// Outside `nodes/`, the nodes' trees are merged: a file is also a directory with an entry for each node that
+// has it.
+inline bool is_merged_path(const Path& path) { return !has_literal_component(path, 0, kNodesDirectory); }
+
+enum class PathKind : uint8_t {
+  kUnknown,
+  kDirectory,
+  kGeneratedFile,
+  kControlFile,
+  kExported,  // A real file or directory.
+};
+
+PathKind classify_path(const Path& path);
+
+// Returns the attributes that every path of `kind` has.
+std::optional<Attributes> get_implied_attributes(PathKind kind);
+
+// True for a path in `nodes/`, `jobs/` or `views/`.
+bool is_distributed_path(const Path& path);
+
+}  // namespace tgfs

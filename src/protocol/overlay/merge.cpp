@@ -1,0 +1,74 @@
+#include "protocol/overlay/merge.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+namespace tgfs {
+namespace {
+
+Result<std::string> merge_states(const OperationBody& operation, std::span<const std::string_view> states,
+                                 FilterFactory& filters) {
+  if (const auto* read = std::get_if<ReadOperation>(&operation)) {
+    const auto filter = filters.get_filter(read->filter);
+    if (!filter) return forward_error(filter);
+    return (*filter)->merge_states(states);
+  }
+  if (std::holds_alternative<LookupOperation>(operation)) {
+    return merge_listings(states).map(encode_value<std::vector<ListingEntry>>);
+  }
+  std::string records;
+  for (const std::string_view state : states) records += state;
+  return records;
+}
+
+}  // namespace
+
+PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
+                            FilterFactory& filters) {
+  if (results.size() == 1) return std::move(results.front());
+  std::vector<std::pair<uint64_t, PartialResult*>> by_lowest_node;
+  by_lowest_node.reserve(results.size());
+  for (PartialResult& result : results) {
+    by_lowest_node.emplace_back(result.covered.empty() ? 0 : result.covered.front(), &result);
+  }
+  std::ranges::sort(by_lowest_node);
+
+  PartialResult merged;
+  std::vector<std::string_view> states;
+  states.reserve(results.size());
+  for (const auto& [lowest_node, result] : by_lowest_node) {
+    merged.covered |= result->covered;
+    merged.unreachable |= result->unreachable;
+    for (Failure& failure : result->failures) add_failure(merged.failures, std::move(failure));
+    if (result->state) states.emplace_back(*result->state);
+  }
+  if (states.empty()) return merged;
+  if (auto state = merge_states(operation, states, filters)) {
+    merged.state = std::move(*state);
+  } else {
+    add_failure(merged.failures, {.error = state.error(), .nodes = merged.covered});
+  }
+  return merged;
+}
+
+Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_view> states) {
+  std::vector<ListingEntry> merged;
+  std::unordered_map<std::string, size_t> indexes;
+  for (const std::string_view state : states) {
+    auto entries = decode_value<std::vector<ListingEntry>>(state);
+    if (!entries) return entries;
+    for (ListingEntry& entry : *entries) {
+      std::string key;
+      ByteWriter(key).write(entry.names, entry.attributes);
+      const auto [position, is_new] = indexes.try_emplace(std::move(key), merged.size());
+      if (is_new) {
+        merged.push_back(std::move(entry));
+      } else {
+        merged[position->second].node_count += entry.node_count;
+      }
+    }
+  }
+  return merged;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,20 @@
+// Merges partial results of disjoint node sets.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "filter/factory.h"
+#include "protocol/overlay/operation.h"
+#include "protocol/overlay/partial_result.h"
+
+namespace tgfs {
+
+// If the states cannot be merged, their nodes fail with that error.
+PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
+                            FilterFactory& filters);
+
+// Returns the union of the states of a LookupOperation.
+Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_view> states);
+
+}  // namespace tgfs

@@ -1,0 +1,165 @@
+// The operations that the front end sends to node servers, and the states that the nodes return.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/common/file_types.h"
+#include "base/selectors/options.h"
+#include "base/sets/member_table.h"
+#include "base/sets/name_run.h"
+#include "base/sets/range_set.h"
+
+namespace tgfs {
+
+// Travels with every operation and heartbeat; a daemon keeps the newest that it has seen. A node runs only an
+// operation that is pending in that state, so nothing takes effect after a later operation has reached the
+// node.
+struct SessionState {
+  uint64_t epoch = 0;
+  uint64_t version = 0;
+  RangeSet open_groups;  // A group's ID is the number of the operation that opened it.
+  RangeSet pending_operations;
+
+  // Replaces this state if `other` is newer, and returns whether it did.
+  bool update(const SessionState& other) {
+    if (std::tie(other.epoch, other.version) <= std::tie(epoch, version)) return false;
+    *this = other;
+    return true;
+  }
+  bool is_pending(uint64_t operation_epoch, uint64_t number) const {
+    return operation_epoch == epoch && pending_operations.contains(number);
+  }
+
+  TGFS_FIELDS(epoch, version, open_groups, pending_operations)
+};
+
+// State: std::vector<ListingEntry>. Without `is_listing`, the entries describe the matches and have no names.
+struct LookupOperation {
+  std::string path;
+  bool is_listing = false;
+
+  TGFS_FIELDS(path, is_listing)
+};
+
+struct ListingEntry {
+  NameRun names;
+  Attributes attributes;
+  uint32_t node_count = 1;
+  NodeId node = kNoNode;  // One of the nodes that have the entry.
+  std::optional<uint64_t> size;
+
+  TGFS_FIELDS(names, attributes, node_count, node, size)
+};
+
+// State: concatenated OpenRecord values. A node's argument, if any, replaces `path`.
+struct OpenOperation {
+  std::string path;
+  std::optional<OpenMode> mode;  // Empty matches both files and directories.
+  std::string where;
+
+  TGFS_FIELDS(path, mode, where)
+};
+
+// A directory in which a node evaluated a selector. The front end derives the missing members from these.
+struct SelectorScope {
+  uint32_t selector_index = 0;
+  std::string prefix;     // What the earlier selectors matched, each followed by `/`.
+  uint32_t job_size = 0;  // 0 if the directory is not a job of known size.
+
+  bool operator==(const SelectorScope&) const = default;
+  TGFS_FIELDS(selector_index, prefix, job_size)
+};
+
+struct OpenRecord {
+  NodeId node = kNoNode;
+  bool has_writable_member = false;
+  std::vector<NameRun> members;
+  std::vector<NameRun> excluded;   // Matches that the `where` option rejected.
+  std::vector<NameRun> undecided;  // Matches whose file for the `where` option could not be read.
+  std::vector<SelectorScope> scopes;
+
+  TGFS_FIELDS(node, has_writable_member, members, excluded, undecided, scopes)
+};
+
+// Decodes the state of an OpenOperation, and calls visit(record) for each node.
+template <typename Visitor>
+Status for_each_open_record(std::string_view state, const Visitor& visit) {
+  return catch_decode_error([&]() -> Status {
+    OpenRecord record;
+    for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
+      reader.read(record);
+      visit(record);
+    }
+    return {};
+  });
+}
+
+// The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.
+struct MemberFiles {
+  uint64_t group = 0;
+  std::vector<std::string> relative_path;  // From each member to its file; empty if the members are files.
+
+  TGFS_FIELDS(group, relative_path)
+};
+
+// State: the filter's.
+struct ReadOperation {
+  MemberFiles files;
+  ByteRange range;
+  FilterSpec filter;
+
+  TGFS_FIELDS(files, range, filter)
+};
+
+// No state: a covered member without a failure applied the write.
+struct WriteOperation {
+  MemberFiles files;
+  WriteRequest request;
+
+  TGFS_FIELDS(files, request)
+};
+
+// Has the number of the read whose contents it fetches. A node's argument is concatenated ContentRequest
+// values, and the state is concatenated ContentPart values.
+struct FetchOperation {};
+
+struct ContentRequest {
+  uint32_t slot_index = 0;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+  Digest digest;
+
+  TGFS_FIELDS(slot_index, offset, length, digest)
+};
+
+struct ContentPart {
+  uint32_t slot_index = 0;
+  uint32_t offset = 0;
+  std::string_view bytes;
+
+  TGFS_FIELDS(slot_index, offset, bytes)
+};
+
+// No state. The node refuses all later writes.
+struct ShutdownOperation {
+  bool should_resume = true;
+
+  TGFS_FIELDS(should_resume)
+};
+
+using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
+                                   FetchOperation, ShutdownOperation>;
+
+struct Operation {
+  SessionState session;
+  uint64_t number = 0;
+  OperationBody body;
+
+  TGFS_FIELDS(session, number, body)
+};
+
+}  // namespace tgfs

@@ -1,0 +1,39 @@
+// The result of an operation on some of its nodes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/sets/member_table.h"
+#include "base/sets/range_set.h"
+
+namespace tgfs {
+
+enum class Outcome : uint8_t { kOk, kFailed, kTimedOut, kUnknown, kOmitted };
+
+struct Failure {
+  Outcome outcome = Outcome::kFailed;
+  Error error;
+  RangeSet nodes;    // Nodes on which the whole operation failed.
+  RangeSet members;  // Packed IDs of single members.
+
+  TGFS_FIELDS(outcome, error, nodes, members)
+};
+
+struct PartialResult {
+  RangeSet covered;      // The nodes whose own replies `failures` and `state` hold.
+  RangeSet unreachable;  // Nodes for which the sender no longer waits. They may have run the operation.
+  std::vector<Failure> failures;
+  std::optional<std::string> state;
+
+  TGFS_FIELDS(covered, unreachable, failures, state)
+};
+
+// Beyond this many distinct failures in one result, further ones keep their errno value but share its
+// message.
+inline constexpr size_t kMaxDistinctFailureCount = 256;
+
+// Adds `failure` to `failures`, joining it with one that has the same outcome and error.
+void add_failure(std::vector<Failure>& failures, Failure failure);
+
+}  // namespace tgfs

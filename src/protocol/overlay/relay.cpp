@@ -1,0 +1,141 @@
+#include "protocol/overlay/relay.h"
+
+#include <algorithm>
+
+#include "protocol/overlay/merge.h"
+
+namespace tgfs {
+namespace {
+
+constexpr size_t kMaxBufferedBytes = size_t{1} << 20;
+static_assert(kMaxBufferedBytes * 2 < kMaxMessageBytes);
+
+// Late results and health changes that arrive within this time share one message.
+constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
+
+}  // namespace
+
+Relay::Relay(Environment& environment, DaemonConfig config)
+    : ChildDaemon(environment, std::move(config)),
+      router_(environment, get_config().timing, get_session(), std::bind_front(&Relay::handle_result, this)),
+      filters_(get_config().plugin_directory) {}
+
+RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference) {
+  RoutePointer& route = parents_[link].route;
+  if (reference && !reference->encoded.empty()) route = decode_route(reference->encoded).value_or(nullptr);
+  if (reference && route && route->digest == reference->digest) return route;
+  reject_link(link, {EPROTO, "unknown route"});
+  return nullptr;
+}
+
+void Relay::handle_request(LinkId link, Request& request, Operation& operation) {
+  RoutePointer route = resolve_route(link, request.route);
+  if (!route) return;
+  const TimePoint now = get_environment().get_time();
+  const GatherId gather = next_gather_++;
+  ForwardedRequest& forwarded = requests_[gather];
+  forwarded = {.link = link,
+               .attempt = request.attempt,
+               .operation = std::move(operation),
+               .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2)};
+  forwarded.results.reserve(route->children.size());
+  router_.start_gather(gather, {.operation = std::string(request.operation),
+                                .route = std::move(route),
+                                .targets = std::move(request.targets),
+                                .arguments = std::move(request.arguments),
+                                .node_deadline = now + request.budget});
+}
+
+void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
+  ForwardedRequest& request = requests_.at(gather);
+  if (result.state) request.buffered_bytes += result.state->size();
+  request.results.push_back(std::move(result));
+  if (is_last || request.buffered_bytes >= kMaxBufferedBytes) {
+    flush_results(request);
+  } else if (request.has_flushed) {
+    request.flush_time = std::min(request.flush_time, get_environment().get_time() + kBatchDelay);
+  }
+  if (is_last) requests_.erase(gather);
+}
+
+void Relay::flush_results(ForwardedRequest& request) {
+  PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filters_);
+  send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
+  request.buffered_bytes = 0;
+  request.has_flushed = true;
+  request.flush_time = get_environment().get_time() + get_config().timing.progress_interval;
+}
+
+void Relay::cancel_requests(const std::function<bool(const ForwardedRequest&)>& should_cancel) {
+  std::erase_if(requests_, [&](const auto& entry) {
+    if (!should_cancel(entry.second)) return false;
+    router_.cancel_gather(entry.first);
+    return true;
+  });
+}
+
+void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
+  PeerTable& peers = router_.get_peers();
+  if (heartbeat.route) {
+    RoutePointer route = resolve_route(link, heartbeat.route);
+    if (!route) return;
+    if (heartbeat.plan_version >= peers.get_plan_version())
+      peers.set_route(std::move(route), heartbeat.plan_version);
+  }
+  parents_[link].is_monitoring = heartbeat.route.has_value();
+  send_message(get_environment(), link, heartbeat.route ? peers.build_report() : HealthReport{});
+}
+
+bool Relay::handle_child_message(LinkId link, Message& message) {
+  isolation_time_ = get_environment().get_time() + get_config().timing.get_max_regular_silence();
+  return router_.handle_message(link, message);
+}
+
+void Relay::release_link(LinkId link, const Error& error) {
+  parents_.erase(link);
+  cancel_requests([link](const ForwardedRequest& request) { return request.link == link; });
+  router_.handle_link_closed(link, error);
+}
+
+void Relay::reconcile_session() {
+  cancel_requests([this](const ForwardedRequest& request) {
+    return !get_session().is_pending(request.operation.session.epoch, request.operation.number);
+  });
+}
+
+// Stops the heartbeats, so that the children also notice that the session is gone.
+void Relay::handle_parent_loss() {
+  cancel_requests([](const ForwardedRequest& /*request*/) { return true; });
+  router_.get_peers().set_route(nullptr, router_.get_peers().get_plan_version());
+}
+
+void Relay::prepare_exit(const Exit* request) {
+  if (request != nullptr) router_.get_peers().send_exit(request->should_resume);
+}
+
+void Relay::run_timers() {
+  const TimePoint now = get_environment().get_time();
+  if (now >= isolation_time_) return;
+  router_.advance_time();
+  for (auto& [gather, request] : requests_) {
+    if (now >= request.flush_time) flush_results(request);
+  }
+  if (now < report_time_) return;
+  report_time_ = kNever;
+  const Message report = router_.get_peers().build_report();
+  for (const auto& [link, parent] : parents_) {
+    if (parent.is_monitoring) send_message(get_environment(), link, report);
+  }
+}
+
+TimePoint Relay::finish_event() {
+  filters_.stop_idle_plugins(get_environment().get_time());
+  if (router_.get_peers().take_report_flag()) {
+    report_time_ = std::min(report_time_, get_environment().get_time() + kBatchDelay);
+  }
+  TimePoint wakeup = std::min(report_time_, router_.get_wakeup());
+  for (const auto& [gather, request] : requests_) wakeup = std::min(wakeup, request.flush_time);
+  return std::max(wakeup, get_environment().get_time()) < isolation_time_ ? wakeup : kNever;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,61 @@
+// The relay's state machine: forwards requests to its subtree and merges the replies. All its state is soft.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "filter/factory.h"
+#include "protocol/overlay/child_daemon.h"
+#include "protocol/overlay/router.h"
+
+namespace tgfs {
+
+class Relay final : public ChildDaemon {
+ public:
+  Relay(Environment& environment, DaemonConfig config);
+
+ private:
+  // A relay has several parents while it, or its planned parent, is bypassed.
+  struct Parent {
+    RoutePointer route;  // The last one received on the link.
+    bool is_monitoring = false;
+  };
+
+  struct ForwardedRequest {
+    LinkId link = kNoLink;
+    AttemptId attempt;
+    Operation operation;
+    std::vector<PartialResult> results;  // Not yet sent to the parent.
+    size_t buffered_bytes = 0;
+    TimePoint flush_time;
+    bool has_flushed = false;
+  };
+
+  void handle_request(LinkId link, Request& request, Operation& operation) override;
+  void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) override;
+  bool handle_child_message(LinkId link, Message& message) override;
+  void release_link(LinkId link, const Error& error) override;
+  void reconcile_session() override;
+  void handle_parent_loss() override;
+  void prepare_exit(const Exit* request) override;
+  void run_timers() override;
+  TimePoint finish_event() override;
+
+  // Returns null, and closes `link`, if `reference` is malformed or names an unknown route.
+  RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference);
+  void handle_result(GatherId gather, PartialResult result, bool is_last);
+  void flush_results(ForwardedRequest& request);
+  void cancel_requests(const std::function<bool(const ForwardedRequest&)>& should_cancel);
+
+  Router router_;
+  FilterFactory filters_;
+  std::map<LinkId, Parent> parents_;
+  std::map<GatherId, ForwardedRequest> requests_;
+  GatherId next_gather_ = 1;
+  TimePoint report_time_ = kNever;
+  // A relay that has received nothing by this time is itself cut off. Its timers stop until the next message,
+  // so it suspects no child and reports no progress, and its parent bypasses it.
+  TimePoint isolation_time_ = kNever;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,37 @@
+// A daemon's subtree. Immutable, so that an operation keeps the route with which it started: every attempt of
+// one operation addresses the same incarnation of a node.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/common/daemon_info.h"
+#include "base/sets/member_table.h"
+#include "base/sets/range_set.h"
+
+namespace tgfs {
+
+inline constexpr size_t kMaxTreeDepth = 64;
+
+struct Route;
+using RoutePointer = std::shared_ptr<const Route>;
+
+struct Route {
+  NodeId id = kNoNode;
+  Role role = Role::kFrontEnd;
+  uint64_t incarnation = 0;
+  std::string address;
+  std::vector<RoutePointer> children;
+
+  RangeSet nodes;  // The node servers of the subtree.
+  Digest digest;   // Identifies the whole subtree.
+};
+
+// Computes `nodes` and `digest` from the other fields.
+RoutePointer seal_route(Route route);
+
+std::string encode_route(const Route& route);
+Result<RoutePointer> decode_route(std::string_view bytes);
+
+}  // namespace tgfs

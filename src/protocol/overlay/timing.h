@@ -1,0 +1,27 @@
+// The intervals and timeouts of the overlay protocol.
+#pragma once
+
+#include "base/common/time.h"
+
+namespace tgfs {
+
+struct Timing {
+  // A relay with an operation pending sends what it has, or an empty reply, at this interval.
+  Duration progress_interval = std::chrono::milliseconds(100);
+  // A relay that is silent for this long during an operation is bypassed.
+  Duration hedge_delay = std::chrono::milliseconds(250);
+  // A parent sends a heartbeat to a child that has been silent for this long.
+  Duration heartbeat_interval = std::chrono::seconds(1);
+  // A child that leaves a heartbeat unanswered for this long is suspect, and operations do not wait for it.
+  Duration suspect_timeout = std::chrono::seconds(2);
+  // A daemon that no parent has contacted for this long joins again.
+  Duration rejoin_timeout = std::chrono::seconds(8);
+  // A daemon that has reached neither a parent nor the front end for this long exits.
+  Duration orphan_timeout = std::chrono::minutes(10);
+
+  // A longer silence between a relay and its parent shows a lost heartbeat. It ends before a child is
+  // suspect.
+  Duration get_max_regular_silence() const { return heartbeat_interval * 3 / 2; }
+};
+
+}  // namespace tgfs

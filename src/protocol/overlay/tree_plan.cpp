@@ -1,0 +1,185 @@
+#include "protocol/overlay/tree_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace tgfs {
+namespace {
+
+// Consecutive orphans move together, which keeps node sets compact.
+constexpr size_t kAdoptionBatchSize = 8;
+// A relay adopts orphans up to this multiple of the fan-out.
+constexpr size_t kMaxLoadFactor = 4;
+
+class TreePlanner {
+ public:
+  TreePlanner(const Roster& roster, uint32_t fan_out)
+      : roster_(roster),
+        entries_(roster.get_entries()),
+        fan_out_(fan_out),
+        parents_(entries_.size(), kNoNode),
+        subtrees_(entries_.size()) {
+    for (NodeId id = 0; id < entries_.size(); ++id) {
+      if (entries_[id].has_joined()) daemons_.push_back(id);
+      if (!is_relay(id)) subtrees_[id].lowest_node = id;
+    }
+  }
+
+  std::vector<NodeId> plan_tree() && {
+    attach_to_preferred_parents();
+    add_upper_levels();
+    move_orphans();
+    return std::move(parents_);
+  }
+
+ private:
+  struct Subtree {
+    size_t child_count = 0;
+    size_t height = 0;
+    NodeId lowest_node = kNoNode;
+  };
+  // Relays ordered by their child count.
+  using Candidates = std::set<std::pair<size_t, NodeId>>;
+
+  bool is_relay(NodeId id) const { return entries_[id].identity.role == Role::kRelay; }
+
+  void attach_child(NodeId child, NodeId parent) {
+    parents_[child] = parent;
+    ++subtrees_[parent].child_count;
+    for (; parent != kNoNode; child = std::exchange(parent, parents_[parent])) {
+      subtrees_[parent].height = std::max(subtrees_[parent].height, subtrees_[child].height + 1);
+      subtrees_[parent].lowest_node = std::min(subtrees_[parent].lowest_node, subtrees_[child].lowest_node);
+    }
+  }
+
+  // Rejects a cycle, and a depth that leaves no room for the upper levels.
+  bool can_attach(NodeId child, NodeId parent) const {
+    size_t depth = subtrees_[child].height;
+    for (; parent != kNoNode; parent = parents_[parent]) {
+      if (parent == child || ++depth > kMaxTreeDepth / 2) return false;
+    }
+    return true;
+  }
+
+  void attach_to_preferred_parents() {
+    for (const NodeId id : daemons_) {
+      const NodeId parent = roster_.find_daemon(entries_[id].identity.preferred_parent);
+      if (parent != kNoNode && is_relay(parent) && can_attach(id, parent)) attach_child(id, parent);
+    }
+  }
+
+  void add_upper_levels() {
+    std::vector<NodeId> level;
+    for (const NodeId id : daemons_) {
+      if (parents_[id] != kNoNode) continue;
+      (is_relay(id) && subtrees_[id].child_count == 0 ? spare_relays_ : level).push_back(id);
+    }
+    std::ranges::stable_sort(level, {}, [this](NodeId id) { return subtrees_[id].lowest_node; });
+    while (level.size() > fan_out_) {
+      const size_t group_count = (level.size() + fan_out_ - 1) / fan_out_;
+      std::vector<NodeId> next_level;
+      for (size_t index = 0; index < group_count; ++index) {
+        const size_t begin = index * level.size() / group_count;
+        const size_t end = (index + 1) * level.size() / group_count;
+        attach_group(std::span(level).subspan(begin, end - begin), next_level);
+      }
+      if (next_level.size() == level.size()) break;
+      level = std::move(next_level);
+    }
+  }
+
+  void attach_group(std::span<const NodeId> group, std::vector<NodeId>& next_level) {
+    NodeId parent = *std::ranges::min_element(
+        group, {}, [this](NodeId id) { return is_relay(id) ? subtrees_[id].child_count : SIZE_MAX; });
+    if (!spare_relays_.empty()) {
+      parent = spare_relays_.back();
+      spare_relays_.pop_back();
+    }
+    if (!is_relay(parent)) {
+      next_level.insert(next_level.end(), group.begin(), group.end());
+      return;
+    }
+    next_level.push_back(parent);
+    for (const NodeId id : group) {
+      if (id != parent) attach_child(id, parent);
+    }
+  }
+
+  void move_orphans() {
+    std::map<size_t, Candidates> candidates_by_height;
+    std::map<NodeId, std::vector<NodeId>> orphans_by_parent;
+    for (const NodeId id : daemons_) {
+      if (is_relay(id) && entries_[id].health == Health::kUp) {
+        candidates_by_height[subtrees_[id].height].emplace(subtrees_[id].child_count, id);
+      }
+      const NodeId parent = parents_[id];
+      if (parent != kNoNode && (entries_[parent].has_failed() || parent == entries_[id].avoided_parent)) {
+        orphans_by_parent[parent].push_back(id);
+      }
+    }
+    for (const auto& [parent, orphans] : orphans_by_parent) {
+      const size_t batch_size = std::min(kAdoptionBatchSize, (orphans.size() + 3) / 4);
+      NodeId adopter = kNoNode;
+      for (size_t index = 0; index < orphans.size(); ++index) {
+        if (index % batch_size == 0) {
+          adopter = choose_adopter(parent, batch_size, candidates_by_height[subtrees_[parent].height]);
+        }
+        parents_[orphans[index]] = adopter;
+      }
+    }
+  }
+
+  // The adopter is at least as high as `parent`, so no cycle can form.
+  NodeId choose_adopter(NodeId parent, size_t orphan_count, Candidates& candidates) const {
+    auto position = candidates.begin();
+    if (position != candidates.end() && position->second == parent) ++position;
+    if (position != candidates.end() && position->first < kMaxLoadFactor * fan_out_) {
+      const auto [child_count, adopter] = *position;
+      candidates.erase(position);
+      candidates.emplace(child_count + orphan_count, adopter);
+      return adopter;
+    }
+    NodeId ancestor = parents_[parent];
+    while (ancestor != kNoNode && entries_[ancestor].has_failed()) ancestor = parents_[ancestor];
+    return ancestor;
+  }
+
+  const Roster& roster_;
+  std::span<const RosterEntry> entries_;
+  size_t fan_out_;
+  std::vector<NodeId> daemons_;
+  std::vector<NodeId> spare_relays_;
+  std::vector<NodeId> parents_;
+  std::vector<Subtree> subtrees_;
+};
+
+using ChildLists = std::map<NodeId, std::vector<NodeId>>;
+
+RoutePointer build_subtree(const Roster& roster, const ChildLists& children, Route route) {
+  if (const auto position = children.find(route.id); position != children.end()) {
+    for (const NodeId id : position->second) {
+      const DaemonIdentity& identity = roster.get_entries()[id].identity;
+      route.children.push_back(
+          build_subtree(roster, children, {id, identity.role, identity.incarnation, identity.address}));
+    }
+  }
+  return seal_route(std::move(route));
+}
+
+}  // namespace
+
+std::vector<NodeId> plan_parents(const Roster& roster, uint32_t fan_out) {
+  return TreePlanner(roster, fan_out).plan_tree();
+}
+
+RoutePointer build_route(const Roster& roster) {
+  ChildLists children;
+  const auto entries = roster.get_entries();
+  for (NodeId id = 0; id < entries.size(); ++id) {
+    if (entries[id].has_joined()) children[entries[id].parent].push_back(id);
+  }
+  return build_subtree(roster, children, {});
+}
+
+}  // namespace tgfs

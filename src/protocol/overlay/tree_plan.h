@@ -1,0 +1,24 @@
+// Plans the tree as a function of the roster, so that the original shape returns when failed relays do.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/overlay/roster.h"
+#include "protocol/overlay/route.h"
+
+namespace tgfs {
+
+// Returns the parent of each daemon; kNoNode is the front end.
+//
+// 1. A daemon goes under its preferred parent.
+// 2. While more than `fan_out` daemons have no parent, they are grouped under relays without children, or
+//    under a relay of their own group.
+// 3. The children of a failed relay move to the least loaded relays of its height, or else to its nearest
+//    live ancestor. The failed relay stays in the tree as a leaf, so that its recovery is noticed.
+std::vector<NodeId> plan_parents(const Roster& roster, uint32_t fan_out);
+
+// Returns the front end's route, from the roster's parents.
+RoutePointer build_route(const Roster& roster);
+
+}  // namespace tgfs

@@ -1,0 +1,99 @@
+#include <algorithm>
+
+#include "protocol/front_end/group_manager.h"
+#include "protocol/roles/roles.h"
+
+namespace tgfs {
+namespace {
+
+constexpr Duration kShutdownTimeout = std::chrono::seconds(4);
+
+Health get_reported_health(const RosterEntry& entry) { return entry.health.value_or(Health::kSuspect); }
+
+class FrontEndMachine final : public FrontEnd {
+ public:
+  FrontEndMachine(Environment& environment, DaemonConfig config, FrontEndConfig front_end_config,
+                  Roster roster)
+      : identity_(std::move(config.identity)),
+        coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
+                     std::move(roster), std::move(front_end_config.save_roster),
+                     std::move(front_end_config.check_join)),
+        groups_(coordinator_, std::move(config.plugin_directory)) {}
+
+  void handle_message(LinkId link, std::string_view message) override {
+    coordinator_.handle_message(link, message);
+  }
+  void handle_link_closed(LinkId link, const Error& error) override {
+    coordinator_.handle_link_closed(link, error);
+  }
+  void advance_time() override {
+    coordinator_.advance_time();
+    groups_.stop_idle_plugins();
+  }
+  GroupService& get_group_service() override { return groups_; }
+  Status remove_daemons(const NameSet& names) override { return coordinator_.remove_daemons(names); }
+
+  std::vector<DaemonStatus> get_topology() override {
+    std::vector<DaemonStatus> daemons{{.identity = identity_, .health = Health::kUp}};
+    const auto entries = coordinator_.get_roster().get_entries();
+    for (const RosterEntry& entry : entries) {
+      if (entry.is_removed) continue;
+      const DaemonIdentity& parent = entry.parent == kNoNode ? identity_ : entries[entry.parent].identity;
+      daemons.push_back({entry.identity, parent.name, get_reported_health(entry), entry.reason});
+    }
+    return daemons;
+  }
+
+  Counters get_counters() override {
+    constexpr size_t kHealthCount = 3;
+    Counters counters;
+    for (const Role role : {Role::kNode, Role::kRelay}) {
+      for (size_t index = 0; index < kHealthCount; ++index) {
+        counters.emplace_back(get_health_counter_name(role, static_cast<Health>(index)), 0);
+      }
+    }
+    for (const RosterEntry& entry : coordinator_.get_roster().get_entries()) {
+      const size_t first_index = entry.identity.role == Role::kNode ? 0 : kHealthCount;
+      if (!entry.is_removed) ++counters[first_index + static_cast<size_t>(get_reported_health(entry))].second;
+    }
+    std::ranges::move(coordinator_.get_counters(), std::back_inserter(counters));
+    return counters;
+  }
+
+  void shut_down(bool should_resume, Callback<std::string> on_done) override {
+    const RangeSet nodes = coordinator_.get_roster().get_nodes();
+    auto send_exit = [this, nodes, should_resume, on_done = std::move(on_done)](const Coverage& coverage) {
+      coordinator_.send_exit(should_resume);
+      on_done(coordinator_.get_roster().format_names(nodes - coverage.covered));
+    };
+    coordinator_.start_exchange({.operation_number = coordinator_.begin_operation(),
+                                 .body = ShutdownOperation{should_resume},
+                                 .targets = nodes,
+                                 .deadlines = coordinator_.compute_deadlines(kShutdownTimeout),
+                                 .on_done = std::move(send_exit)});
+  }
+
+ private:
+  DaemonIdentity identity_;
+  Coordinator coordinator_;
+  GroupManager groups_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, DaemonConfig config,
+                                                   FrontEndConfig front_end_config) {
+  if (front_end_config.fan_out < 2) {
+    return make_error(EINVAL, "fan_out must be at least 2, got {}", front_end_config.fan_out);
+  }
+  Roster roster;
+  if (!front_end_config.saved_roster.empty()) {
+    if (const Status status = roster.restore_daemons(front_end_config.saved_roster); !status)
+      return forward_error(status);
+  }
+  for (const std::string& name : front_end_config.expected_nodes) roster.expect_node(name);
+  return std::make_unique<FrontEndMachine>(environment, std::move(config), std::move(front_end_config),
+                                           std::move(roster));
+}
+
+}  // namespace tgfs

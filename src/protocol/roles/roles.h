@@ -1,0 +1,49 @@
+// The state machines of the three daemon roles.
+//
+// Every daemon listens. A relay or node server connects to the front end only to join; the front end plans
+// the tree, and each parent connects to its children. When a relay fails, its parent connects to that relay's
+// children.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/common/daemon_info.h"
+#include "base/common/environment.h"
+#include "protocol/front_end/group_service.h"
+#include "protocol/overlay/daemon_config.h"
+#include "provider/entry/entry.h"
+
+namespace tgfs {
+
+struct NodeConfig {
+  EntryPointer root;  // This node's part of the global namespace: `nodes/NAME/`, `jobs/` and `views/`.
+  std::function<void()> resume_stopped_processes;
+  std::function<void()> leave_processes_stopped;  // Called instead at a shutdown without `should_resume`.
+};
+
+struct FrontEndConfig {
+  uint64_t epoch = 1;  // Greater at each start of the session's front end.
+  uint32_t fan_out = 32;
+  std::vector<std::string> expected_nodes;  // In the roster before they join. Neighbors should share a relay.
+  // The last value passed to `save_roster` by the previous front end, whose daemons this one takes back.
+  std::string saved_roster;
+  std::function<void(std::string_view roster)> save_roster;  // Optional.
+  std::function<Status(const DaemonIdentity&)> check_join;   // Optional. An error refuses the daemon.
+};
+
+class FrontEnd : public StateMachine, public SessionService {
+ public:
+  virtual GroupService& get_group_service() = 0;
+};
+
+// `environment` outlives the state machine.
+Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, DaemonConfig config,
+                                                   FrontEndConfig front_end_config);
+std::unique_ptr<StateMachine> create_relay(Environment& environment, DaemonConfig config);
+std::unique_ptr<StateMachine> create_node_server(Environment& environment, DaemonConfig config,
+                                                 NodeConfig node_config);
+
+}  // namespace tgfs

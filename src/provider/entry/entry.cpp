@@ -1,0 +1,35 @@
+#include "provider/entry/entry.h"
+
+#include <algorithm>
+
+namespace tgfs {
+
+Result<EntryPointer> Entry::find_child(std::string_view name, Blocking /*blocking*/) {
+  return make_error(ENOTDIR, "the parent of '{}' is not a directory", name);
+}
+
+Result<EntryPointer> Entry::prepare_child(std::string_view name, Blocking blocking) {
+  return find_child(name, blocking);
+}
+
+Result<std::vector<DirectoryEntry>> Entry::list_children(Blocking /*blocking*/) {
+  return make_error(ENOTDIR, "not a directory");
+}
+
+Result<Bytes> Entry::read(const ByteRange& /*range*/, Blocking /*blocking*/) {
+  if (get_attributes().type == FileType::kDirectory) return make_error(EISDIR, "is a directory");
+  return make_error(EACCES, "the file is not readable");
+}
+
+Status Entry::write(const WriteRequest& /*request*/, Blocking /*blocking*/) {
+  return make_error(EACCES, "the file is not writable");
+}
+
+Bytes select_range(Bytes content, const ByteRange& range) {
+  const uint64_t size = content.view.size();
+  const uint64_t offset = range.is_tail ? size - std::min(size, range.length) : std::min(size, range.offset);
+  content.view = content.view.substr(offset, range.length);
+  return content;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,72 @@
+// The interface between a node server and the providers of its files.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/common/bytes.h"
+#include "base/common/error.h"
+#include "base/common/file_types.h"
+#include "base/common/time.h"
+
+namespace tgfs {
+
+// A node server makes each call first on its event loop, with kForbidden. A call that could block returns
+// EWOULDBLOCK without any effect, and is repeated on a worker thread with kAllowed, where it may block
+// forever.
+enum class Blocking : uint8_t { kForbidden, kAllowed };
+
+class Entry;
+using EntryPointer = std::shared_ptr<Entry>;
+
+// A file or directory. Holding an entry pins it: it never comes to refer to another process or file.
+// Calls may come from several threads at once, except that reads and writes with one ordering key never
+// overlap. The destructor and the calls without a `blocking` parameter must not block.
+class Entry {
+ public:
+  virtual ~Entry() = default;
+
+  virtual Attributes get_attributes() const = 0;
+  // The size of a real file when it was looked up. Empty for generated content.
+  virtual std::optional<uint64_t> get_size() const { return std::nullopt; }
+
+  // Returns ENOENT if the directory has no child `name`.
+  virtual Result<EntryPointer> find_child(std::string_view name, Blocking blocking);
+  // As find_child, but a writable directory returns a missing file as an entry that its first write creates.
+  virtual Result<EntryPointer> prepare_child(std::string_view name, Blocking blocking);
+  // Lists numeric names in ascending numeric order.
+  virtual Result<std::vector<DirectoryEntry>> list_children(Blocking blocking);
+  // For a job's directory: the job's size on all nodes together, if known.
+  virtual std::optional<uint32_t> get_job_size() const { return std::nullopt; }
+
+  virtual Result<Bytes> read(const ByteRange& range, Blocking blocking);
+  // An error means that the write had no effect, except EINPROGRESS: it may have had a partial effect.
+  virtual Status write(const WriteRequest& request, Blocking blocking);
+
+  // Identifies the process or real file behind this entry; a process's directory and files share one key.
+  // Reads and writes with one key run in order, and fail at once while an earlier one is past its deadline.
+  virtual uint64_t get_ordering_key() const { return 0; }
+  // How long the node server delays each read and write: a simulated uninterruptible sleep.
+  virtual Duration get_delay() const { return {}; }
+};
+
+// A node's processes, real or simulated.
+class ProcessProvider {
+ public:
+  virtual ~ProcessProvider() = default;
+
+  // Returns the directory that holds `proc/` and `jobs/`.
+  virtual EntryPointer get_root() = 0;
+  // Resumes every process that a `stop` through this provider left stopped. Does not block.
+  virtual void resume_stopped_processes() = 0;
+  // Ensures that no later provider resumes those processes.
+  virtual void leave_processes_stopped() {}
+};
+
+// Returns the part of generated `content` that `range` selects.
+Bytes select_range(Bytes content, const ByteRange& range);
+
+}  // namespace tgfs

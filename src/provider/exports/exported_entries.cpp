@@ -1,0 +1,146 @@
+#include "provider/exports/exported_entries.h"
+
+#include <dirent.h>
+
+#include <algorithm>
+
+#include "provider/entry/basic_entries.h"
+
+namespace tgfs {
+namespace {
+
+using Listing = std::vector<DirectoryEntry>;
+
+struct TreeSettings {
+  std::string node_name;
+  FileFactory make_file = nullptr;
+  bool is_writable = false;
+};
+
+// A link that is not followed. It is an entry, so that a group names it as a failed member.
+class RefusedLink final : public Entry {
+ public:
+  explicit RefusedLink(Error error) : error_(std::move(error)) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  Result<EntryPointer> find_child(std::string_view /*name*/, Blocking /*blocking*/) override {
+    return tl::unexpected(error_);
+  }
+  Result<Bytes> read(const ByteRange& /*range*/, Blocking /*blocking*/) override {
+    return tl::unexpected(error_);
+  }
+  Status write(const WriteRequest& /*request*/, Blocking /*blocking*/) override {
+    return tl::unexpected(error_);
+  }
+
+ private:
+  const Error error_;
+};
+
+class ExportedDirectory final : public Entry {
+ public:
+  ExportedDirectory(TreeSettings settings, LocationPointer location)
+      : settings_(std::move(settings)), location_(std::move(location)) {}
+
+  Attributes get_attributes() const override { return {FileType::kDirectory, settings_.is_writable}; }
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
+    const Result<LocationPointer> target = resolve_child(location_, name, blocking);
+    if (target && !(*target)->inode) return make_not_found_error(name);
+    return make_child(name, target);
+  }
+
+  Result<EntryPointer> prepare_child(std::string_view name, Blocking blocking) override {
+    return make_child(name, resolve_child(location_, name, blocking));
+  }
+
+  Result<Listing> list_children(Blocking blocking) override {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    dirent** items = nullptr;
+    const int item_count = scandirat(location_->inode->get_descriptor(), ".", &items, nullptr, nullptr);
+    if (item_count < 0) return make_system_error(location_->name);
+    const Attributes file_attributes =
+        settings_.make_file({.is_writable = settings_.is_writable, .target = location_})->get_attributes();
+    Listing listing;
+    for (dirent* item : std::span(items, item_count)) {
+      if (item->d_type == DT_REG) {
+        listing.push_back({item->d_name, file_attributes});
+      } else if (item->d_type == DT_DIR) {
+        if (check_entry_name(item->d_name)) listing.push_back({item->d_name, get_attributes()});
+      } else if (const Result<EntryPointer> child = find_child(item->d_name, blocking)) {
+        listing.push_back({item->d_name, (*child)->get_attributes()});
+      }
+      free(item);
+    }
+    free(items);
+    sort_listing(listing);
+    return listing;
+  }
+
+ private:
+  Result<EntryPointer> make_child(std::string_view name, const Result<LocationPointer>& target) const {
+    if (!target) {
+      if (target.error().code != EXDEV && target.error().code != ELOOP) return forward_error(target);
+      return std::make_shared<RefusedLink>(
+          Error{target.error().code == EXDEV ? EACCES : ELOOP, target.error().message});
+    }
+    if ((*target)->is_directory()) return std::make_shared<ExportedDirectory>(settings_, *target);
+    return settings_.make_file(
+        {settings_.node_name, settings_.is_writable, location_, std::string(name), *target});
+  }
+
+  const TreeSettings settings_;
+  const LocationPointer location_;
+};
+
+class ExportsDirectory final : public Directory {
+ public:
+  ExportsDirectory(std::string node_name, std::span<const Export> exports, FileFactory make_file)
+      : node_name_(std::move(node_name)), exports_(exports.begin(), exports.end()), make_file_(make_file) {
+    for (Export& exported : exports_)
+      exported.directory = expand_placeholder(exported.directory, "{node}", node_name_);
+  }
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
+    const auto exported = std::ranges::find(exports_, name, &Export::name);
+    if (exported == exports_.end()) return make_error(ENOENT, "no export is named '{}'", name);
+    Result<LocationPointer> root = resolve_root(exported->directory, blocking);
+    if (!root) return forward_error(root);
+    return std::make_shared<ExportedDirectory>(TreeSettings{node_name_, make_file_, exported->is_writable},
+                                               std::move(*root));
+  }
+
+  Result<Listing> list_children(Blocking /*blocking*/) override {
+    Listing listing;
+    for (const Export& exported : exports_)
+      listing.push_back({exported.name, {FileType::kDirectory, exported.is_writable}});
+    sort_listing(listing);
+    return listing;
+  }
+
+ private:
+  const std::string node_name_;
+  std::vector<Export> exports_;
+  const FileFactory make_file_;
+};
+
+}  // namespace
+
+uint64_t ExportedEntry::get_ordering_key() const {
+  constexpr uint64_t kFileKeyBit = uint64_t{1} << 63;  // Keeps these keys apart from those of processes.
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const struct stat& directory = lookup_.target->parent->inode->get_status();
+  const uint64_t directory_hash = (directory.st_dev * kMultiplier + directory.st_ino) * kMultiplier;
+  return (directory_hash ^ std::hash<std::string>()(lookup_.target->name)) | kFileKeyBit;
+}
+
+EntryPointer make_exports_directory(const std::string& node_name, std::span<const Export> exports,
+                                    FileFactory make_file) {
+  return std::make_shared<ExportsDirectory>(node_name, exports, make_file);
+}
+
+tl::unexpected<Error> make_read_only_error() {
+  return make_error(EROFS, "the export is read-only; --export NAME=DIR:rw makes it writable");
+}
+
+}  // namespace tgfs

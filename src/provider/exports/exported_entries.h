@@ -1,0 +1,53 @@
+// The entries behind `files/`, `follow/` and `upload/`: three trees with the same directories and names,
+// whose files behave differently.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "provider/exports/exports.h"
+#include "provider/exports/location.h"
+
+namespace tgfs {
+
+// The result of looking up a name that is not a directory.
+struct FileLookup {
+  std::string node_name;
+  bool is_writable = false;
+  LocationPointer directory;
+  std::string name;
+  LocationPointer target;  // Where `name` leads. The file may be missing.
+};
+
+// The base class of the three kinds of file.
+class ExportedEntry : public Entry {
+ public:
+  explicit ExportedEntry(FileLookup lookup) : lookup_(std::move(lookup)) {}
+
+  Attributes get_attributes() const override { return {FileType::kFile, lookup_.is_writable}; }
+  // Depends on the file's directory and name, because a replacement changes its inode.
+  uint64_t get_ordering_key() const override;
+
+ protected:
+  const FileLookup& get_lookup() const { return lookup_; }
+
+ private:
+  const FileLookup lookup_;
+};
+
+using FileFactory = EntryPointer (*)(FileLookup lookup);
+
+// `files/`: the file's own bytes.
+EntryPointer make_regular_file(FileLookup lookup);
+// `follow/`: the lines that the reader has not yet acknowledged.
+EntryPointer make_followed_file(FileLookup lookup);
+// `upload/`: takes a new content in several writes, and installs it once it is complete.
+EntryPointer make_uploaded_file(FileLookup lookup);
+
+// Returns the directory of `exports`, in which `make_file` makes the files.
+EntryPointer make_exports_directory(const std::string& node_name, std::span<const Export> exports,
+                                    FileFactory make_file);
+
+tl::unexpected<Error> make_read_only_error();
+
+}  // namespace tgfs

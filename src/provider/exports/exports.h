@@ -1,0 +1,27 @@
+// Real directories that a node server presents as `files/NAME/` (docs/files.md).
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/common/error.h"
+
+namespace tgfs {
+
+struct Export {
+  std::string name;
+  std::string directory;  // Absolute. Each node replaces `{node}` with its name.
+  bool is_writable = false;
+
+  bool operator==(const Export&) const = default;
+};
+
+// Parses the values of `--export`: `NAME=DIR`, `NAME=DIR:ro` or `NAME=DIR:rw`. A relative DIR is resolved
+// against the working directory. DIR need not exist on this host. Returns EINVAL with the cause.
+Result<std::vector<Export>> parse_exports(std::span<const std::string> arguments);
+
+// Returns a value of `--export` that parses to `exported` in any working directory.
+std::string format_export(const Export& exported);
+
+}  // namespace tgfs

@@ -1,0 +1,151 @@
+#include "provider/exports/inode.h"
+
+#include <linux/magic.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <system_error>
+#include <thread>
+
+#include "provider/entry/basic_entries.h"
+#include "provider/exports/local_mounts.h"
+
+namespace tgfs {
+namespace {
+
+// The last close of a removed file frees its blocks, which takes long above this size.
+constexpr off_t kMaxInlineReleaseBytes = off_t{16} << 20;
+constexpr uint64_t kPageBytes = 4096;
+
+// Opens `path` from the kernel's directory cache alone. Before Linux 5.12, this always would block.
+Result<FileDescriptor> open_cached_path(int directory_descriptor, const std::string& path, int flags) {
+  const open_how how{.flags = static_cast<uint64_t>(flags), .resolve = RESOLVE_CACHED};
+  FileDescriptor descriptor(
+      static_cast<int>(syscall(SYS_openat2, directory_descriptor, path.c_str(), &how, sizeof(how))));
+  if (descriptor) return descriptor;
+  return errno == ENOENT ? make_system_error(path) : make_would_block_error();
+}
+
+Result<FileDescriptor> open_path(int directory_descriptor, const std::string& path, int flags,
+                                 Blocking blocking) {
+  if (blocking == Blocking::kForbidden) return open_cached_path(directory_descriptor, path, flags);
+  FileDescriptor descriptor(TEMP_FAILURE_RETRY(openat(directory_descriptor, path.c_str(), flags)));
+  if (!descriptor) return make_system_error(path);
+  return descriptor;
+}
+
+// tmpfs refuses RWF_NOWAIT, but its pages are as resident as the daemon's own. `descriptor` is on a local
+// mount.
+bool is_on_tmpfs(int descriptor) {
+  struct statfs status {};
+  return fstatfs(descriptor, &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
+std::string_view get_type_name(mode_t mode) {
+  if (S_ISFIFO(mode)) return "FIFO";
+  if (S_ISDIR(mode)) return "directory";
+  return S_ISSOCK(mode) ? "socket" : "device";
+}
+
+}  // namespace
+
+Result<InodePointer> Inode::pin_path(int directory_descriptor, const std::string& path, int flags,
+                                     Blocking blocking) {
+  Result<FileDescriptor> descriptor =
+      open_path(directory_descriptor, path, flags | O_PATH | O_CLOEXEC, blocking);
+  if (!descriptor) return forward_error(descriptor);
+  const bool is_local = is_on_local_mount(descriptor->get());
+  if (!is_local && blocking == Blocking::kForbidden) return make_would_block_error();
+  struct stat status {};
+  if (fstat(descriptor->get(), &status) != 0) return make_system_error(path);
+  return std::make_shared<const Inode>(std::move(*descriptor), status, is_local);
+}
+
+Inode::Inode(FileDescriptor descriptor, const struct stat& status, bool is_local)
+    : descriptor_(std::move(descriptor)), status_(status), is_local_(is_local) {}
+
+Inode::~Inode() {
+  if (!is_local_ || !S_ISREG(status_.st_mode) || fstat(descriptor_.get(), &status_) != 0) return;
+  if (status_.st_nlink == 0 && status_.st_size > kMaxInlineReleaseBytes) {
+    run_detached([descriptor = descriptor_.release()] { close(descriptor); });
+  }
+}
+
+bool Inode::is_same_file(const Inode& other) const {
+  return status_.st_dev == other.status_.st_dev && status_.st_ino == other.status_.st_ino;
+}
+
+Result<InodePointer> Inode::pin_child(const std::string& name, Blocking blocking) const {
+  Result<InodePointer> child = pin_path(descriptor_.get(), name, O_NOFOLLOW, blocking);
+  if (!child || (*child)->is_local_ || !S_ISDIR((*child)->status_.st_mode)) return child;
+  // Without O_DIRECTORY, O_PATH pins the empty directory under an automount point.
+  return pin_path(descriptor_.get(), name, O_NOFOLLOW | O_DIRECTORY, blocking);
+}
+
+Result<FileDescriptor> Inode::open_file(int flags, Blocking blocking) const {
+  if (!S_ISREG(status_.st_mode))
+    return make_error(EINVAL, "is a {}, not a regular file", get_type_name(status_.st_mode));
+  if (blocking == Blocking::kForbidden) {
+    if (!is_local_) return make_would_block_error();
+    flags |= O_NONBLOCK;  // Another process's lease gives EWOULDBLOCK.
+  }
+  const std::string path = get_descriptor_path(descriptor_);
+  FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC)));
+  if (!file) return make_system_error("open");
+  return file;
+}
+
+Result<FileReader> FileReader::open_inode(const Inode& inode, Blocking blocking) {
+  Result<FileDescriptor> file = inode.open_file(O_RDONLY, blocking);
+  if (!file) return forward_error(file);
+  struct stat status {};
+  if (fstat(file->get(), &status) != 0) return make_system_error("fstat");
+  return FileReader(std::move(*file), status.st_size, blocking);
+}
+
+FileReader::FileReader(FileDescriptor file, uint64_t size, Blocking blocking)
+    : file_(std::move(file)), size_(size), blocking_(blocking) {}
+
+Result<std::string> FileReader::read_bytes(uint64_t offset, uint64_t length) {
+  const uint64_t expected_length = std::min(length, size_ - std::min(size_, offset));
+  if (blocking_ == Blocking::kForbidden) return read_cached_bytes(offset, expected_length);
+  // The size is only a hint: a file of procfs or sysfs does not report its own.
+  std::string content(std::min(length, expected_length + kPageBytes), '\0');
+  size_t size = 0;
+  while (size < length) {
+    if (size == content.size()) content.resize(std::min(length, 2 * size));
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(file_.get(), &content[size], content.size() - size, offset + size));
+    if (count < 0) return make_system_error("read");
+    if (count == 0) break;
+    size += count;
+  }
+  content.resize(size);
+  return content;
+}
+
+Result<std::string> FileReader::read_cached_bytes(uint64_t offset, uint64_t length) {
+  if (length == 0) return std::string();
+  cached_byte_count_ += length;
+  if (cached_byte_count_ > kMaxNonBlockingReadBytes) return make_would_block_error();
+  std::string content(length, '\0');
+  const iovec buffer{content.data(), length};
+  ssize_t count = preadv2(file_.get(), &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  if (count < 0 && is_on_tmpfs(file_.get()))
+    count = preadv(file_.get(), &buffer, 1, static_cast<off_t>(offset));
+  if (count != std::ssize(content)) return make_would_block_error();
+  return content;
+}
+
+void run_detached(const std::function<void()>& cleanup) {
+  try {
+    std::thread(cleanup).detach();
+  } catch (const std::system_error&) {
+    cleanup();  // At the thread limit, a pause is better than a leak.
+  }
+}
+
+}  // namespace tgfs

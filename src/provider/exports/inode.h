@@ -1,0 +1,73 @@
+// Pins and reads real files, without blocking when the caller forbids it.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/common/file_descriptor.h"
+#include "provider/entry/entry.h"
+
+namespace tgfs {
+
+// The most that one call copies on the event loop.
+inline constexpr uint64_t kMaxNonBlockingReadBytes = uint64_t{1} << 20;
+
+class Inode;
+using InodePointer = std::shared_ptr<const Inode>;
+
+// Holds a file of any type by an O_PATH descriptor, which opens no FIFO or device, and whose close flushes
+// nothing to a server.
+class Inode {
+ public:
+  // Pins `path`, relative to `directory_descriptor`. `flags` has O_NOFOLLOW, O_DIRECTORY or both.
+  static Result<InodePointer> pin_path(int directory_descriptor, const std::string& path, int flags,
+                                       Blocking blocking);
+
+  Inode(FileDescriptor descriptor, const struct stat& status, bool is_local);
+  Inode(const Inode&) = delete;
+  Inode& operator=(const Inode&) = delete;
+  ~Inode();
+
+  int get_descriptor() const { return descriptor_.get(); }
+  // The status when the file was pinned.
+  const struct stat& get_status() const { return status_; }
+  bool is_same_file(const Inode& other) const;
+
+  // Pins `name` in this directory. Follows no symbolic link, and triggers an automount.
+  Result<InodePointer> pin_child(const std::string& name, Blocking blocking) const;
+  // Opens the pinned file, even if it has since been renamed or removed. Refuses all but regular files.
+  Result<FileDescriptor> open_file(int flags, Blocking blocking) const;
+
+ private:
+  FileDescriptor descriptor_;
+  struct stat status_;
+  bool is_local_;
+};
+
+// Reads a file during one operation.
+class FileReader {
+ public:
+  static Result<FileReader> open_inode(const Inode& inode, Blocking blocking);
+
+  // The size when this reader was opened.
+  uint64_t get_size() const { return size_; }
+  // Returns fewer than `length` bytes only at the end of the file.
+  Result<std::string> read_bytes(uint64_t offset, uint64_t length);
+
+ private:
+  FileReader(FileDescriptor file, uint64_t size, Blocking blocking);
+  Result<std::string> read_cached_bytes(uint64_t offset, uint64_t length);
+
+  FileDescriptor file_;
+  uint64_t size_;
+  Blocking blocking_;
+  uint64_t cached_byte_count_ = 0;
+};
+
+// Runs `cleanup` on a new thread, for a destructor that must not block.
+void run_detached(const std::function<void()>& cleanup);
+
+}  // namespace tgfs

@@ -1,0 +1,48 @@
+#include "provider/exports/node_root.h"
+
+#include "base/common/file_descriptor.h"
+#include "provider/entry/basic_entries.h"
+#include "provider/entry/composition.h"
+#include "provider/exports/exported_entries.h"
+
+namespace tgfs {
+namespace {
+
+// A provider's top directories never change, so one lookup replaces a lookup at each use.
+EntryPointer select_provider_directory(ProcessProvider& provider, const std::string& name) {
+  const EntryPointer root = provider.get_root();
+  return root->find_child(name, Blocking::kForbidden).value_or(select_subtree(root, {name}));
+}
+
+EntryPointer make_system_directory() {
+  std::vector<NamedEntry> files;
+  // The kernel generates these from memory, so reading them does not block.
+  for (const char* name : {"cmdline", "cpuinfo", "diskstats", "loadavg", "meminfo", "mounts", "stat",
+                           "uptime", "version", "vmstat"}) {
+    files.push_back(
+        {name, make_generated_file([name](Blocking) { return read_file(fmt::format("/proc/{}", name)); })});
+  }
+  return make_fixed_directory(std::move(files));
+}
+
+}  // namespace
+
+EntryPointer build_node_root(const std::string& node_name, ProcessProvider& provider,
+                             std::span<const Export> exports, std::span<const View> views) {
+  const EntryPointer jobs = select_provider_directory(provider, "jobs");
+  const EntryPointer node_tree =
+      make_fixed_directory({{"jobs", jobs},
+                            {"proc", select_provider_directory(provider, "proc")},
+                            {"system", make_system_directory()},
+                            {"files", make_exports_directory(node_name, exports, make_regular_file)},
+                            {"follow", make_exports_directory(node_name, exports, make_followed_file)},
+                            {"upload", make_exports_directory(node_name, exports, make_uploaded_file)}});
+  std::vector<NamedEntry> view_directories;
+  for (const View& view : views) view_directories.push_back({view.name, build_view(view, node_tree)});
+  // The overlay merges the roots of all nodes, which grafts each node's tree at `nodes/NAME`.
+  return make_fixed_directory({{"jobs", jobs},
+                               {"nodes", extend_tree(node_tree, {node_name})},
+                               {"views", make_fixed_directory(std::move(view_directories))}});
+}
+
+}  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(process tgfs_entry tgfs_unwind)

@@ -1,0 +1,65 @@
+#include "provider/process/capture/memory_map.h"
+
+#include <sys/ioctl.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <climits>
+
+namespace tgfs::process {
+namespace {
+
+// `struct procmap_query` of <linux/fs.h>, which older kernel headers lack.
+struct MappingQuery {
+  uint64_t size, query_flags, query_address;
+  uint64_t start, end, flags, page_size, file_offset, inode;
+  uint32_t device_major, device_minor, name_size, build_id_size;
+  uint64_t name_address, build_id_address;
+};
+constexpr uint64_t kMappingQueryRequest = _IOWR('f', 17, MappingQuery);
+constexpr uint64_t kExecutableFlag = 4;
+
+// Parses `START-END PERMISSIONS OFFSET MAJOR:MINOR INODE   PATH`.
+Mapping parse_mapping(std::string_view line) {
+  const auto take_field = [&](char terminator) {
+    const std::string_view field = line.substr(0, line.find(terminator));
+    line.remove_prefix(std::min(line.size(), line.find_first_not_of(terminator, field.size())));
+    return field;
+  };
+  Mapping mapping;
+  mapping.start = parse_leading_number(take_field('-'), 16);
+  mapping.end = parse_leading_number(take_field(' '), 16);
+  mapping.is_executable = take_field(' ').find('x') != std::string_view::npos;
+  mapping.file_offset = parse_leading_number(take_field(' '), 16);
+  const uint64_t device_major = parse_leading_number(take_field(':'), 16);
+  mapping.device = makedev(device_major, parse_leading_number(take_field(' '), 16));
+  mapping.inode = parse_leading_number(take_field(' '));
+  mapping.path = line;
+  return mapping;
+}
+
+}  // namespace
+
+std::vector<Mapping> parse_mappings(std::string_view text) {
+  std::vector<Mapping> mappings;
+  for (const std::string_view line : split_fields(text, '\n')) mappings.push_back(parse_mapping(line));
+  return mappings;
+}
+
+Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address) {
+  std::array<char, PATH_MAX> name{};
+  MappingQuery query{.size = sizeof(MappingQuery),
+                     .query_address = address,
+                     .name_size = name.size(),
+                     .name_address = reinterpret_cast<uintptr_t>(name.data())};
+  if (ioctl(maps_file.get(), kMappingQueryRequest, &query) != 0) return make_system_error("PROCMAP_QUERY");
+  return Mapping{.start = query.start,
+                 .end = query.end,
+                 .file_offset = query.file_offset,
+                 .device = makedev(query.device_major, query.device_minor),
+                 .inode = query.inode,
+                 .is_executable = (query.flags & kExecutableFlag) != 0,
+                 .path = name.data()};
+}
+
+}  // namespace tgfs::process

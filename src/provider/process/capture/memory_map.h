@@ -1,0 +1,25 @@
+// Lookup of a process's memory mappings by address.
+#pragma once
+
+#include "provider/process/procfs.h"
+
+namespace tgfs::process {
+
+struct Mapping {
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t file_offset = 0;
+  uint64_t device = 0;
+  uint64_t inode = 0;  // 0 for anonymous memory.
+  bool is_executable = false;
+  std::string path;
+};
+
+// Parses the text of /proc/PID/maps.
+std::vector<Mapping> parse_mappings(std::string_view text);
+
+// Returns the mapping that contains `address` without formatting all the others (PROCMAP_QUERY). Returns
+// ENOENT if there is none, and ENOTTY before Linux 6.11.
+Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address);
+
+}  // namespace tgfs::process

@@ -1,0 +1,123 @@
+#include "provider/process/capture/thread_capture.h"
+
+#include "provider/process/capture/thread_state.h"
+#include "provider/process/capture/tracer.h"
+#include "provider/process/polling.h"
+
+namespace tgfs::process {
+namespace {
+
+// How long to wait for the end of a disk operation, or for another sampling tool to detach.
+constexpr Duration kRetryTimeout = std::chrono::milliseconds(100);
+
+unwind::Registers convert_registers(const user_regs_struct& source) {
+  return {source.rax, source.rdx, source.rcx, source.rbx, source.rsi, source.rdi,
+          source.rbp, source.rsp, source.r8,  source.r9,  source.r10, source.r11,
+          source.r12, source.r13, source.r14, source.r15, source.rip};
+}
+
+// Unwinds a blocked thread without waking it. Returns nothing if the thread ran meanwhile. The stack is
+// incomplete if a frame needs a register that no inner frame has saved.
+std::optional<unwind::Stack> unwind_blocked_thread(const Process& process, pid_t thread_id,
+                                                   const ThreadStatus& status, const BlockedContext& context,
+                                                   AddressSpace& address_space) {
+  StackWindow window(address_space.get_memory());
+  unwind::Stack stack = unwind::unwind_stack(context.registers, window, address_space);
+  if (read_blocked_context(process, thread_id) != context ||
+      read_thread_status(process, thread_id) != status) {
+    return std::nullopt;
+  }
+  return stack;
+}
+
+// Copies the top of the stack during the stop, and unwinds after it. A larger stack takes a second stop.
+Result<unwind::Stack> stop_and_unwind(const Process& process, pid_t thread_id, AddressSpace& address_space) {
+  StackWindow window(address_space.get_memory());
+  user_regs_struct copied_registers{};
+  const Status copied = run_with_thread_stopped(process, thread_id, [&](const user_regs_struct& registers) {
+    copied_registers = registers;
+    window.load_at(registers.rsp);
+  });
+  if (!copied) return forward_error(copied);
+  window.set_frozen(true);
+  unwind::Stack stack = unwind::unwind_stack(convert_registers(copied_registers), window, address_space);
+  if (stack.is_complete || !window.has_missed()) return stack;
+
+  window.set_frozen(false);
+  const Status unwound = run_with_thread_stopped(process, thread_id, [&](const user_regs_struct& registers) {
+    window.load_at(registers.rsp);
+    stack = unwind::unwind_stack(convert_registers(registers), window, address_space);
+  });
+  if (!unwound) return forward_error(unwound);
+  return stack;
+}
+
+Status check_can_stop(const Process& process, pid_t thread_id, const ThreadStatus& status) {
+  // Two node servers that stopped each other's tracing threads would deadlock.
+  if (process.is_tgfs_daemon())
+    return make_error(EBUSY, "the process is a tgfs daemon, which is never stopped");
+  if (is_uninterruptible(process, thread_id, status)) {
+    return make_error(EBUSY, "the thread cannot be stopped: it is in an uninterruptible sleep in {}",
+                      process.read_thread_file(thread_id, "wchan").value_or("the kernel"));
+  }
+  return {};
+}
+
+using CaptureAttempt = std::function<Status(const ThreadStatus&, const std::optional<BlockedContext>&)>;
+
+Status run_attempt(const Process& process, pid_t thread_id, const CaptureAttempt& attempt) {
+  const auto context = read_blocked_context(process, thread_id);
+  if (!context) return attempt({.state = 'R'}, context);  // Skips `status`, which is slow to generate.
+  const auto status = read_thread_status(process, thread_id);
+  if (!status) return forward_error(status);
+  if (status->has_exited()) return make_error(ESRCH, "the main thread exited (zombie)");
+  if (status->tracer_id != 0) return make_error(EPERM, "the thread has a tracer");
+  return check_not_waiting_for_mount(process, context).and_then([&] { return attempt(*status, context); });
+}
+
+Status run_with_retries(const Process& process, pid_t thread_id, const CaptureAttempt& attempt) {
+  Status result;
+  wait_until(kRetryTimeout, [&] {
+    result = run_attempt(process, thread_id, attempt);
+    return result || (result.error().code != EBUSY && result.error().code != EPERM);
+  });
+  return result.map_error([&](const Error& error) { return explain_trace_error(process, thread_id, error); });
+}
+
+}  // namespace
+
+Result<unwind::Stack> capture_stack(const Process& process, pid_t thread_id, ModuleCache& modules,
+                                    std::optional<AddressSpace>& address_space) {
+  std::optional<unwind::Stack> stack;
+  const auto attempt = [&](const ThreadStatus& status,
+                           const std::optional<BlockedContext>& context) -> Status {
+    if (!address_space) {
+      auto opened = AddressSpace::open(process, thread_id, modules);
+      if (!opened) return forward_error(opened);
+      address_space.emplace(std::move(*opened));
+    }
+    stack =
+        context ? unwind_blocked_thread(process, thread_id, status, *context, *address_space) : std::nullopt;
+    if (stack && stack->is_complete) return {};
+    return check_can_stop(process, thread_id, status)
+        .and_then([&] { return stop_and_unwind(process, thread_id, *address_space); })
+        .map([&](unwind::Stack&& stopped_stack) { stack = std::move(stopped_stack); });
+  };
+  const Status result = run_with_retries(process, thread_id, attempt);
+  // The inner frames of a thread that cannot be stopped still show where it is blocked.
+  if (result || (stack && result.error().code == EBUSY)) return std::move(*stack);
+  return forward_error(result);
+}
+
+Result<user_regs_struct> capture_registers(const Process& process, pid_t thread_id) {
+  user_regs_struct result{};
+  const auto attempt = [&](const ThreadStatus& status, const std::optional<BlockedContext>& /*context*/) {
+    return check_can_stop(process, thread_id, status).and_then([&] {
+      return run_with_thread_stopped(process, thread_id,
+                                     [&](const user_regs_struct& registers) { result = registers; });
+    });
+  };
+  return run_with_retries(process, thread_id, attempt).map([&] { return result; });
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,20 @@
+#include "provider/process/capture/yama.h"
+
+#include "base/common/file_descriptor.h"
+#include "base/common/parsing.h"
+
+namespace tgfs::process {
+
+uint64_t read_ptrace_scope() {
+  return parse_leading_number(read_file("/proc/sys/kernel/yama/ptrace_scope").value_or(""));
+}
+
+std::string explain_ptrace_scope(uint64_t scope) {
+  return fmt::format(
+      "Yama denies reads of stacks and registers (kernel.yama.ptrace_scope is {}); {}ask the administrator "
+      "to set it to 0{}",
+      scope, scope == 1 ? "make the job call prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY), or " : "",
+      scope == kNoAttachPtraceScope ? ", which needs a reboot" : "");
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,83 @@
+#include "provider/process/process.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace tgfs::process {
+namespace {
+
+Error translate_error(const Error& error) {
+  return error.code == ENOENT || error.code == ESRCH ? make_exited_error().value() : error;
+}
+
+}  // namespace
+
+Result<ProcessPointer> Process::open(pid_t pid) {
+  auto process = std::make_shared<Process>();
+  const std::string path = fmt::format("/proc/{}", pid);
+  process->directory_.reset(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!process->directory_) return tl::unexpected(translate_error(make_system_error(path).value()));
+  const auto stat = process->read_stat();
+  if (!stat) return forward_error(stat);
+  if (stat->is_kernel_thread) return make_error(ESRCH, "PID {} is a kernel thread", pid);
+  process->pid_ = pid;
+  process->key_ = make_process_key(pid, *stat);
+  return process;
+}
+
+std::string Process::get_pinned_path(std::string_view name) const {
+  return fmt::format("{}/{}", get_descriptor_path(directory_), name);
+}
+
+Result<FileDescriptor> Process::open_file(const std::string& name) const {
+  FileDescriptor file(openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return tl::unexpected(translate_error(make_system_error(name).value()));
+  return file;
+}
+
+Result<std::string> Process::read_file(const std::string& name) const {
+  return tgfs::read_file(name, directory_.get()).map_error(translate_error);
+}
+
+Result<std::string> Process::read_thread_file(pid_t thread_id, std::string_view name) const {
+  return read_file(fmt::format("task/{}/{}", thread_id, name));
+}
+
+Result<ProcessStat> Process::read_stat() const { return read_file("stat").and_then(parse_process_stat); }
+
+Result<std::vector<pid_t>> Process::list_threads() const {
+  auto thread_ids = list_ids("task", directory_.get()).map_error(translate_error);
+  // IDs below the PID were allocated after a wrap-around.
+  if (thread_ids) {
+    std::rotate(thread_ids->begin(), std::find(thread_ids->begin(), thread_ids->end(), pid_),
+                thread_ids->end());
+  }
+  return thread_ids;
+}
+
+bool Process::has_thread(pid_t thread_id) const {
+  return faccessat(directory_.get(), fmt::format("task/{}", thread_id).c_str(), F_OK, 0) == 0;
+}
+
+Status Process::send_signal(int signal_number) const {
+  if (syscall(SYS_pidfd_send_signal, directory_.get(), signal_number, nullptr, 0) == 0) return {};
+  if (errno == ENOSYS) {  // Before Linux 5.1. The PID could be reused only between the next two calls.
+    if (!has_thread(pid_)) return make_exited_error();
+    if (kill(pid_, signal_number) == 0) return {};
+  }
+  return tl::unexpected(translate_error(make_system_error("cannot send the signal").value()));
+}
+
+bool Process::is_tgfs_daemon() const {
+  const std::string command = read_file("comm").value_or("");
+  if (pid_ == getpid() || command == fmt::format("{}\n", kDaemonCommand)) return true;
+  if (!command.starts_with("tgfs")) return false;
+  // These subcommands are the parents of daemons.
+  const std::string command_line = read_file("cmdline").value_or("");
+  const auto arguments = split_fields(command_line, '\0');
+  return arguments.size() > 1 && (arguments[1] == "agent" || arguments[1] == "reap");
+}
+
+}  // namespace tgfs::process

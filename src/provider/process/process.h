@@ -1,0 +1,55 @@
+// A pinned process.
+#pragma once
+
+#include <memory>
+
+#include "provider/entry/basic_entries.h"
+#include "provider/process/procfs.h"
+
+namespace tgfs::process {
+
+class Process;
+using ProcessPointer = std::shared_ptr<const Process>;
+
+// Holds a descriptor of /proc/PID, which is also a pidfd. Files read and signals sent through it never reach
+// a later process with the same PID: they fail with ESRCH.
+class Process {
+ public:
+  // Returns ESRCH for a missing process or a kernel thread.
+  static Result<ProcessPointer> open(pid_t pid);
+
+  pid_t get_pid() const { return pid_; }
+  uint64_t get_key() const { return key_; }
+  // Returns a path that resolves to the file `name` of this process.
+  std::string get_pinned_path(std::string_view name) const;
+
+  Result<FileDescriptor> open_file(const std::string& name) const;
+  Result<std::string> read_file(const std::string& name) const;
+  Result<std::string> read_thread_file(pid_t thread_id, std::string_view name) const;
+  Result<ProcessStat> read_stat() const;
+  // The main thread comes first.
+  Result<std::vector<pid_t>> list_threads() const;
+  bool has_thread(pid_t thread_id) const;
+  Status send_signal(int signal_number) const;
+  // Whether this is the calling process, or a tgfs daemon of any session.
+  bool is_tgfs_daemon() const;
+
+ private:
+  pid_t pid_ = 0;
+  uint64_t key_ = 0;
+  FileDescriptor directory_;
+};
+
+inline constexpr std::string_view kDaemonCommand = "tgfsd";
+
+inline constexpr unsigned kPidBitCount = 22;
+
+// Distinguishes processes that had one PID at different times.
+inline uint64_t make_process_key(pid_t pid, const ProcessStat& stat) {
+  return stat.start_ticks << kPidBitCount | static_cast<uint64_t>(pid);
+}
+inline pid_t extract_pid(uint64_t process_key) {
+  return static_cast<pid_t>(process_key % (1U << kPidBitCount));
+}
+
+}  // namespace tgfs::process

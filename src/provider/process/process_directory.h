@@ -1,0 +1,22 @@
+// The directory of one real process.
+#pragma once
+
+#include "provider/entry/entry.h"
+#include "provider/process/capture/module_cache.h"
+#include "provider/process/control.h"
+#include "provider/process/status.h"
+
+namespace tgfs::process {
+
+// The state that all entries of a provider share.
+struct ProviderState {
+  std::string node_name;
+  ProcessScanner scanner;
+  ProcessController controller;
+  CpuUsageTracker cpu_usage;
+  ModuleCache modules;
+};
+
+EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process);
+
+}  // namespace tgfs::process

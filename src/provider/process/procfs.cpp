@@ -1,0 +1,55 @@
+#include "provider/process/procfs.h"
+
+#include <dirent.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "provider/entry/basic_entries.h"
+
+namespace tgfs::process {
+
+Result<ProcessStat> parse_process_stat(std::string_view text) {
+  constexpr uint64_t kKernelThreadFlag = 0x200000;  // PF_KTHREAD
+  // The command may itself contain spaces and parentheses.
+  const size_t command_start = text.find('(') + 1;
+  const size_t command_end = text.rfind(") ");
+  const auto fields =
+      split_fields(command_end == std::string_view::npos ? "" : text.substr(command_end + 2), ' ');
+  if (fields.size() < 48)
+    return make_error(EIO, "/proc/PID/stat has only {} fields after the command", fields.size());
+  // Takes the field numbers of proc(5).
+  const auto get_number = [&](size_t field_number) { return parse_leading_number(fields[field_number - 3]); };
+  return ProcessStat{.command = std::string(text.substr(command_start, command_end - command_start)),
+                     .state = fields[0][0],
+                     .parent_pid = static_cast<pid_t>(get_number(4)),
+                     .is_kernel_thread = (get_number(9) & kKernelThreadFlag) != 0,
+                     .cpu_ticks = get_number(14) + get_number(15),
+                     .thread_count = get_number(20),
+                     .start_ticks = get_number(22),
+                     .virtual_bytes = get_number(23),
+                     .resident_pages = get_number(24),
+                     .environment_address = get_number(50)};
+}
+
+Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor) {
+  FileDescriptor descriptor(openat(directory_descriptor, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor ? fdopendir(descriptor.get()) : nullptr,
+                                                      closedir);
+  if (!directory) return make_system_error(path);
+  descriptor.release();
+  std::vector<pid_t> ids;
+  while (const dirent* entry = readdir(directory.get())) {
+    if (const auto id = parse_numeric_name(entry->d_name)) ids.push_back(static_cast<pid_t>(*id));
+  }
+  std::sort(ids.begin(), ids.end());
+  return ids;
+}
+
+bool is_owned_by_current_user(pid_t pid) {
+  struct stat status {};
+  return stat(fmt::format("/proc/{}", pid).c_str(), &status) == 0 && status.st_uid == geteuid();
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,40 @@
+// Parsing of the files under /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/common/file_descriptor.h"
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+
+namespace tgfs::process {
+
+// From /proc/PID/stat. Times are in clock ticks.
+struct ProcessStat {
+  std::string command;
+  char state = 0;
+  pid_t parent_pid = 0;
+  bool is_kernel_thread = false;
+  uint64_t cpu_ticks = 0;
+  uint64_t thread_count = 0;
+  uint64_t start_ticks = 0;
+  uint64_t virtual_bytes = 0;
+  uint64_t resident_pages = 0;
+  uint64_t environment_address = 0;
+
+  // A process whose main thread has exited also has the state Z, but keeps its other threads.
+  bool is_zombie() const { return state == 'Z' && thread_count <= 1; }
+};
+
+Result<ProcessStat> parse_process_stat(std::string_view text);
+
+// Returns the process or thread IDs in the directory at `path`, in ascending order.
+Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor = AT_FDCWD);
+
+// Whether the effective user of `pid` is this process's.
+bool is_owned_by_current_user(pid_t pid);
+
+}  // namespace tgfs::process

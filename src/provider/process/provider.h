@@ -1,0 +1,25 @@
+// The provider of this machine's real processes (module tgfs_process).
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "provider/entry/entry.h"
+
+namespace tgfs {
+
+class RealProcessProvider : public ProcessProvider {
+ public:
+  // Adopts the processes that a killed provider with the same `server_id` left stopped, and records later
+  // stops for the next provider.
+  virtual void attach_stop_record(std::string_view server_id) = 0;
+};
+
+// Presents the current user's processes as `proc/PID/` and `jobs/JOB/RANK/`. `node_name` appears in `status`.
+// Does no I/O and starts no thread. Entries may outlive the provider.
+//
+// Reads use ptrace on the calling thread, so no other thread may wait for an unspecified child
+// (`waitpid(-1)`, which libev's default loop calls).
+std::unique_ptr<RealProcessProvider> create_real_process_provider(std::string node_name);
+
+}  // namespace tgfs

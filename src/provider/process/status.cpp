@@ -1,0 +1,81 @@
+#include "provider/process/status.h"
+
+#include <ctime>
+
+#include "base/common/text.h"
+
+namespace tgfs::process {
+namespace {
+
+// CPU time has a resolution of 10 ms, so a shorter interval repeats the previous percentage.
+constexpr double kMinIntervalSeconds = 0.2;
+constexpr double kMaxSampleAgeSeconds = 600;
+
+double convert_to_seconds(uint64_t ticks) {
+  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+double get_uptime_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+std::string_view get_state_name(const ProcessStat& stat) {
+  if (stat.is_zombie()) return "zombie";
+  return stat.state == 'T' || stat.state == 't' ? "stopped" : "running";
+}
+
+}  // namespace
+
+double CpuUsageTracker::measure_percent(uint64_t process_key, const ProcessStat& stat) {
+  const std::lock_guard lock(mutex_);
+  const double now = get_uptime_seconds();
+  if (now > next_cleanup_seconds_) {
+    std::erase_if(samples_, [&](const auto& entry) {
+      return now - entry.second.uptime_seconds > kMaxSampleAgeSeconds;
+    });
+    next_cleanup_seconds_ = now + kMaxSampleAgeSeconds;
+  }
+  Sample& sample =
+      samples_.try_emplace(process_key, Sample{convert_to_seconds(stat.start_ticks)}).first->second;
+  if (const double interval = now - sample.uptime_seconds; interval >= kMinIntervalSeconds) {
+    const double cpu_seconds = convert_to_seconds(stat.cpu_ticks);
+    sample = {now, cpu_seconds, 100 * (cpu_seconds - sample.cpu_seconds) / interval};
+  }
+  return sample.percent;
+}
+
+Result<std::string> read_status(const Process& process, std::string_view node_name, ProcessScanner& scanner,
+                                CpuUsageTracker& cpu_usage) {
+  const auto stat = process.read_stat();
+  if (!stat) return forward_error(stat);
+  std::string text;
+  const auto append_field = [&](std::string_view name, const auto& value) {
+    text += fmt::format("{}: {}\n", name, value);
+  };
+  if (const auto identity = scanner.find_rank(process.get_pid(), *stat)) {
+    append_field("job", identity->job_name);
+    append_field("rank", identity->rank);
+  }
+  append_field("node", node_name);
+  append_field("pid", process.get_pid());
+  append_field("state", get_state_name(*stat));
+  append_field("scheduler_state", stat->state);
+  append_field("command", escape_control_characters(stat->command));
+  append_field("parent_pid", stat->parent_pid);
+  append_field("thread_count", stat->thread_count);
+  append_field("rss_kb", stat->resident_pages * sysconf(_SC_PAGESIZE) / 1024);
+  append_field("virtual_kb", stat->virtual_bytes / 1024);
+  append_field("cpu_time_ms", stat->cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
+  append_field("cpu_percent", fmt::format("{:.1f}", cpu_usage.measure_percent(process.get_key(), *stat)));
+  return text;
+}
+
+Result<std::string> read_command_line(const Process& process) {
+  const auto arguments = process.read_file("cmdline");
+  if (!arguments) return forward_error(arguments);
+  return escape_control_characters(fmt::format("{}", fmt::join(split_fields(*arguments, '\0'), " "))) + '\n';
+}
+
+}  // namespace tgfs::process

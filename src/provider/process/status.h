@@ -1,0 +1,35 @@
+// The contents of `status` and `cmdline`.
+#pragma once
+
+#include <unordered_map>
+
+#include "provider/process/identity/process_table.h"
+
+namespace tgfs::process {
+
+// Measures CPU usage between reads. Thread-safe.
+class CpuUsageTracker {
+ public:
+  // Returns the percentage of one core that the process used since the previous measurement, or since it
+  // started.
+  double measure_percent(uint64_t process_key, const ProcessStat& stat);
+
+ private:
+  struct Sample {
+    double uptime_seconds = 0;
+    double cpu_seconds = 0;
+    double percent = 0;
+  };
+
+  std::mutex mutex_;
+  std::unordered_map<uint64_t, Sample> samples_;
+  double next_cleanup_seconds_ = 0;
+};
+
+Result<std::string> read_status(const Process& process, std::string_view node_name, ProcessScanner& scanner,
+                                CpuUsageTracker& cpu_usage);
+
+// Returns the arguments on one line, separated by spaces.
+Result<std::string> read_command_line(const Process& process);
+
+}  // namespace tgfs::process

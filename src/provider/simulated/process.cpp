@@ -1,0 +1,155 @@
+#include "provider/simulated/process.h"
+
+#include <fmt/compile.h>
+
+#include <csignal>
+#include <iterator>
+
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+
+namespace tgfs {
+namespace {
+
+void append_steps(std::string& history, uint64_t step_count) {
+  for (uint64_t index = 0; index < step_count; ++index) history += "step\n";
+}
+
+Bytes format_only_thread(const Bytes& stack) {
+  std::string text = "thread 0\n";
+  for (std::string_view frames = stack.view; !frames.empty();) {
+    text.append("  ").append(take_line(frames)).push_back('\n');
+  }
+  return make_bytes(std::move(text));
+}
+
+}  // namespace
+
+SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uint32_t pid)
+    : context_(&context),
+      rank_(rank),
+      pid_(pid),
+      delay_ms_(context.table->get_delay_ms(*context.job, rank)) {}
+
+void SimulatedProcess::apply_command(const ControlCommand& command) {
+  switch (command.kind) {
+    case ControlCommand::Kind::kStep:
+      ++step_count_;
+      return;
+    case ControlCommand::Kind::kStop:
+      apply_signal(SIGSTOP);
+      break;
+    case ControlCommand::Kind::kResume:
+      apply_signal(SIGCONT);
+      break;
+    case ControlCommand::Kind::kKill:
+      apply_signal(SIGKILL);
+      break;
+    case ControlCommand::Kind::kSignal:
+      apply_signal(command.signal_number);
+      break;
+    case ControlCommand::Kind::kMark:
+      break;
+  }
+  record_command(command.line);
+}
+
+void SimulatedProcess::apply_signal(int signal_number) {
+  switch (signal_number) {
+    case SIGSTOP:
+    case SIGTSTP:
+      state_ = State::kStopped;
+      break;
+    case SIGCONT:
+      state_ = State::kRunning;
+      break;
+    case SIGKILL:
+    case SIGTERM:
+    case SIGINT:
+    case SIGHUP:
+    case SIGQUIT:
+    case SIGABRT:
+      state_ = State::kExited;
+      break;
+    default:
+      break;  // The process handles every other signal.
+  }
+}
+
+void SimulatedProcess::resume_if_stopped() {
+  State expected = State::kStopped;
+  state_.compare_exchange_strong(expected, State::kRunning);
+}
+
+void SimulatedProcess::record_command(std::string_view line) {
+  if (!history_) history_ = std::make_unique<History>();
+  if (step_count_ > history_->step_count)
+    history_->lines += fmt::format("{}\n", step_count_ - history_->step_count);
+  history_->step_count = step_count_;
+  history_->lines.append(line).push_back('\n');
+}
+
+Bytes SimulatedProcess::read_history() const {
+  std::string text;
+  for (std::string_view lines = history_ ? history_->lines : std::string_view(); !lines.empty();) {
+    const std::string_view line = take_line(lines);
+    const uint64_t step_count = parse_leading_number(line);
+    append_steps(text, step_count);
+    if (step_count == 0) text.append(line).push_back('\n');
+  }
+  append_steps(text, step_count_ - (history_ ? history_->step_count : 0));
+  return make_bytes(std::move(text));
+}
+
+Bytes SimulatedProcess::read_stack() const {
+  const JobRow& job = *context_->job;
+  return context_->table->get_stack(job, (rank_ + step_count_) % job.rank_count);
+}
+
+// A frame's line number depends only on its function and its callee, as that of a call site does.
+Bytes SimulatedProcess::read_stack_source() const {
+  const Bytes stack = read_stack();
+  std::string text;
+  text.reserve(2 * stack.view.size());
+  for (std::string_view frames = stack.view; !frames.empty();) {
+    const std::string_view frame = take_line(frames);
+    const size_t line_number = 3 * frame.size() + frames.substr(0, frames.find('\n')).size() + 1;
+    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{} at {}.cpp:{}\n"), frame, context_->job->name,
+                   line_number);
+  }
+  return make_bytes(std::move(text));
+}
+
+Bytes SimulatedProcess::read_thread_stacks() const { return format_only_thread(read_stack()); }
+
+Bytes SimulatedProcess::read_thread_stacks_source() const { return format_only_thread(read_stack_source()); }
+
+Bytes SimulatedProcess::read_status() const {
+  const JobRow& job = *context_->job;
+  fmt::memory_buffer text;
+  fmt::format_to(fmt::appender(text),
+                 FMT_COMPILE("job: {}\nrank: {}\nnode: sim{}\npid: {}\nstate: {}\nstep_count: {}\n"),
+                 job.name, rank_, context_->node_index, pid_,
+                 state_ == State::kStopped ? "stopped" : "running", step_count_);
+  for (const FieldRule& field : job.fields) {
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("{}: {}\n"), field.name,
+                   field.base + field.compute_remainder(rank_));
+  }
+  return make_bytes(fmt::to_string(text));
+}
+
+Bytes SimulatedProcess::read_registers() const {
+  constexpr uint64_t kTextAddress = 0x401000;
+  constexpr uint64_t kStackAddress = 0x7ffc00000000;
+  constexpr uint64_t kFrameBytes = 0x60;
+  const uint64_t stack_pointer = kStackAddress + rank_ * kFrameBytes;
+  return make_bytes(fmt::format("rip: {:#018x}\nrsp: {:#018x}\nrbp: {:#018x}\nrax: {:#018x}\nrdi: {:#018x}\n",
+                                kTextAddress + 4 * step_count_, stack_pointer, stack_pointer + kFrameBytes,
+                                step_count_, rank_));
+}
+
+Bytes SimulatedProcess::read_command_line() const {
+  return make_bytes(fmt::format("./{} --ranks {}\n", context_->job->name, context_->job->rank_count));
+}
+
+}  // namespace tgfs

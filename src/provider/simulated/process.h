@@ -1,0 +1,70 @@
+// The state of one simulated process, and the contents of its files.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/common/control_command.h"
+#include "provider/simulated/workload_table.h"
+
+namespace tgfs {
+
+// The lines of `status` that precede the workload's fields.
+inline constexpr std::array<std::string_view, 6> kStatusFieldNames{"job", "rank",  "node",
+                                                                   "pid", "state", "step_count"};
+
+// What the processes of one job on one node have in common.
+struct JobContext {
+  const WorkloadTable* table = nullptr;
+  const JobRow* job = nullptr;
+  uint32_t node_index = 0;
+};
+
+// Only `has_exited` and `resume_if_stopped` may run concurrently with `apply_command`.
+class SimulatedProcess {
+ public:
+  // `context` outlives the process.
+  SimulatedProcess(const JobContext& context, uint32_t rank, uint32_t pid);
+
+  const JobContext& get_context() const { return *context_; }
+  uint32_t get_rank() const { return rank_; }
+  uint32_t get_pid() const { return pid_; }
+  Duration get_delay() const { return std::chrono::milliseconds(delay_ms_); }
+  bool has_exited() const { return state_ == State::kExited; }
+
+  void apply_command(const ControlCommand& command);
+  void resume_if_stopped();
+
+  Bytes read_stack() const;
+  Bytes read_stack_source() const;
+  Bytes read_thread_stacks() const;
+  Bytes read_thread_stacks_source() const;
+  Bytes read_status() const;
+  Bytes read_registers() const;
+  Bytes read_command_line() const;
+  Bytes read_history() const;
+
+ private:
+  enum class State : uint8_t { kRunning, kStopped, kExited };
+
+  // The commands up to the last one that was not `step`.
+  struct History {
+    std::string lines;  // A line that is a number stands for so many `step` commands.
+    uint64_t step_count = 0;
+  };
+
+  void apply_signal(int signal_number);
+  void record_command(std::string_view line);
+
+  const JobContext* context_;
+  uint32_t rank_;
+  uint32_t pid_;
+  uint32_t delay_ms_;
+  std::atomic<State> state_ = State::kRunning;
+  uint64_t step_count_ = 0;
+  std::unique_ptr<History> history_;
+};
+
+}  // namespace tgfs

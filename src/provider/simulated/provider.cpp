@@ -1,0 +1,191 @@
+// The tree of one node's simulated processes: `proc/PID/` and `jobs/JOB/RANK/`.
+#include <algorithm>
+#include <deque>
+#include <iterator>
+
+#include "provider/entry/basic_entries.h"
+#include "provider/entry/composition.h"
+#include "provider/simulated/process.h"
+
+namespace tgfs {
+namespace {
+
+constexpr uint32_t kFirstPid = 1000;
+
+using ReadFunction = Bytes (SimulatedProcess::*)() const;
+
+struct FileDefinition {
+  std::string_view name;
+  ReadFunction read;  // Null for `ctl`.
+
+  Attributes get_attributes() const {
+    return read != nullptr ? kReadOnlyFileAttributes : kWritableFileAttributes;
+  }
+};
+
+constexpr std::array<FileDefinition, 9> kFiles{
+    {{"stack", &SimulatedProcess::read_stack},
+     {"ctl", nullptr},
+     {"status", &SimulatedProcess::read_status},
+     {"stack_source", &SimulatedProcess::read_stack_source},
+     {"thread_stacks", &SimulatedProcess::read_thread_stacks},
+     {"thread_stacks_source", &SimulatedProcess::read_thread_stacks_source},
+     {"registers", &SimulatedProcess::read_registers},
+     {"cmdline", &SimulatedProcess::read_command_line},
+     {"history", &SimulatedProcess::read_history}}};
+constexpr const FileDefinition& kStackFile = kFiles[0];
+
+class ProcessFile final : public Entry {
+ public:
+  ProcessFile(SimulatedProcess& process, const FileDefinition& definition)
+      : process_(&process), definition_(&definition) {}
+
+  Attributes get_attributes() const override { return definition_->get_attributes(); }
+  uint64_t get_ordering_key() const override { return process_->get_pid(); }
+  Duration get_delay() const override { return process_->get_delay(); }
+
+  Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    if (process_->has_exited()) return make_exited_error();
+    if (definition_->read == nullptr) return Entry::read(range, blocking);
+    return select_range((process_->*definition_->read)(), range);
+  }
+
+  Status write(const WriteRequest& request, Blocking blocking) override {
+    if (process_->has_exited()) return make_exited_error();
+    if (definition_->read != nullptr) return Entry::write(request, blocking);
+    return parse_control_command(request.data).map([&](const ControlCommand& command) {
+      process_->apply_command(command);
+    });
+  }
+
+ private:
+  SimulatedProcess* process_;
+  const FileDefinition* definition_;
+};
+
+struct LocalJob;
+
+// The directory and its `stack` are parts of their LocalJob, so that opening all stacks allocates nothing.
+class ProcessDirectory final : public Directory {
+ public:
+  ProcessDirectory(const LocalJob& job, uint32_t rank, uint32_t pid);
+
+  SimulatedProcess& get_process() { return process_; }
+  uint64_t get_ordering_key() const override { return process_.get_pid(); }
+  Duration get_delay() const override { return process_.get_delay(); }
+  Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override;
+
+  Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
+    std::vector<DirectoryEntry> entries;
+    entries.reserve(kFiles.size());
+    for (const FileDefinition& file : kFiles)
+      entries.push_back({std::string(file.name), file.get_attributes()});
+    return entries;
+  }
+
+ private:
+  SimulatedProcess process_;
+  ProcessFile stack_file_{process_, kStackFile};
+};
+
+// The processes of one job on this node, in ascending order of both rank and PID. Every entry shares its
+// ownership.
+struct LocalJob : JobContext, std::enable_shared_from_this<LocalJob> {
+  std::shared_ptr<const WorkloadTable> table_owner;
+  std::deque<ProcessDirectory> processes;
+};
+
+ProcessDirectory::ProcessDirectory(const LocalJob& job, uint32_t rank, uint32_t pid)
+    : process_(job, rank, pid) {}
+
+Result<EntryPointer> ProcessDirectory::find_child(std::string_view name, Blocking /*blocking*/) {
+  std::shared_ptr<const LocalJob> job =
+      static_cast<const LocalJob&>(process_.get_context()).shared_from_this();
+  if (name == kStackFile.name) return EntryPointer(std::move(job), &stack_file_);
+  const auto* definition = std::ranges::find(kFiles, name, &FileDefinition::name);
+  if (definition == kFiles.end()) return make_not_found_error(name);
+  const auto owner = std::make_shared<std::pair<decltype(job), ProcessFile>>(
+      std::move(job), ProcessFile(process_, *definition));
+  return EntryPointer(owner, &owner->second);
+}
+
+// Names the live processes of one job by `get_number`: the rank or the PID.
+template <uint32_t (SimulatedProcess::*get_number)() const>
+class ProcessIndex : public Directory {
+ public:
+  explicit ProcessIndex(std::shared_ptr<LocalJob> job) : job_(std::move(job)) {}
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
+    const auto get_key = [](ProcessDirectory& directory) { return (directory.get_process().*get_number)(); };
+    const std::optional<uint32_t> number = parse_numeric_name(name);
+    const auto match = std::ranges::lower_bound(job_->processes, number.value_or(0), {}, get_key);
+    if (match == job_->processes.end() || get_key(*match) != number || match->get_process().has_exited()) {
+      return make_not_found_error(name);
+    }
+    return EntryPointer(job_, &*match);
+  }
+
+  Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
+    std::vector<DirectoryEntry> entries;
+    entries.reserve(job_->processes.size());
+    for (ProcessDirectory& directory : job_->processes) {
+      const SimulatedProcess& process = directory.get_process();
+      if (!process.has_exited())
+        entries.push_back({fmt::format_int((process.*get_number)()).str(), kDirectoryAttributes});
+    }
+    return entries;
+  }
+
+ protected:
+  const LocalJob& get_job() const { return *job_; }
+
+ private:
+  const std::shared_ptr<LocalJob> job_;
+};
+
+class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
+ public:
+  using ProcessIndex::ProcessIndex;
+  std::optional<uint32_t> get_job_size() const override { return get_job().job->rank_count; }
+};
+
+class SimulatedProvider final : public ProcessProvider {
+ public:
+  // A node without a rank of a job still has the job's directory, and so reports the job's size.
+  SimulatedProvider(const std::shared_ptr<const WorkloadTable>& table, uint32_t node_index) {
+    std::vector<NamedEntry> job_directories;
+    std::vector<EntryPointer> pid_indexes;
+    uint32_t next_pid = kFirstPid;
+    for (const JobRow& row : table->jobs) {
+      const auto job = jobs_.emplace_back(std::make_shared<LocalJob>());
+      static_cast<JobContext&>(*job) = {table.get(), &row, node_index};
+      job->table_owner = table;
+      for (const uint32_t rank : table->get_ranks(row, node_index))
+        job->processes.emplace_back(*job, rank, next_pid++);
+      job_directories.push_back({row.name, std::make_shared<JobDirectory>(job)});
+      pid_indexes.push_back(std::make_shared<ProcessIndex<&SimulatedProcess::get_pid>>(job));
+    }
+    root_ = make_fixed_directory({{"jobs", make_fixed_directory(std::move(job_directories))},
+                                  {"proc", merge_trees(std::move(pid_indexes))}});
+  }
+
+  EntryPointer get_root() override { return root_; }
+
+  void resume_stopped_processes() override {
+    for (const auto& job : jobs_) {
+      for (ProcessDirectory& directory : job->processes) directory.get_process().resume_if_stopped();
+    }
+  }
+
+ private:
+  std::vector<std::shared_ptr<LocalJob>> jobs_;
+  EntryPointer root_;
+};
+
+}  // namespace
+
+std::unique_ptr<ProcessProvider> create_simulated_provider(const Workload& workload, uint32_t node_index) {
+  return std::make_unique<SimulatedProvider>(workload.table, node_index);
+}
+
+}  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(symbols tgfs_common static::dw)

@@ -1,1 +1,0 @@
-tgfs_add_module(roles tgfs_group tgfs_node)

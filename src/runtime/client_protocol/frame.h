@@ -1,0 +1,31 @@
+// A frame of the client socket: a header, an encoded message, then a raw payload.
+#pragma once
+
+#include <cstring>
+
+#include "base/common/codec.h"
+
+namespace tgfs::client_protocol {
+
+// Changes whenever a message does.
+inline constexpr uint64_t kVersion = 1;
+inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
+
+// In the machine's byte order.
+struct FrameHeader {
+  uint64_t version = kVersion;
+  uint64_t body_size = 0;
+  uint64_t payload_size = 0;
+};
+
+// Returns the header and the body.
+template <typename Body>
+std::string encode_frame(const Body& body, uint64_t payload_size = 0) {
+  std::string frame(sizeof(FrameHeader), '\0');
+  ByteWriter(frame).write(body);
+  const FrameHeader header{kVersion, frame.size() - sizeof(FrameHeader), payload_size};
+  std::memcpy(frame.data(), &header, sizeof header);
+  return frame;
+}
+
+}  // namespace tgfs::client_protocol

@@ -1,0 +1,45 @@
+#include "runtime/client_protocol/unix_socket.h"
+
+#include <sys/un.h>
+
+#include <filesystem>
+
+namespace tgfs::client_protocol {
+namespace {
+
+// Applies `attach`, which is bind or connect, to a new socket. `sun_path` holds only 107 bytes, so the
+// address names the directory by its descriptor.
+Result<FileDescriptor> create_socket(const std::filesystem::path& path,
+                                     int (*attach)(int, const sockaddr*, socklen_t)) {
+  const FileDescriptor directory(::open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) return make_system_error(path.native());
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "{}/{}", get_descriptor_path(directory),
+                   path.filename().native());
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket || attach(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    return make_system_error(path.native());
+  }
+  return socket;
+}
+
+}  // namespace
+
+Result<FileDescriptor> listen_on_socket(const std::string& path) {
+  ::unlink(path.c_str());
+  Result<FileDescriptor> socket = create_socket(path, ::bind);
+  if (socket && ::listen(socket->get(), SOMAXCONN) != 0) return make_system_error(path);
+  return socket;
+}
+
+Result<FileDescriptor> connect_to_socket(const std::string& path) { return create_socket(path, ::connect); }
+
+Result<ucred> get_peer_credentials(int descriptor) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  if (::getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0)
+    return make_system_error("SO_PEERCRED");
+  return credentials;
+}
+
+}  // namespace tgfs::client_protocol

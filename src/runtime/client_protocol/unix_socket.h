@@ -1,0 +1,18 @@
+// Unix stream sockets at paths of any length. The descriptors are non-blocking.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+
+#include "base/common/file_descriptor.h"
+
+namespace tgfs::client_protocol {
+
+// Replaces an existing file at `path`.
+Result<FileDescriptor> listen_on_socket(const std::string& path);
+Result<FileDescriptor> connect_to_socket(const std::string& path);
+
+Result<ucred> get_peer_credentials(int descriptor);
+
+}  // namespace tgfs::client_protocol

@@ -1,0 +1,75 @@
+// A session's private directory. It holds `key`, `socket`, `lock`, `logs/` and the front end's saved state.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/common/error.h"
+#include "base/common/file_descriptor.h"
+
+namespace tgfs {
+
+// Returns the absolute form of `option` (the value of `--session`); if that is empty, of $TGFS_SESSION; or
+// else `/tmp/tgfs-UID`. The directory need not exist.
+std::string resolve_session_path(const std::string& option);
+
+// The files that let a restarted front end continue its session.
+enum class SavedState : uint8_t {
+  kAddress,     // The HOST:PORT that daemons join.
+  kEpoch,       // The number of front ends that have started here.
+  kRoster,      // FrontEndConfig::saved_roster.
+  kMountPoint,  // The absolute path of the FUSE mount, if there is one.
+};
+
+// Held by the front end for its lifetime.
+class SessionLock {
+ public:
+  virtual ~SessionLock() = default;
+};
+
+class SessionDirectory {
+ public:
+  // Both take the value of `--session`, and return EACCES for a directory that another user owns or that is
+  // world-writable, and EEXIST for one that no session has used but that has a file such as `key`. `open`
+  // returns ENOENT for a missing directory; `create` makes it and its parents, and sets mode 0700.
+  static Result<SessionDirectory> open(const std::string& option);
+  static Result<SessionDirectory> create(const std::string& option);
+
+  const std::string& get_path() const { return path_; }
+  std::string get_key_path() const { return path_ + "/key"; }
+  std::string get_socket_path() const { return path_ + "/socket"; }
+  std::string get_log_directory() const { return path_ + "/logs"; }
+  // Returns `logs/<name>.log`.
+  std::string get_log_path(std::string_view name) const;
+
+  // Returns EBUSY, naming the PID, if a front end is running.
+  Result<std::unique_ptr<SessionLock>> acquire_lock() const;
+  // Returns the PID of the process that holds the lock, even if it is paused. The holder must not call this.
+  std::optional<pid_t> find_front_end_pid() const;
+
+  // Returns an empty string if nothing is saved.
+  Result<std::string> load_state(SavedState state) const;
+  // Replaces the file atomically.
+  Status save_state(SavedState state, std::string_view content) const;
+  // Saves and returns the next epoch, starting at 1.
+  Result<uint64_t> increment_epoch() const;
+  // Removes the key and all state but the epoch, so that the next front end starts a new session. The front
+  // end calls this after SessionService::shut_down.
+  void clear_state() const;
+
+  // Whether the directory was removed since it was opened, even if another has its path now.
+  bool is_deleted() const;
+
+ private:
+  explicit SessionDirectory(std::string path);
+
+  std::string path_;
+  std::shared_ptr<const FileDescriptor> handle_;
+};
+
+}  // namespace tgfs

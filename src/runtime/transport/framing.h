@@ -1,0 +1,33 @@
+// Messages on a byte stream: each frame is a 4-byte little-endian length and the message.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/common/error.h"
+
+namespace tgfs {
+
+inline constexpr size_t kFrameHeaderBytes = 4;
+
+// Returns EMSGSIZE above kMaxMessageBytes.
+Status check_message_size(size_t size);
+std::array<char, kFrameHeaderBytes> encode_frame_header(size_t message_size);
+
+class FrameDecoder {
+ public:
+  // Consumes `input` up to the end of the next frame and returns its message, or consumes all of it and
+  // returns nothing. The message is valid until the next call, and as long as the bytes of `input`.
+  Result<std::optional<std::string_view>> decode_message(std::string_view& input);
+
+ private:
+  // Moves bytes from `input` until the buffer has `size` bytes. Returns whether it has.
+  bool fill_buffer(std::string_view& input, size_t size);
+
+  std::string buffer_;  // Holds only a frame that spans several inputs.
+  bool is_buffer_consumed_ = false;
+};
+
+}  // namespace tgfs

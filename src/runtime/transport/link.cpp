@@ -1,0 +1,118 @@
+#include "runtime/transport/link.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace tgfs {
+
+Link::Link(LinkId id, EventLoop& loop, size_t max_queued_bytes, LinkObserver& observer)
+    : id_(id), loop_(loop), max_queued_bytes_(max_queued_bytes), observer_(observer) {}
+
+void Link::attach_stream(TlsStream stream) {
+  if (!is_open_) return;
+  stream_ = std::move(stream);
+  watch_ = loop_.watch_descriptor(stream_->get_descriptor(), [this](bool is_readable, bool is_writable) {
+    handle_readiness(is_readable, is_writable);
+  });
+  flush_queue();
+}
+
+void Link::send_message(std::string_view message) {
+  if (!is_open_ || is_finishing_output_) return;
+  if (const Status status = check_message_size(message.size()); !status)
+    return schedule_failure(status.error());
+  if (queued_bytes_ > max_queued_bytes_) {
+    return schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queued_bytes_)});
+  }
+  // The header shares a record with the start of the message.
+  std::array<char, kMaxPlaintextBytes> record;
+  std::copy_n(encode_frame_header(message.size()).begin(), kFrameHeaderBytes, record.begin());
+  const size_t copied_size = message.copy(&record[kFrameHeaderBytes], record.size() - kFrameHeaderBytes);
+  send_bytes({record.data(), kFrameHeaderBytes + copied_size});
+  send_bytes(message.substr(copied_size));
+}
+
+void Link::finish_output() {
+  is_finishing_output_ = true;
+  if (is_open_ && stream_) flush_queue();
+  if (!stream_ && send_queue_.empty()) schedule_failure({ECANCELED, "the link was never used"});
+}
+
+void Link::schedule_failure(Error error) {
+  if (!is_open_) return;
+  close();
+  failure_timer_ = loop_.create_timer([this, cause = std::move(error)] { report_failure(cause); });
+  failure_timer_->set_expiry(TimePoint());
+}
+
+void Link::close() {
+  is_open_ = false;
+  watch_.reset();
+  failure_timer_.reset();
+}
+
+void Link::report_failure(const Error& error) {
+  close();
+  observer_.handle_failure(id_, error);
+}
+
+void Link::handle_readiness(bool is_readable, bool is_writable) {
+  const auto self = shared_from_this();
+  if (is_writable) flush_queue();
+  if (is_readable) receive_messages();
+}
+
+// Reads once, so that a large message does not delay the other links.
+void Link::receive_messages() {
+  TlsStream::ReadBuffer buffer;
+  const auto input = stream_->read(buffer);
+  if (!input) return report_failure(input.error());
+  deliver_messages(*input);
+}
+
+void Link::deliver_messages(std::string_view input) {
+  while (is_open_) {
+    const auto message = decoder_.decode_message(input);
+    if (!message) return report_failure(message.error());
+    if (!message->has_value()) return;
+    observer_.handle_message(id_, **message);
+  }
+}
+
+// After a write error the output is discarded. Reading delivers what the peer sent before it closed the
+// connection, and then fails.
+std::string_view Link::write_bytes(std::string_view data) {
+  while (!data.empty() && !has_write_failed_) {
+    const auto size = stream_->write(data);
+    if (size == 0U) return data;
+    has_write_failed_ = !size;
+    data.remove_prefix(size.value_or(0));
+  }
+  if (has_write_failed_) shutdown(stream_->get_descriptor(), SHUT_RDWR);
+  return {};
+}
+
+void Link::send_bytes(std::string_view data) {
+  if (stream_ && send_queue_.empty()) data = write_bytes(data);
+  if (data.empty()) return;
+  send_queue_.emplace_back(data);
+  queued_bytes_ += data.size();
+  if (stream_) watch_->set_interest(true, true);
+}
+
+void Link::flush_queue() {
+  while (!send_queue_.empty()) {
+    const std::string_view data = std::string_view(send_queue_.front()).substr(sent_prefix_bytes_);
+    const size_t sent_size = data.size() - write_bytes(data).size();
+    queued_bytes_ -= sent_size;
+    sent_prefix_bytes_ += sent_size;
+    if (sent_size < data.size()) break;
+    send_queue_.pop_front();
+    sent_prefix_bytes_ = 0;
+  }
+  watch_->set_interest(true, !send_queue_.empty());
+  if (is_finishing_output_ && send_queue_.empty()) shutdown(stream_->get_descriptor(), SHUT_WR);
+}
+
+}  // namespace tgfs

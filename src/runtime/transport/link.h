@@ -1,0 +1,67 @@
+// One link on the event loop: its send queue and its incoming frames.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "base/common/environment.h"
+#include "runtime/transport/event_loop.h"
+#include "runtime/transport/framing.h"
+#include "runtime/transport/tls_stream.h"
+
+namespace tgfs {
+
+// Called only from the event loop, never from inside a call to the link.
+class LinkObserver {
+ public:
+  virtual ~LinkObserver() = default;
+
+  virtual void handle_message(LinkId id, std::string_view message) = 0;
+  // The last call. The link is closed.
+  virtual void handle_failure(LinkId id, const Error& error) = 0;
+};
+
+// Must be owned by a shared_ptr, which keeps it alive while an observer closes and drops it.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  // A message that finds more than `max_queued_bytes` in the send queue fails the link with ENOBUFS.
+  Link(LinkId id, EventLoop& loop, size_t max_queued_bytes, LinkObserver& observer);
+
+  // `stream` has completed its handshake. Until this call, messages are queued.
+  void attach_stream(TlsStream stream);
+  void send_message(std::string_view message);
+  // Sends the end of the stream after the queued messages. The link fails when the peer then closes it.
+  void finish_output();
+  // Reports `error` to the observer from the event loop.
+  void schedule_failure(Error error);
+  // Ends the calls to the observer.
+  void close();
+
+ private:
+  void handle_readiness(bool is_readable, bool is_writable);
+  void receive_messages();
+  void deliver_messages(std::string_view input);
+  // Returns the part of `data` that the socket did not take.
+  std::string_view write_bytes(std::string_view data);
+  void send_bytes(std::string_view data);
+  void flush_queue();
+  void report_failure(const Error& error);
+
+  LinkId id_;
+  EventLoop& loop_;
+  size_t max_queued_bytes_;
+  LinkObserver& observer_;
+  bool is_open_ = true;
+  bool is_finishing_output_ = false;
+  bool has_write_failed_ = false;
+  std::optional<TlsStream> stream_;
+  FrameDecoder decoder_;
+  std::list<std::string> send_queue_;
+  size_t sent_prefix_bytes_ = 0;  // Of the queue's first element.
+  size_t queued_bytes_ = 0;
+  std::unique_ptr<DescriptorWatch> watch_;
+  std::unique_ptr<Timer> failure_timer_;
+};
+
+}  // namespace tgfs

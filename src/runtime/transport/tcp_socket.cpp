@@ -1,0 +1,86 @@
+#include "runtime/transport/tcp_socket.h"
+
+#include <netinet/tcp.h>
+
+#include <array>
+#include <climits>
+
+namespace tgfs {
+namespace {
+
+// Keepalive only releases the links of vanished hosts. The overlay's heartbeats detect failures.
+constexpr int kKeepaliveIdleSeconds = 120;
+constexpr int kDeferAcceptSeconds = 30;
+constexpr size_t kPortAttemptCount = 64;
+
+void set_option(const FileDescriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+// Accepted sockets inherit the options of the listening socket.
+Result<FileDescriptor> create_socket(const SocketAddress& address) {
+  FileDescriptor result(
+      socket(address.get_native()->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!result) return make_system_error("cannot create a socket");
+  set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
+  return result;
+}
+
+Result<FileDescriptor> bind_and_listen(const SocketAddress& address) {
+  auto socket = create_socket(address);
+  if (!socket) return socket;
+  set_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(*socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kDeferAcceptSeconds);
+  // The kernel reduces the backlog to net.core.somaxconn.
+  if (bind(socket->get(), address.get_native(), address.get_native_size()) != 0 ||
+      listen(socket->get(), INT_MAX) != 0) {
+    return make_system_error("cannot listen on " + address.to_string());
+  }
+  return socket;
+}
+
+}  // namespace
+
+Result<FileDescriptor> create_listening_socket(const SocketAddress& address) {
+  if (address.get_port() != 0) return bind_and_listen(address);
+  std::array<uint16_t, kPortAttemptCount> random_values{};
+  if (getentropy(random_values.data(), sizeof random_values) != 0) return make_system_error("getentropy");
+  for (const uint16_t value : random_values) {
+    SocketAddress candidate = address;
+    candidate.set_port(
+        static_cast<uint16_t>(kMinDefaultPort + value % (kMaxDefaultPort - kMinDefaultPort + 1)));
+    if (auto socket = bind_and_listen(candidate)) return socket;
+  }
+  return bind_and_listen(address);
+}
+
+Result<FileDescriptor> start_connection(const SocketAddress& destination, const SocketAddress& own_address) {
+  auto socket = create_socket(destination);
+  if (!socket) return socket;
+  if (destination.is_loopback() && own_address.is_loopback() &&
+      destination.is_ipv4() == own_address.is_ipv4()) {
+    SocketAddress source = own_address;
+    source.set_port(0);
+    set_option(*socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (bind(socket->get(), source.get_native(), source.get_native_size()) != 0) {
+      return make_system_error("cannot bind to " + source.to_string());
+    }
+  }
+  if (connect(socket->get(), destination.get_native(), destination.get_native_size()) != 0 &&
+      errno != EINPROGRESS) {
+    return make_system_error("cannot connect to " + destination.to_string());
+  }
+  return socket;
+}
+
+SocketAddress get_local_address(int socket) {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  getsockname(socket, address, &size);
+  return SocketAddress::from_native(address).value();
+}
+
+}  // namespace tgfs

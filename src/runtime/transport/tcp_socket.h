@@ -1,0 +1,24 @@
+// Non-blocking TCP sockets with TCP_NODELAY and keepalive.
+#pragma once
+
+#include "base/common/file_descriptor.h"
+#include "runtime/transport/socket_address.h"
+
+namespace tgfs {
+
+// Peers keep connecting to the port of a dead daemon. These ports are below Linux's default ephemeral range,
+// so the kernel does not assign them to another program.
+inline constexpr uint16_t kMinDefaultPort = 12400;
+inline constexpr uint16_t kMaxDefaultPort = 16383;
+
+// Port 0 chooses a random default port, or an ephemeral port if it finds none free. A connection is not
+// offered to `accept` until it has sent data.
+Result<FileDescriptor> create_listening_socket(const SocketAddress& address);
+
+// Starts to connect; the first read or write reports a failure. If both addresses are loopback, the host of
+// `own_address` is the source, so that each loopback address has its own range of ephemeral ports.
+Result<FileDescriptor> start_connection(const SocketAddress& destination, const SocketAddress& own_address);
+
+SocketAddress get_local_address(int socket);
+
+}  // namespace tgfs

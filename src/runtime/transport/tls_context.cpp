@@ -1,0 +1,107 @@
+#include "runtime/transport/tls_context.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+
+namespace tgfs {
+namespace {
+
+constexpr std::array<unsigned char, 4> kPskIdentity = {'t', 'g', 'f', 's'};
+constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
+
+const TlsContext& get_context(const SSL* connection) {
+  return *static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
+}
+
+// The server's callback. The identity is irrelevant: the PSK binder proves that the client has the key.
+int find_psk_session(SSL* connection, const unsigned char* /*identity*/, size_t /*identity_size*/,
+                     SSL_SESSION** result) {
+  const SessionKey& key = get_context(connection).get_key();
+  std::unique_ptr<SSL_SESSION, decltype(&SSL_SESSION_free)> session(SSL_SESSION_new(), SSL_SESSION_free);
+  if (!session || SSL_SESSION_set1_master_key(session.get(), key.data(), key.size()) != 1 ||
+      SSL_SESSION_set_cipher(session.get(), SSL_CIPHER_find(connection, kCipherSuiteId.data())) != 1 ||
+      SSL_SESSION_set_protocol_version(session.get(), TLS1_3_VERSION) != 1) {
+    return 0;
+  }
+  *result = session.release();
+  return 1;
+}
+
+// The client's callback.
+int use_psk_session(SSL* connection, const EVP_MD* /*digest*/, const unsigned char** identity,
+                    size_t* identity_size, SSL_SESSION** result) {
+  *identity = kPskIdentity.data();
+  *identity_size = kPskIdentity.size();
+  return find_psk_session(connection, *identity, *identity_size, result);
+}
+
+int select_protocol(SSL* connection, const unsigned char** selected, unsigned char* selected_size,
+                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  const auto& expected = get_context(connection).get_protocol_list();
+  if (!std::equal(expected.begin(), expected.end(), offered, offered + offered_size)) {
+    return SSL_TLSEXT_ERR_ALERT_FATAL;
+  }
+  *selected_size = expected[0];
+  *selected = &expected[1];
+  return SSL_TLSEXT_ERR_OK;
+}
+
+// The key log callback is OpenSSL's only interface to the secrets. `text` is "LABEL CLIENT_RANDOM SECRET".
+void record_traffic_secret(const SSL* connection, const char* text) {
+  const std::string_view line = text;
+  const bool is_server_secret = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  if (!is_server_secret && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+  TrafficSecret secret{};
+  size_t size = 0;
+  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, text + line.rfind(' ') + 1, '\0') != 1 ||
+      size != secret.size()) {
+    return;
+  }
+  auto& secrets = *static_cast<TrafficSecrets*>(SSL_get_app_data(connection));
+  const bool is_own_secret = is_server_secret == (SSL_is_server(connection) == 1);
+  (is_own_secret ? secrets.writing : secrets.reading) = secret;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TlsContext>> TlsContext::create(const SessionKey& key,
+                                                       std::string_view protocol_name) {
+  std::unique_ptr<TlsContext> context(new TlsContext(key, protocol_name));
+  if (!context->configure_context()) {
+    return make_error(EPROTO, "cannot initialize TLS: {}", ERR_error_string(ERR_get_error(), nullptr));
+  }
+  return context;
+}
+
+TlsContext::TlsContext(const SessionKey& key, std::string_view protocol_name)
+    : key_(key), protocol_list_(protocol_name.begin(), protocol_name.end()) {
+  protocol_list_.insert(protocol_list_.begin(), static_cast<unsigned char>(protocol_name.size()));
+}
+
+TlsContext::~TlsContext() { SSL_CTX_free(context_); }
+
+bool TlsContext::configure_context() {
+  // OpenSSL is linked statically, so the host's openssl.cnf may be for another version.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
+  context_ = SSL_CTX_new(TLS_method());
+  if (context_ == nullptr) return false;
+  SSL_CTX_set_app_data(context_, this);
+  SSL_CTX_set_psk_use_session_callback(context_, use_psk_session);
+  SSL_CTX_set_psk_find_session_callback(context_, find_psk_session);
+  SSL_CTX_set_alpn_select_cb(context_, select_protocol, nullptr);
+  SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context_, 0);
+  SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_options(context_, SSL_OP_IGNORE_UNEXPECTED_EOF);  // A peer that exits is no protocol error.
+  SSL_CTX_set_keylog_callback(context_, record_traffic_secret);
+  return SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_ciphersuites(context_, kCipherSuiteName) == 1 &&
+         SSL_CTX_set1_groups_list(context_, "X25519") == 1 &&
+         SSL_CTX_set_alpn_protos(context_, protocol_list_.data(), protocol_list_.size()) == 0;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,166 @@
+#include "runtime/transport/tls_environment.h"
+
+#include <csignal>
+#include <map>
+#include <unordered_map>
+
+#include "runtime/transport/handshake.h"
+#include "runtime/transport/link.h"
+#include "runtime/transport/tcp_socket.h"
+#include "runtime/transport/worker_pool.h"
+
+namespace tgfs {
+namespace {
+
+// Bounds how long continuous input can postpone a wakeup.
+constexpr int kMaxPollsBeforeWakeup = 8;
+
+class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
+ public:
+  TlsEnvironmentImpl(EventLoop& loop, const TlsContext& tls_context, TransportConfig config,
+                     FileDescriptor listener)
+      : loop_(loop), tls_context_(tls_context), config_(std::move(config)), listener_(std::move(listener)) {
+    config_.listen_address = get_local_address(listener_.get());
+  }
+
+  SocketAddress get_listen_address() const override { return config_.listen_address; }
+
+  void start(StateMachine& machine, std::function<void(Status)> on_exit) override {
+    on_exit_ = std::move(on_exit);
+    if (exit_status_) return;
+    machine_ = &machine;
+    acceptor_ = create_acceptor(
+        loop_, tls_context_, listener_.get(), config_.handshake,
+        [this](TlsStream stream) { add_link(++last_link_id_).attach_stream(std::move(stream)); });
+    machine.advance_time();
+  }
+
+  bool is_exiting() const override { return exit_status_.has_value(); }
+
+  TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+
+  void set_wakeup(TimePoint time) override {
+    if (std::exchange(wakeup_time_, time) != time) wakeup_timer_->set_expiry(time);
+    if (wakeup_poll_count_ != 0 && time > get_time()) wakeup_poll_count_ = 0;
+  }
+
+  LinkId open_link(const std::string& address) override {
+    const LinkId id = ++last_link_id_;
+    if (exit_status_) return id;
+    add_link(id);
+    auto socket = SocketAddress::parse(address).and_then(
+        [this](const SocketAddress& peer) { return start_connection(peer, config_.listen_address); });
+    if (socket) {
+      handshakes_.try_emplace(id, loop_, TlsNegotiation(tls_context_, std::move(*socket), TlsSide::kClient),
+                              config_.handshake.timeout, [this, id](Result<TlsStream> stream) {
+                                finish_connecting(id, std::move(stream));
+                              });
+    } else {
+      finish_connecting(id, forward_error(socket));
+    }
+    return id;
+  }
+
+  void send_message(LinkId id, std::string_view message) override {
+    if (const auto link = links_.find(id); link != links_.end()) link->second->send_message(message);
+  }
+
+  void close_link(LinkId id) override {
+    if (const auto link = links_.extract(id)) link.mapped()->close();
+    handshakes_.erase(id);
+    if (exit_status_ && links_.empty()) exit_timer_->set_expiry(get_time());
+  }
+
+  void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
+    if (!workers_) workers_.emplace(loop_, config_.worker_limits);
+    workers_->submit_job(std::move(work), [this, callback = std::move(on_done)] {
+      if (machine_ != nullptr) callback();
+    });
+  }
+
+  void request_exit(Status status) override {
+    if (exit_status_) return;
+    exit_status_ = std::move(status);
+    machine_ = nullptr;
+    acceptor_.reset();
+    listener_.reset();
+    for (const auto& [id, link] : links_) link->finish_output();
+    exit_timer_->set_expiry(get_time() + (links_.empty() ? Duration() : config_.exit_timeout));
+  }
+
+ private:
+  Link& add_link(LinkId id) {
+    LinkObserver& observer = *this;
+    return *(links_[id] = std::make_shared<Link>(id, loop_, config_.max_queued_bytes, observer));
+  }
+
+  void finish_connecting(LinkId id, Result<TlsStream> stream) {
+    handshakes_.erase(id);
+    Link& link = *links_.at(id);
+    const Status status = stream.map([&link](TlsStream& value) { link.attach_stream(std::move(value)); });
+    if (!status) link.schedule_failure(status.error());
+    if (config_.on_connect_result) config_.on_connect_result(status);
+  }
+
+  void handle_message(LinkId id, std::string_view message) override {
+    has_new_input_ = true;
+    if (machine_ != nullptr) machine_->handle_message(id, message);
+  }
+
+  void handle_failure(LinkId id, const Error& error) override {
+    close_link(id);
+    if (machine_ != nullptr) machine_->handle_link_closed(id, error);
+  }
+
+  // The poll before the expiry proves nothing: it returns EINTR in a process that was paused, and only a
+  // batch of the ready descriptors in a busy one. So the wakeup waits for a later poll that finds no input.
+  void handle_wakeup_timer() {
+    const bool may_have_input = std::exchange(has_new_input_, false) || wakeup_poll_count_ == 0;
+    if (may_have_input && wakeup_poll_count_ < kMaxPollsBeforeWakeup) {
+      ++wakeup_poll_count_;
+      wakeup_timer_->set_expiry(wakeup_time_);
+      return;
+    }
+    wakeup_poll_count_ = 0;
+    wakeup_time_ = kNever;
+    if (machine_ != nullptr) machine_->advance_time();
+  }
+
+  void finish_exit() {
+    handshakes_.clear();
+    links_.clear();
+    if (on_exit_) std::exchange(on_exit_, nullptr)(*exit_status_);
+  }
+
+  StateMachine* machine_ = nullptr;  // Null before `start` and after `request_exit`.
+  std::unordered_map<LinkId, std::shared_ptr<Link>> links_;
+  TimePoint wakeup_time_ = kNever;
+  int wakeup_poll_count_ = 0;
+  bool has_new_input_ = false;
+
+  EventLoop& loop_;
+  const TlsContext& tls_context_;
+  TransportConfig config_;
+  FileDescriptor listener_;
+  LinkId last_link_id_ = kNoLink;
+  std::unique_ptr<Acceptor> acceptor_;
+  std::map<LinkId, Handshake> handshakes_;  // Of the links from open_link.
+  std::optional<WorkerPool> workers_;
+  std::optional<Status> exit_status_;
+  std::function<void(Status)> on_exit_;
+
+  std::unique_ptr<Timer> wakeup_timer_ = loop_.create_timer([this] { handle_wakeup_timer(); });
+  std::unique_ptr<Timer> exit_timer_ = loop_.create_timer([this] { finish_exit(); });
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TlsEnvironment>> create_tls_environment(EventLoop& loop, const TlsContext& tls_context,
+                                                               TransportConfig config) {
+  if (std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) return make_system_error("cannot ignore SIGPIPE");
+  auto listener = create_listening_socket(config.listen_address);
+  if (!listener) return forward_error(listener);
+  return std::make_unique<TlsEnvironmentImpl>(loop, tls_context, std::move(config), std::move(*listener));
+}
+
+}  // namespace tgfs

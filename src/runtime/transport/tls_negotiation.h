@@ -1,0 +1,43 @@
+// OpenSSL's TLS handshake over a non-blocking socket.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "runtime/transport/tls_context.h"
+#include "runtime/transport/tls_stream.h"
+
+namespace tgfs {
+
+enum class TlsSide : uint8_t { kClient, kServer };
+enum class HandshakeState : uint8_t { kNeedsRead, kNeedsWrite, kComplete };
+
+// The process must ignore SIGPIPE.
+class TlsNegotiation {
+ public:
+  // `context` outlives the negotiation.
+  TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side);
+
+  int get_descriptor() const { return socket_.get(); }
+
+  // Fails with EKEYREJECTED if the peer has another key, and EPROTONOSUPPORT if it has another protocol name.
+  Result<HandshakeState> continue_handshake();
+  // Whether the peer's first message was made with the session key. It could still be a replay.
+  bool has_valid_hello() const;
+  // The last call, after kComplete.
+  Result<TlsStream> take_stream();
+
+ private:
+  // Classifies the failure of SSL_do_handshake.
+  Result<HandshakeState> get_retry_condition(int return_value) const;
+
+  FileDescriptor socket_;
+  std::unique_ptr<TrafficSecrets> secrets_ = std::make_unique<TrafficSecrets>();
+  std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+};
+
+// Runs a handshake within this process. OpenSSL builds its algorithm tables during the first one, so
+// processes that are forked afterwards need not.
+void warm_up_tls(const TlsContext& context);
+
+}  // namespace tgfs

@@ -1,1 +1,0 @@
-tgfs_add_module(server tgfs_namespace tgfs_client_protocol)

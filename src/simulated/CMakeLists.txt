@@ -1,1 +1,0 @@
-tgfs_add_module(simulated tgfs_sets tgfs_tree nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+tgfs_add_module(command tgfs_selectors absl::strings)

@@ -1,0 +1,124 @@
+#include "tgfs/file_commands.h"
+
+#include "base/common/text.h"
+#include "base/selectors/path.h"
+#include "client/client.h"
+
+namespace tgfs {
+namespace {
+
+struct Arguments {
+  std::string path;
+  std::vector<std::string> words;
+  bool is_long_format = false;
+  bool should_append = false;
+};
+
+Result<ExitStatus> list_path(client::Session& session, const Arguments& arguments) {
+  const Result<client::DirectoryListing> listing = session.list_directory(arguments.path);
+  if (!listing) return forward_error(listing);
+  std::string output;
+  for (const auto& [name, attributes] : listing->entries) {
+    if (arguments.is_long_format) {
+      output += attributes.type == FileType::kDirectory ? 'd' : '-';
+      output += attributes.is_writable ? "rw " : "r- ";
+    }
+    output += escape_control_characters(name) + '\n';
+  }
+  if (const Status status = write_output(output); !status) return forward_error(status);
+  if (listing->missing_nodes.empty()) return ExitStatus::kComplete;
+  print_diagnostic("partial listing; missing nodes: " + listing->missing_nodes);
+  return ExitStatus::kPartial;
+}
+
+Result<ExitStatus> read_path(client::Session& session, const Arguments& arguments) {
+  Result<client::File> file = session.open_file(arguments.path);
+  if (!file) return forward_error(file);
+  std::vector<char> buffer(size_t{512} << 10);
+  for (uint64_t offset = 0;;) {
+    const Result<size_t> size = file->read(buffer, offset);
+    if (!size) return forward_error(size);
+    if (*size == 0) return get_exit_status(file->is_complete());
+    if (const Status status = write_output({buffer.data(), *size}); !status) return forward_error(status);
+    offset += *size;
+  }
+}
+
+// Returns fewer than `size` bytes only at the end of the input.
+Result<std::string> read_standard_input(size_t size) {
+  std::string data(size, '\0');
+  data.resize(std::fread(data.data(), 1, size, stdin));
+  if (std::ferror(stdin) != 0) return make_system_error("cannot read standard input");
+  return data;
+}
+
+Result<ExitStatus> write_to_group(client::File& file, const std::string& data) {
+  const Result<client::Content> report = file.write_and_read_report(data);
+  if (!report) return forward_error(report);
+  return write_output(report->data).map([&] { return get_exit_status(report->is_complete); });
+}
+
+Result<ExitStatus> write_path(client::Session& session, const Arguments& arguments) {
+  constexpr size_t kBlockBytes = kMaxWriteBytes + 1;
+  const Result<Path> path = parse_path(arguments.path);
+  if (!path) return forward_error(path);
+  Result<std::string> data = arguments.words.empty() ? read_standard_input(kBlockBytes)
+                                                     : fmt::format("{}\n", fmt::join(arguments.words, " "));
+  if (!data) return forward_error(data);
+  // Checked before the open: closing without a write would empty the files.
+  const bool is_group = path->get_selector_count() > 0;
+  if (is_group && data->size() > kMaxWriteBytes) {
+    return make_error(EFBIG, "a write to a group takes at most {} bytes; use `tgfs cp` for more",
+                      kMaxWriteBytes);
+  }
+  Result<client::File> file =
+      session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : O_TRUNC));
+  if (!file) return forward_error(file);
+  if (is_group) return write_to_group(*file, *data);
+  uint64_t offset = 0;
+  do {
+    if (const Status status = file->write(*data, offset); !status) return forward_error(status);
+    offset += data->size();
+    data = arguments.words.empty() ? read_standard_input(kBlockBytes) : "";
+    if (!data) return forward_error(data);
+  } while (!data->empty());
+  return file->close().map([] { return ExitStatus::kComplete; });
+}
+
+Result<ExitStatus> make_directory(client::Session& session, const Arguments& arguments) {
+  return session.make_directory(arguments.path).map([] { return ExitStatus::kComplete; });
+}
+
+Result<ExitStatus> remove_directory(client::Session& session, const Arguments& arguments) {
+  return session.remove_directory(arguments.path).map([] { return ExitStatus::kComplete; });
+}
+
+}  // namespace
+
+void add_file_commands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto* run) -> CLI::App& {
+    CLI::App& command =
+        command_line.add_command(name, description, [arguments, run](const CommandContext& context) {
+          return client::Session::connect(context.session_directory).and_then([&](client::Session session) {
+            return run(session, *arguments);
+          });
+        });
+    command.add_option("PATH", arguments->path, "A path relative to the namespace's root.")
+        ->required(name != "ls");
+    return command;
+  };
+  add_command("ls", "Lists a directory.", list_path)
+      .add_flag("-l,--long", arguments->is_long_format, "Shows each entry's type and access.");
+  add_command("read", "Prints a file, or the merged result of a group.", read_path);
+  CLI::App& write =
+      add_command("write", "Writes to a file, or to a group and prints the report.", write_path);
+  write.add_option("WORDS", arguments->words, "The line to write (default: standard input).");
+  write.add_flag("-a,--append", arguments->should_append,
+                 "Appends to exported files instead of replacing them.");
+  add_command("mkdir", "Creates the named group groups/NAME.", make_directory);
+  add_command("rmdir", "Removes the named group groups/NAME.", remove_directory);
+}
+
+}  // namespace tgfs

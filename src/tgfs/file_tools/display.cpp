@@ -1,0 +1,46 @@
+#include "tgfs/file_tools/display.h"
+
+#include <unistd.h>
+
+#include "base/common/text.h"
+#include "tgfs/command/command.h"
+
+namespace tgfs::tools {
+
+std::vector<std::string_view> split_lines(std::string_view text) {
+  std::vector<std::string_view> lines;
+  while (!text.empty()) {
+    lines.push_back(text.substr(0, std::min(text.find('\n'), text.size()) + 1));
+    text.remove_prefix(lines.back().size());
+  }
+  return lines;
+}
+
+void append_line(std::string& output, std::string_view line) {
+  if (line.ends_with('\n')) line.remove_suffix(1);
+  for (size_t tab = line.find('\t'); tab != std::string_view::npos; tab = line.find('\t')) {
+    append_escaped_text(output, line.substr(0, tab));
+    output += '\t';
+    line.remove_prefix(tab + 1);
+  }
+  append_escaped_text(output, line);
+  output += '\n';
+}
+
+std::string abbreviate_members(std::string_view members) {
+  constexpr size_t kMaxLength = 48;
+  static const bool is_terminal = isatty(STDOUT_FILENO) != 0;
+  if (!is_terminal || members.size() <= kMaxLength) return std::string(members);
+  const size_t comma = members.rfind(',', kMaxLength);
+  return comma == std::string_view::npos ? std::string(members)
+                                         : fmt::format("{},...", members.substr(0, comma));
+}
+
+void print_problems(std::span<const Problem> problems) {
+  for (const Problem& problem : problems) {
+    print_diagnostic(fmt::format("{}: {} ({})", problem.members, escape_control_characters(problem.message),
+                                 problem.error_name));
+  }
+}
+
+}  // namespace tgfs::tools

@@ -1,0 +1,96 @@
+#include "tgfs/launch/agent.h"
+
+#include <iostream>
+
+#include "provider/process/capture/yama.h"
+#include "tgfs/command/command.h"
+#include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/interruption.h"
+#include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/ssh_launcher.h"
+
+namespace tgfs {
+namespace {
+
+// The front end's host can also be one of the hosts, so the agents' daemons have their own tags.
+std::string get_host_tag(const AgentRequest& request) { return request.session_tag + "@" + request.host; }
+
+// A failed write means that the launcher is gone, which raises a signal.
+void print_report(const HostReport& report) { std::ignore = write_output(format_report(report)); }
+
+StartingDaemon start_host_daemon(const AgentRequest& request, std::vector<std::string> arguments,
+                                 const std::string& name) {
+  // The other half leaves tgfsd time to report why it cannot join.
+  const auto join_timeout = std::chrono::floor<std::chrono::milliseconds>(request.timeout / 2);
+  arguments.push_back("--name=" + name);
+  arguments.push_back(fmt::format("--join-timeout={}ms", join_timeout.count()));
+  return {get_host_tag(request), std::move(arguments), request.key_text};
+}
+
+std::string explain_start_error(const Error& error) {
+  if (!error.message.starts_with("cannot join")) return error.message;
+  return error.message + "; choose an open port with --listen, or another network with --network";
+}
+
+Status start_daemons(const AgentRequest& request) {
+  const TimePoint deadline = Clock::now() + request.timeout;
+  std::optional<StartingDaemon> relay;
+  if (std::ranges::count(request.relay_hosts, request.host) != 0) {
+    relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));
+  }
+  StartingDaemon node = start_host_daemon(request, request.node_arguments, request.host);
+  if (Status launched = launch_with_ssh(request, print_report); !launched) return launched;
+
+  const Result<std::string> address = node.wait_until_ready(deadline);
+  if (!address && address.error().code == EINTR) return forward_error(address);
+  print_report({.host = request.host,
+                .error = address ? "" : explain_start_error(address.error()),
+                .was_reached = true,
+                .has_relay = relay && relay->wait_until_ready(deadline),
+                .warning = explain_ptrace_restriction()});
+  return {};
+}
+
+Status stop_daemons(const AgentRequest& request) {
+  continue_session_processes(get_host_tag(request));
+  const Status ended = end_session_processes(get_host_tag(request));
+  print_report({.host = request.host, .error = ended ? "" : ended.error().message, .was_reached = true});
+  return launch_with_ssh(request, print_report);
+}
+
+}  // namespace
+
+Status run_agent() {
+  if (Status written = write_output(format_greeting()); !written) return written;
+  std::string line;
+  std::getline(std::cin, line);
+  std::optional<AgentRequest> request = parse_request(line);
+  if (!request) return make_error(EBADMSG, "standard input has no launch request of tgfs {}", TGFS_VERSION);
+
+  catch_interruptions();
+  const bool is_slurm_task = request->host.empty();
+  if (is_slurm_task) {
+    const char* node_name = std::getenv("SLURMD_NODENAME");
+    if (node_name == nullptr) return make_error(EINVAL, "SLURMD_NODENAME is not set");
+    request->host = node_name;
+  } else {
+    catch_end_of_input();
+  }
+  if (request->should_stop) return stop_daemons(*request);
+
+  Status started = start_daemons(*request);
+  if (!started) std::ignore = end_session_processes(get_host_tag(*request));
+  // Slurm kills a task's descendants when the task exits.
+  if (is_slurm_task) wait_for_all_children();
+  return started;
+}
+
+std::string get_relay_name(const std::string& host) { return "relay-" + host; }
+
+std::string explain_ptrace_restriction() {
+  const uint64_t scope = process::read_ptrace_scope();
+  if (scope == 0 || (scope != process::kNoAttachPtraceScope && geteuid() == 0)) return "";
+  return process::explain_ptrace_scope(scope);
+}
+
+}  // namespace tgfs

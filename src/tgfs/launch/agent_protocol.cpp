@@ -1,0 +1,75 @@
+#include "tgfs/launch/agent_protocol.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+
+namespace tgfs {
+namespace {
+
+constexpr std::string_view kGreetingPrefix = "tgfs-agent version ";
+constexpr std::string_view kRequestPrefix = "tgfs-agent " TGFS_VERSION " request ";
+constexpr std::string_view kReportPrefix = "tgfs-agent " TGFS_VERSION " report ";
+
+constexpr Duration kReplyMargin = std::chrono::milliseconds(300);
+
+std::optional<std::string> find_payload(const std::string& line, std::string_view prefix) {
+  const size_t position = line.find(prefix);
+  if (position == std::string::npos) return std::nullopt;
+  return line.substr(position + prefix.size());
+}
+
+template <typename Message>
+std::string format_message(std::string_view prefix, const Message& message) {
+  return fmt::format("{}{}\n", prefix, absl::Base64Escape(encode_value(message)));
+}
+
+template <typename Message>
+std::optional<Message> parse_message(std::string_view prefix, const std::string& line) {
+  const std::optional<std::string> payload = find_payload(line, prefix);
+  std::string bytes;
+  if (!payload || !absl::Base64Unescape(*payload, &bytes)) return std::nullopt;
+  Result<Message> message = decode_value<Message>(bytes);
+  if (!message) return std::nullopt;
+  return std::move(*message);
+}
+
+}  // namespace
+
+Duration get_delegate_timeout(TimePoint deadline) {
+  return std::max(deadline - Clock::now() - kReplyMargin, kReplyMargin);
+}
+
+std::string format_greeting() { return fmt::format("{}{}\n", kGreetingPrefix, TGFS_VERSION); }
+std::string format_request(const AgentRequest& request) { return format_message(kRequestPrefix, request); }
+std::string format_report(const HostReport& report) { return format_message(kReportPrefix, report); }
+
+std::optional<Status> parse_greeting(const std::string& line) {
+  const std::optional<std::string> version = find_payload(line, kGreetingPrefix);
+  if (!version) return std::nullopt;
+  if (*version == TGFS_VERSION) return Status{};
+  return make_error(EPROTONOSUPPORT,
+                    "has tgfs {}, but the front end has {}; install the same version there, or give its path "
+                    "with --remote-tgfs",
+                    *version, TGFS_VERSION);
+}
+
+std::optional<AgentRequest> parse_request(const std::string& line) {
+  return parse_message<AgentRequest>(kRequestPrefix, line);
+}
+
+std::optional<HostReport> parse_report(const std::string& line) {
+  return parse_message<HostReport>(kReportPrefix, line);
+}
+
+std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote) {
+  if (absl::StrContains(output, remote.tgfs_path)) {
+    return output + "; install tgfs at that path on every host, or give its path there with --remote-tgfs";
+  }
+  if (absl::StrContains(output, "Permission denied (") ||
+      absl::StrContains(output, "Host key verification")) {
+    return output + " (ssh must log in without a prompt; pass options with --ssh-command)";
+  }
+  return output;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,62 @@
+// The messages between a launcher and `tgfs agent`, which ssh or srun runs once on each host.
+//
+// The agent prints a greeting with its version, reads one request from standard input, and prints a report
+// for each host. No user's text and no key is on the remote command line. Each message is one line with a
+// prefix, because login scripts write to the same stream.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tgfs/launch/host_list.h"
+#include "tgfs/launch/launch_plan.h"
+
+namespace tgfs {
+
+struct AgentRequest {
+  bool should_stop = false;  // Ends the session's daemons instead of starting them.
+  std::string session_tag;
+  std::string key_text;
+  std::vector<std::string> node_arguments;
+  std::vector<std::string> relay_arguments;
+  RemoteSettings remote;
+  uint32_t fan_out = 0;
+  Duration timeout{};
+  std::string host;          // The agent's own host. Empty under srun, which tells each task its node.
+  HostList delegated_hosts;  // The hosts that the agent reaches with ssh.
+  HostList relay_hosts;
+
+  TGFS_FIELDS(should_stop, session_tag, key_text, node_arguments, relay_arguments, remote, fan_out, timeout,
+              host, delegated_hosts, relay_hosts)
+};
+
+struct HostReport {
+  std::string host;
+  std::string error;         // Empty on success.
+  bool was_reached = false;  // An agent ran on the host.
+  bool has_relay = false;
+  std::string warning;
+
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning)
+};
+
+using ReportHandler = std::function<void(const HostReport&)>;
+
+// Returns the timeout for a delegate whose answer must arrive before `deadline`.
+Duration get_delegate_timeout(TimePoint deadline);
+
+std::string format_greeting();
+std::string format_request(const AgentRequest& request);
+std::string format_report(const HostReport& report);
+
+// Each returns nothing for a line of another kind. A greeting from another version of tgfs is an error.
+std::optional<Status> parse_greeting(const std::string& line);
+std::optional<AgentRequest> parse_request(const std::string& line);
+std::optional<HostReport> parse_report(const std::string& line);
+
+// Adds the remedy to a known message of ssh, srun or the remote shell.
+std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote);
+
+}  // namespace tgfs

@@ -1,0 +1,52 @@
+#include "tgfs/launch/daemon_start.h"
+
+#include <absl/strings/strip.h>
+
+#include <filesystem>
+
+#include "tgfs/launch/session_processes.h"
+
+namespace tgfs {
+namespace {
+
+constexpr std::string_view kReadyPrefix = "ready ";
+// The time beyond `join_timeout` for a simulation to fork its daemons.
+constexpr Duration kForkTimeout = std::chrono::seconds(60);
+
+}  // namespace
+
+StartingDaemon::StartingDaemon(const std::string& tag, std::vector<std::string> arguments,
+                               std::string_view input) {
+  arguments.insert(arguments.begin(), std::filesystem::path(get_tgfs_path()).replace_filename("tgfsd"));
+  process_ = start_session_process(tag, {.arguments = std::move(arguments)});
+  if (process_) (*process_)->send_input(input);
+}
+
+Result<std::string> StartingDaemon::wait_until_ready(TimePoint deadline) {
+  if (!process_) return forward_error(process_);
+  Subprocess& process = **process_;
+  std::vector<std::string> messages;
+  std::string address;
+  const Status status = process.read_lines_until(deadline, [&](const std::string& line) {
+    if (line.starts_with(kReadyPrefix)) address = line.substr(kReadyPrefix.size());
+    messages.emplace_back(absl::StripPrefix(absl::StripPrefix(line, "tgfsd: "), "tgfs: "));
+    return !address.empty();
+  });
+  if (!status) return forward_error(status);
+  if (!address.empty()) return address;
+  if (!process.is_finished()) return make_error(ETIMEDOUT, "tgfsd was not ready before the timeout");
+  if (messages.empty()) return make_error(ECHILD, "tgfsd exited before it was ready, without a message");
+  return make_error(ECHILD, "{}", fmt::join(messages, "\n"));
+}
+
+Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& options) {
+  return StartingDaemon(tag, format_daemon_arguments(options))
+      .wait_until_ready(Clock::now() + options.join_timeout + kForkTimeout);
+}
+
+Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
+  return start_daemon(get_session_tag(session),
+                      make_local_daemon_options(session, plan, DaemonMode::kFrontEnd));
+}
+
+}  // namespace tgfs

@@ -1,0 +1,31 @@
+// Starts `tgfsd` on this host.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tgfs/launch/launch_plan.h"
+#include "tgfs/launch/subprocess.h"
+
+namespace tgfs {
+
+// A `tgfsd --detach` that has not yet reported its outcome.
+class StartingDaemon {
+ public:
+  // Runs the `tgfsd` beside this program, as a process of the session `tag`, with `input` on standard input.
+  StartingDaemon(const std::string& tag, std::vector<std::string> arguments, std::string_view input = {});
+
+  // Returns the address that the daemon reported, or its error message.
+  Result<std::string> wait_until_ready(TimePoint deadline);
+
+ private:
+  Result<std::unique_ptr<Subprocess>> process_;
+};
+
+// Starts one daemon, or a simulation, and returns the address that it reported.
+Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& options);
+Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan);
+
+}  // namespace tgfs

@@ -1,0 +1,93 @@
+#include "tgfs/launch/host_list.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <re2/re2.h>
+
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+#include "base/sets/name_set.h"
+
+namespace tgfs {
+namespace {
+
+// Returns the hosts of one line as a comma-separated set.
+std::string normalize_line(std::string line) {
+  static const RE2 kAttribute(R"(\s[\w-]+\s*=\s*\S*)");
+  static const RE2 kSlotCount(R"((^|[\s,])([^\s:]+):\d+(:\w+=\S*)?\b)");
+  static const RE2 kSeparators(R"([\s,]+)");
+  line = line.substr(0, line.find('#'));
+  absl::StripAsciiWhitespace(&line);
+  RE2::GlobalReplace(&line, kAttribute, "");
+  RE2::GlobalReplace(&line, kSlotCount, R"(\1\2)");
+  RE2::GlobalReplace(&line, kSeparators, ",");
+  return std::string(absl::StripSuffix(absl::StripPrefix(line, ","), ","));
+}
+
+Result<HostList> parse_host_line(const std::string& line) {
+  // A leading `-` would make the name an option of ssh.
+  static const RE2 kHostName(R"(\w[\w.-]{0,252})");
+  const std::string set_text = normalize_line(line);
+  if (set_text.empty()) return HostList{};
+  const Result<NameSet> names = NameSet::parse(set_text);
+  if (!names) return forward_error(names);
+  size_t host_count = 0;
+  for (const NameRun& run : names->get_runs()) host_count += run.count;
+  if (host_count > kMaxHostCount) return make_error(EINVAL, "more than {} hosts", kMaxHostCount);
+  HostList hosts = names->expand();
+  for (const std::string& host : hosts) {
+    if (!RE2::FullMatch(host, kHostName))
+      return make_error(EINVAL, "\"{}\" is not a host name or IPv4 address", host);
+  }
+  return hosts;
+}
+
+}  // namespace
+
+Result<HostList> parse_host_list(std::string_view text) {
+  consume_prefix(text, kByteOrderMark);
+  if (text.find('\0') != std::string_view::npos) return make_error(EINVAL, "the text is not UTF-8");
+  std::string unix_text(text);
+  RE2::GlobalReplace(&unix_text, "\r\n?", "\n");
+  const std::vector<std::string> lines = absl::StrSplit(unix_text, '\n');
+  HostList hosts;
+  absl::flat_hash_set<std::string> known_hosts;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const Result<HostList> line_hosts = parse_host_line(lines[index]);
+    if (!line_hosts) return make_error(EINVAL, "line {}: {}", index + 1, line_hosts.error().message);
+    for (const std::string& host : *line_hosts) {
+      if (known_hosts.insert(host).second) hosts.push_back(host);
+    }
+    if (hosts.size() > kMaxHostCount) return make_error(EINVAL, "more than {} hosts", kMaxHostCount);
+  }
+  if (hosts.empty()) return make_error(EINVAL, "no host is listed");
+  return hosts;
+}
+
+std::vector<HostList> split_into_subtrees(const HostList& hosts, uint32_t fan_out) {
+  const ptrdiff_t host_count = std::ssize(hosts);
+  ptrdiff_t max_subtree_size = 1;
+  while (max_subtree_size * fan_out < host_count) max_subtree_size *= fan_out;
+  const ptrdiff_t subtree_count = (host_count + max_subtree_size - 1) / max_subtree_size;
+  std::vector<HostList> subtrees;
+  for (ptrdiff_t index = 0; index < subtree_count; ++index) {
+    subtrees.emplace_back(hosts.begin() + host_count * index / subtree_count,
+                          hosts.begin() + host_count * (index + 1) / subtree_count);
+  }
+  return subtrees;
+}
+
+HostList choose_relay_hosts(const HostList& hosts, uint32_t fan_out) {
+  HostList relay_hosts;
+  for (const HostList& subtree : split_into_subtrees(hosts, fan_out)) {
+    if (subtree.size() == 1) continue;
+    relay_hosts.push_back(subtree.front());
+    const HostList lower_hosts = choose_relay_hosts({subtree.begin() + 1, subtree.end()}, fan_out);
+    relay_hosts.insert(relay_hosts.end(), lower_hosts.begin(), lower_hosts.end());
+  }
+  return relay_hosts;
+}
+
+}  // namespace tgfs

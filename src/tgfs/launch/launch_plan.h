@@ -1,0 +1,88 @@
+// What a session consists of. `tgfs up` saves it in the session directory for later commands.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/common/codec.h"
+#include "runtime/session/session_directory.h"
+#include "tgfsd/simulation_plan.h"
+
+namespace tgfs {
+
+enum class SessionKind : uint8_t {
+  kLocal,         // One node server for this host's processes.
+  kSimulated,     // A simulated cluster on this host.
+  kFrontEndOnly,  // The user starts the other daemons.
+  kSsh,
+  kSrun,
+};
+
+// What every node server presents and loads. Paths are absolute.
+struct NodeSettings {
+  std::vector<std::string> exports;
+  std::string views_text;
+  std::string plugin_directory;
+
+  bool operator==(const NodeSettings&) const = default;
+  TGFS_FIELDS(exports, views_text, plugin_directory)
+};
+
+struct WorkloadSettings {
+  std::string json_text;  // Empty for the built-in job.
+  uint32_t node_count = 0;
+  uint32_t initial_node_count = 0;
+  uint32_t ranks_per_node = DaemonOptions{}.ranks_per_node;
+
+  bool operator==(const WorkloadSettings&) const = default;
+  TGFS_FIELDS(json_text, node_count, initial_node_count, ranks_per_node)
+};
+
+struct RemoteSettings {
+  std::string tgfs_path;    // On the hosts.
+  std::string ssh_command;  // A shell command line, without the host.
+  std::string slurm_job;    // Empty: srun makes a new allocation.
+
+  bool operator==(const RemoteSettings&) const = default;
+  TGFS_FIELDS(tgfs_path, ssh_command, slurm_job)
+};
+
+struct LaunchPlan {
+  SessionKind kind = SessionKind::kLocal;
+  std::vector<std::string> hosts;
+  WorkloadSettings workload;
+  NodeSettings node;
+  RemoteSettings remote;
+  uint32_t fan_out = DaemonOptions{}.fan_out;
+  std::string mount_point;
+  std::string listen_address;
+  std::string network;
+  Duration hedge_delay = DaemonOptions{}.hedge_delay;
+  Duration orphan_timeout = DaemonOptions{}.orphan_timeout;
+
+  bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
+
+  TGFS_FIELDS(kind, hosts, workload, node, remote, fan_out, mount_point, listen_address, network, hedge_delay,
+              orphan_timeout)
+};
+
+// Also saves the copy of the workload that simulated daemons load.
+Status save_plan(const SessionDirectory& session, const LaunchPlan& plan);
+std::optional<LaunchPlan> load_plan(const SessionDirectory& session);
+void remove_plan(const SessionDirectory& session);
+
+// Whether a front end ran here and did not end its session.
+bool has_saved_roster(const SessionDirectory& session);
+
+// Returns the options that a daemon in `mode` has on any host.
+DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode);
+// Adds those of a daemon on the front end's host.
+DaemonOptions make_local_daemon_options(const SessionDirectory& session, const LaunchPlan& plan,
+                                        DaemonMode mode);
+
+// Returns the daemons that a simulation of `plan` starts with `options`.
+Result<std::vector<PlannedDaemon>> plan_simulated_daemons(const LaunchPlan& plan,
+                                                          const DaemonOptions& options);
+
+}  // namespace tgfs

@@ -1,0 +1,113 @@
+#include "tgfs/launch/remote_launch.h"
+
+#include "runtime/session/session_key.h"
+#include "tgfs/command/command.h"
+#include "tgfs/command/progress_line.h"
+#include "tgfs/launch/agent.h"
+#include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/srun_launcher.h"
+#include "tgfs/launch/ssh_launcher.h"
+
+namespace tgfs {
+namespace {
+
+constexpr Duration kStopTimeout = std::chrono::seconds(5);
+// The time for a parent to connect to a daemon that has joined.
+constexpr Duration kAttachTimeout = std::chrono::seconds(4);
+
+struct LaunchOutcome {
+  size_t report_count = 0;
+  size_t started_daemon_count = 0;
+  MessagesByName errors;
+  MessagesByName warnings;
+
+  void add_report(const HostReport& report) {
+    ++report_count;
+    started_daemon_count += (report.error.empty() ? 1 : 0) + (report.has_relay ? 1 : 0);
+    if (!report.error.empty()) errors[report.host] = report.error;
+    if (!report.warning.empty()) warnings[report.host] = report.warning;
+  }
+};
+
+Status run_agents(const SessionDirectory& session, SessionKind kind, const AgentRequest& request,
+                  const ReportHandler& on_report) {
+  return kind == SessionKind::kSsh ? launch_with_ssh(request, on_report)
+                                   : launch_with_srun(session, request, on_report);
+}
+
+Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const LaunchPlan& plan,
+                                   const std::string& join_address, Duration timeout) {
+  const Result<SessionKey> key = load_key(session.get_key_path());
+  if (!key) return forward_error(key);
+  const auto format_arguments = [&](DaemonMode mode) {
+    DaemonOptions options = make_daemon_options(plan, mode);
+    options.join_address = join_address;
+    options.key_file = "-";
+    return format_daemon_arguments(options);
+  };
+  const AgentRequest request{.session_tag = get_session_tag(session),
+                             .key_text = format_key(*key),
+                             .node_arguments = format_arguments(DaemonMode::kNode),
+                             .relay_arguments = format_arguments(DaemonMode::kRelay),
+                             .remote = plan.remote,
+                             .fan_out = plan.fan_out,
+                             .timeout = timeout,
+                             .delegated_hosts = plan.hosts};
+  LaunchOutcome outcome;
+  const ProgressLine progress;
+  const ReportHandler on_report = [&](const HostReport& report) {
+    outcome.add_report(report);
+    progress.show_text(fmt::format("waiting for {} of {} hosts", plan.hosts.size() - outcome.report_count,
+                                   plan.hosts.size()));
+  };
+  const Status launched = run_agents(session, plan.kind, request, on_report);
+  if (!launched) return forward_error(launched);
+  return outcome;
+}
+
+std::string explain_unattached_node(const DaemonStatus& node) {
+  return fmt::format(
+      "joined, but {} cannot connect to it ({}); allow TCP connections between the hosts' unprivileged "
+      "ports, or choose another network with --network",
+      node.parent, node.reason);
+}
+
+}  // namespace
+
+Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                            const std::string& join_address, Duration timeout) {
+  Result<LaunchOutcome> outcome = run_launcher(session, plan, join_address, timeout);
+  if (!outcome) return forward_error(outcome);
+  if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
+
+  Result<AdminClient> client = AdminClient::connect(session.get_path());
+  if (!client) return forward_error(client);
+  const auto topology =
+      wait_until_up(*client, outcome->started_daemon_count, {.stall_timeout = kAttachTimeout})
+          .and_then([&](bool /*is_complete*/) { return client->get_topology(); });
+  if (!topology) return forward_error(topology);
+  for (const DaemonStatus& daemon : *topology) {
+    if (daemon.identity.role != Role::kNode) continue;
+    if (daemon.health == Health::kUp) {
+      outcome->errors.erase(daemon.identity.name);
+    } else {
+      outcome->errors.emplace(daemon.identity.name, explain_unattached_node(daemon));
+    }
+  }
+  return outcome->errors;
+}
+
+Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts) {
+  // An allocation that srun made for the session ends with srun.
+  if (plan.kind != SessionKind::kSsh && (plan.kind != SessionKind::kSrun || plan.remote.slurm_job.empty()))
+    return {};
+  const AgentRequest request{.should_stop = true,
+                             .session_tag = get_session_tag(session),
+                             .remote = plan.remote,
+                             .fan_out = plan.fan_out,
+                             .timeout = kStopTimeout,
+                             .delegated_hosts = std::move(hosts)};
+  return run_agents(session, plan.kind, request, [](const HostReport& /*report*/) {});
+}
+
+}  // namespace tgfs

@@ -1,0 +1,18 @@
+// Starts and ends a session's daemons on other hosts.
+#pragma once
+
+#include "tgfs/launch/health.h"
+#include "tgfs/launch/host_list.h"
+#include "tgfs/launch/launch_plan.h"
+
+namespace tgfs {
+
+// Starts the daemons of `plan.hosts`, which join `join_address`, and waits until they are up. Returns the
+// cause for each host whose node server is not.
+Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                            const std::string& join_address, Duration timeout);
+
+// Kills the daemons that `start_remote_daemons` started on `hosts`, as far as those hosts answer.
+Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts);
+
+}  // namespace tgfs

@@ -1,0 +1,207 @@
+#include "tgfs/launch/session_processes.h"
+
+#include <poll.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <optional>
+
+#include "base/common/host_name.h"
+#include "base/common/time.h"
+#include "provider/process/polling.h"
+#include "provider/process/process.h"
+#include "provider/process/procfs.h"
+
+namespace tgfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kReaperName = "tgfs-reaper";
+constexpr Duration kRescanInterval = 200ms;
+// srun ends its job step on SIGTERM, but cannot on SIGKILL.
+constexpr Duration kSrunExitTimeout = 3s;
+constexpr Duration kExitTimeout = 60s;
+
+enum class ProcessKind : uint8_t { kDaemon, kReaper, kSrun };
+
+struct SessionProcess {
+  pid_t pid;
+  ProcessKind kind;
+};
+
+// Refers to one process, even after its PID is reused. Check the process's identity after construction.
+class ProcessHandle {
+ public:
+  explicit ProcessHandle(pid_t pid) : descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {
+    if (!descriptor_ && errno == ENOSYS) process_ = process::Process::open(pid).value_or(nullptr);
+  }
+
+  void send_signal(int number) const {
+    if (descriptor_) syscall(SYS_pidfd_send_signal, descriptor_.get(), number, nullptr, 0);
+    if (process_) std::ignore = process_->send_signal(number);
+  }
+
+  void wait_for_exit(TimePoint deadline) const {
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    pollfd request{descriptor_.get(), POLLIN};
+    if (descriptor_ && timeout > 0ms) poll(&request, 1, static_cast<int>(timeout.count()));
+    if (!process_) return;
+    process::wait_until(timeout, [this] {
+      const auto stat = process_->read_stat();
+      return !stat || stat->is_zombie();
+    });
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  process::ProcessPointer process_;  // Replaces `descriptor_` before Linux 5.3.
+};
+
+std::string format_tag_variable(const std::string& tag) { return "TGFS_SESSION_TAG=" + tag; }
+
+std::string read_process_file(pid_t pid, std::string_view name) {
+  return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+}
+
+// Returns nothing unless `pid` has `tag`. The name comes first, because reading the environment of an
+// unrelated process blocks while that process is stuck in a page fault.
+std::optional<ProcessKind> classify_process(const std::string& tag, pid_t pid) {
+  const std::string name = read_process_file(pid, "comm");
+  const bool is_srun = name == "srun\n";
+  if (!is_srun && !name.starts_with("tgfs")) return std::nullopt;
+  const std::string environment = '\0' + read_process_file(pid, "environ");
+  if (environment.find('\0' + format_tag_variable(tag) + '\0') == std::string::npos) return std::nullopt;
+  if (is_srun) return ProcessKind::kSrun;
+  return name.starts_with(kReaperName) ? ProcessKind::kReaper : ProcessKind::kDaemon;
+}
+
+std::vector<SessionProcess> find_session_processes(const std::string& tag) {
+  std::vector<SessionProcess> processes;
+  for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
+    if (pid == getpid()) continue;
+    if (const auto kind = classify_process(tag, pid)) processes.push_back({pid, *kind});
+  }
+  return processes;
+}
+
+void signal_session_process(const std::string& tag, const SessionProcess& process, int number) {
+  const ProcessHandle handle(process.pid);
+  if (classify_process(tag, process.pid) == process.kind) handle.send_signal(number);
+}
+
+int choose_exit_signal(ProcessKind kind, Duration elapsed) {
+  if (kind == ProcessKind::kReaper) return SIGCONT;
+  return kind == ProcessKind::kSrun && elapsed < kSrunExitTimeout ? SIGTERM : SIGKILL;
+}
+
+}  // namespace
+
+std::string get_session_tag(const SessionDirectory& session) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(session.get_path(), error);
+  return fmt::format("{}:{}", get_host_name(), error ? session.get_path() : path.string());
+}
+
+std::string get_tgfs_path() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/exe", error);
+}
+
+Result<std::unique_ptr<Subprocess>> start_session_process(const std::string& tag, SubprocessOptions options) {
+  options.arguments.insert(options.arguments.begin(), {get_tgfs_path(), "reap", "--"});
+  options.environment_variable = format_tag_variable(tag);
+  options.is_persistent = true;
+  return Subprocess::start(options);
+}
+
+Status run_reaper(const std::vector<std::string>& arguments) {
+  if (prctl(PR_SET_NAME, kReaperName) != 0 || prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || chdir("/") != 0) {
+    return make_system_error("cannot become a subreaper");
+  }
+  errno = posix_spawnp(nullptr, arguments.front().c_str(), nullptr, nullptr,
+                       make_pointer_array(arguments).data(), environ);
+  if (errno != 0) return make_system_error("cannot run " + arguments.front());
+  closefrom(STDIN_FILENO);
+  wait_for_all_children();
+  return {};
+}
+
+void wait_for_all_children() {
+  while (wait(nullptr) > 0 || errno == EINTR) {
+  }
+}
+
+bool has_session_processes(const std::string& tag) {
+  return std::ranges::any_of(find_session_processes(tag), [](const SessionProcess& process) {
+    return process.kind != ProcessKind::kReaper;
+  });
+}
+
+bool continue_session_processes(const std::string& tag) {
+  bool was_any_stopped = false;
+  for (const SessionProcess& process : find_session_processes(tag)) {
+    if (read_process_file(process.pid, "stat").find(") T ") == std::string::npos) continue;
+    was_any_stopped = true;
+    signal_session_process(tag, process, SIGCONT);
+  }
+  return was_any_stopped;
+}
+
+Status end_session_processes(const std::string& tag) {
+  const TimePoint start_time = Clock::now();
+  // A simulation may still be forking, so only an empty scan ends the loop.
+  for (auto processes = find_session_processes(tag); !processes.empty();
+       processes = find_session_processes(tag)) {
+    if (Clock::now() - start_time > kExitTimeout) {
+      return make_error(ETIMEDOUT, "{} processes of the session, such as PID {}, did not exit after SIGKILL",
+                        processes.size(), processes.back().pid);
+    }
+    const TimePoint deadline = Clock::now() + kRescanInterval;
+    for (const SessionProcess& process : processes) {
+      ProcessHandle(process.pid).wait_for_exit(deadline);
+      signal_session_process(tag, process, choose_exit_signal(process.kind, Clock::now() - start_time));
+    }
+  }
+  return {};
+}
+
+void cancel_job_steps(const std::string& tag) {
+  for (const SessionProcess& process : find_session_processes(tag)) {
+    if (process.kind == ProcessKind::kSrun) signal_session_process(tag, process, SIGTERM);
+  }
+}
+
+void kill_session_process(const std::string& tag, pid_t pid) {
+  signal_session_process(tag, {pid, ProcessKind::kDaemon}, SIGKILL);
+}
+
+std::optional<pid_t> find_live_front_end(const SessionDirectory& session) {
+  if (const auto pid = session.find_front_end_pid())
+    ProcessHandle(*pid).wait_for_exit(Clock::now() + kRescanInterval);
+  return session.find_front_end_pid();
+}
+
+Status check_front_end_is_local(const SessionDirectory& session) {
+  const std::optional<pid_t> pid = session.find_front_end_pid();
+  if (!pid || read_process_file(*pid, "comm") == "tgfsd\n" || session.find_front_end_pid() != pid) return {};
+  return make_error(
+      EREMOTE,
+      "the front end of the session in {} is not a process of this host; run `tgfs down` where `tgfs up` ran",
+      session.get_path());
+}
+
+void kill_front_end(const SessionDirectory& session) {
+  const std::optional<pid_t> pid = find_live_front_end(session);
+  if (!pid) return;
+  const ProcessHandle handle(*pid);
+  if (session.find_front_end_pid() != pid) return;
+  handle.send_signal(SIGKILL);
+  handle.wait_for_exit(Clock::now() + kExitTimeout);
+}
+
+}  // namespace tgfs

@@ -1,0 +1,47 @@
+// The processes that a session has on this host.
+//
+// Each carries the session's tag in its environment, so they are found without the front end and without a
+// record of PIDs that could be stale. Each runs below a reaper, `tgfs reap`, which frees the PIDs of its
+// descendants at once, whatever PID 1 does, and exits after the last of them.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "runtime/session/session_directory.h"
+#include "tgfs/launch/subprocess.h"
+
+namespace tgfs {
+
+// Returns a name of the session that is unique across hosts.
+std::string get_session_tag(const SessionDirectory& session);
+
+// Returns the absolute path of the running `tgfs`.
+std::string get_tgfs_path();
+
+// Starts a persistent process that has `tag`, below a reaper.
+Result<std::unique_ptr<Subprocess>> start_session_process(const std::string& tag, SubprocessOptions options);
+
+// The body of `tgfs reap`: runs `arguments`, and returns when no descendant is left.
+Status run_reaper(const std::vector<std::string>& arguments);
+void wait_for_all_children();
+
+bool has_session_processes(const std::string& tag);
+// Sends SIGCONT to the stopped processes that have `tag`, and returns whether there were any.
+bool continue_session_processes(const std::string& tag);
+// Kills the processes that have `tag` and do not exit promptly, and returns when their PIDs are free.
+Status end_session_processes(const std::string& tag);
+
+// Makes each srun that has `tag` end its job step.
+void cancel_job_steps(const std::string& tag);
+// Kills `pid` if it has `tag`.
+void kill_session_process(const std::string& tag, pid_t pid);
+// Returns the PID of the front end, unless it exits within a moment, as one that was just killed does.
+std::optional<pid_t> find_live_front_end(const SessionDirectory& session);
+// Returns EREMOTE if another host or container holds the session's lock, whose PID means nothing here.
+Status check_front_end_is_local(const SessionDirectory& session);
+// Kills the front end, however it was started, and waits for its exit.
+void kill_front_end(const SessionDirectory& session);
+
+}  // namespace tgfs

@@ -1,0 +1,24 @@
+// Starts a session, or continues one whose front end has crashed.
+#pragma once
+
+#include <optional>
+
+#include "runtime/session/session_key.h"
+#include "tgfs/command/command.h"
+#include "tgfs/launch/launch_plan.h"
+
+namespace tgfs {
+
+struct StartRequest {
+  LaunchPlan plan;
+  std::optional<SessionKey> key;  // Default: a new key.
+  Duration timeout{};             // For the launch on other hosts.
+};
+
+// Returns EBUSY if the session is running.
+Status check_no_front_end(const SessionDirectory& session);
+
+// Prints a summary, and names the daemons that are not up. After an error, nothing that it started remains.
+Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request);
+
+}  // namespace tgfs

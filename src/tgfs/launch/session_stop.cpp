@@ -1,0 +1,105 @@
+#include "tgfs/launch/session_stop.h"
+
+#include <set>
+
+#include "base/sets/name_set.h"
+#include "runtime/session/dead_mount.h"
+#include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/remote_launch.h"
+#include "tgfs/launch/session_processes.h"
+
+namespace tgfs {
+namespace {
+
+// A front end that does not answer within this time is replaced.
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+constexpr Duration kReattachTimeout = std::chrono::seconds(2);
+constexpr Duration kShutdownTimeout = std::chrono::seconds(15);
+
+struct ShutdownOutcome {
+  std::set<std::string> joined_nodes;
+  HostList unconfirmed_nodes;
+};
+
+// Ends the daemons through the tree. With `should_wait`, first lets those that were out of contact come up.
+Result<ShutdownOutcome> request_shutdown(const SessionDirectory& session, bool should_resume,
+                                         bool should_wait) {
+  Result<AdminClient> client = AdminClient::connect(session.get_path());
+  if (!client) return forward_error(client);
+  const auto topology = client->get_topology(kProbeTimeout);
+  if (!topology) return forward_error(topology);
+
+  ShutdownOutcome outcome;
+  size_t joined_daemon_count = 0;
+  for (const DaemonStatus& daemon : *topology) {
+    if (daemon.identity.role == Role::kFrontEnd || daemon.identity.incarnation == 0) continue;
+    ++joined_daemon_count;
+    if (daemon.identity.role == Role::kNode) outcome.joined_nodes.insert(daemon.identity.name);
+  }
+  if (should_wait)
+    std::ignore = wait_until_up(*client, joined_daemon_count, {.stall_timeout = kReattachTimeout});
+
+  const Result<std::string> unconfirmed_text = client->shut_down(should_resume, kShutdownTimeout);
+  if (!unconfirmed_text) return forward_error(unconfirmed_text);
+  if (const Result<NameSet> unconfirmed = NameSet::parse(*unconfirmed_text)) {
+    std::ranges::copy_if(outcome.joined_nodes, std::back_inserter(outcome.unconfirmed_nodes),
+                         [&](const std::string& name) { return unconfirmed->contains(name); });
+  }
+  return outcome;
+}
+
+// Only a front end can reach the daemons on other hosts, and make node servers resume their processes.
+Result<ShutdownOutcome> shut_down_with_new_front_end(const SessionDirectory& session, LaunchPlan plan,
+                                                     bool should_resume) {
+  kill_front_end(session);
+  if (const Status removed = remove_stale_mount(session); !removed) return forward_error(removed);
+  if (plan.kind == SessionKind::kSimulated || !has_saved_roster(session)) return ShutdownOutcome{};
+  plan.mount_point.clear();
+  return start_front_end(session, plan).and_then([&](const std::string& /*address*/) {
+    return request_shutdown(session, should_resume, /*should_wait=*/true);
+  });
+}
+
+// A host that never joined is probably dead, and would cost a timeout.
+HostList select_joined_hosts(HostList hosts, const Result<ShutdownOutcome>& outcome) {
+  if (outcome)
+    std::erase_if(hosts, [&](const std::string& host) { return !outcome->joined_nodes.contains(host); });
+  return hosts;
+}
+
+}  // namespace
+
+Result<std::string> stop_session(const SessionDirectory& session, bool should_resume) {
+  const LaunchPlan plan = load_plan(session).value_or(LaunchPlan{});
+  const std::string tag = get_session_tag(session);
+  const bool was_any_stopped = continue_session_processes(tag);
+  Result<ShutdownOutcome> outcome =
+      request_shutdown(session, should_resume, was_any_stopped && plan.kind != SessionKind::kSimulated);
+  if (!outcome) {
+    if (const Status status = check_front_end_is_local(session); !status) return forward_error(status);
+    outcome = shut_down_with_new_front_end(session, plan, should_resume);
+  }
+
+  kill_front_end(session);
+  // Each step runs even if an earlier one has failed.
+  for (const Status& status : {remove_stale_mount(session),
+                               stop_remote_daemons(session, plan, select_joined_hosts(plan.hosts, outcome)),
+                               end_session_processes(tag)}) {
+    if (!status) return forward_error(status);
+  }
+  session.clear_state();
+  remove_plan(session);
+  if (!outcome) {
+    return make_error(outcome.error().code,
+                      "the daemons were killed, so stopped processes may stay stopped: {}",
+                      outcome.error().message);
+  }
+  return plan.kind == SessionKind::kSimulated ? "" : fold_names(outcome->unconfirmed_nodes);
+}
+
+Status remove_stale_mount(const SessionDirectory& session) {
+  const std::string mount_point = session.load_state(SavedState::kMountPoint).value_or("");
+  return mount_point.empty() ? Status{} : remove_dead_mount(mount_point);
+}
+
+}  // namespace tgfs

@@ -1,0 +1,17 @@
+// Ends a session, whatever state its daemons are in.
+#pragma once
+
+#include <string>
+
+#include "runtime/session/session_directory.h"
+
+namespace tgfs {
+
+// Ends every daemon, removes the mount and clears the session's state. Returns the folded names of the real
+// nodes that once joined and did not confirm: processes that they stopped may still be stopped.
+Result<std::string> stop_session(const SessionDirectory& session, bool should_resume);
+
+// Removes the mount that a dead front end of `session` left.
+Status remove_stale_mount(const SessionDirectory& session);
+
+}  // namespace tgfs

@@ -1,0 +1,188 @@
+#include "tgfs/launch/srun_launcher.h"
+
+#include <absl/strings/str_split.h>
+#include <re2/re2.h>
+
+#include <set>
+
+#include "runtime/session/private_file.h"
+#include "tgfs/launch/session_processes.h"
+
+namespace tgfs {
+namespace {
+
+// The first line of each task is its node's name, then the agent's greeting or the shell's error. Without
+// SLURM_PROCID, node servers do not mistake the step's processes for ranks.
+constexpr const char* kTaskScript =
+    R"(unset SLURM_PROCID; printf '%s ' "$SLURMD_NODENAME"; exec "$1" agent 2>&1)";
+
+// Returns an `env` command without the variables that srun takes as options. Inside a job they describe the
+// user's tasks, such as SLURM_GPUS_PER_TASK. Those that locate the cluster or authenticate the user remain.
+std::vector<std::string> build_unset_command() {
+  static const RE2 kOption("((?:SLURM|SRUN)_[^=]*)=");
+  static const RE2 kConnection("SLURM_(CONF.*|CLUSTERS|WORKING_CLUSTER|JWT|SACK_.*)");
+  std::vector<std::string> arguments = {"env"};
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    re2::StringPiece assignment(*variable);
+    std::string name;
+    if (RE2::Consume(&assignment, kOption, &name) && !RE2::FullMatch(name, kConnection))
+      arguments.push_back("-u" + name);
+  }
+  return arguments;
+}
+
+// Slurm aborts a whole step if one of its nodes is unreachable. So the agents get their request only after
+// every node has answered, and otherwise a new step starts on the nodes that did.
+class SrunLauncher {
+ public:
+  SrunLauncher(const SessionDirectory& session, AgentRequest request, const ReportHandler& on_report)
+      : session_(session),
+        request_(std::move(request)),
+        on_report_(on_report),
+        deadline_(Clock::now() + request_.timeout),
+        hosts_(std::exchange(request_.delegated_hosts, {})),
+        pending_hosts_(hosts_.begin(), hosts_.end()) {}
+
+  Status run() {
+    while (!hosts_.empty()) {
+      const Result<bool> is_complete = start_step().and_then([this] { return collect_greetings(); });
+      if (!is_complete) return forward_error(is_complete);
+      std::erase_if(hosts_, [this](const std::string& host) { return !pending_hosts_.contains(host); });
+      if (*is_complete) return collect_reports();
+      cancel_job_steps(request_.session_tag);
+    }
+    return {};
+  }
+
+ private:
+  Status start_step() {
+    // srun reads a `--nodelist` that contains a slash as a file, which has no length limit.
+    const std::string node_file = session_.get_path() + "/launch_hosts";
+    Status written =
+        write_private_file(node_file, fmt::format("{}\n", fmt::join(hosts_, "\n")), IfExists::kReplace);
+    if (!written) return written;
+    std::vector<std::string> arguments = {"srun",
+                                          "--job-name=tgfs",
+                                          "--nodelist=" + node_file,
+                                          fmt::format("--nodes={}", hosts_.size()),
+                                          fmt::format("--ntasks={}", hosts_.size()),
+                                          "--ntasks-per-node=1",
+                                          "--mpi=none",
+                                          "--input=all",
+                                          "--export=ALL",
+                                          "--no-kill",
+                                          "--kill-on-bad-exit=0",
+                                          "--wait=0"};
+    if (!request_.remote.slurm_job.empty()) {
+      // The step shares the job's CPUs and memory, and takes none from its other steps.
+      arguments.insert(arguments.end(), {"--jobid=" + request_.remote.slurm_job, "--overlap", "--whole",
+                                         "--mem=0", "--gres=none"});
+      const std::vector<std::string> prefix = build_unset_command();
+      arguments.insert(arguments.begin(), prefix.begin(), prefix.end());
+    }
+    arguments.insert(arguments.end(), {"/bin/sh", "-c", kTaskScript, "sh", request_.remote.tgfs_path});
+    return start_session_process(request_.session_tag,
+                                 {.arguments = arguments,
+                                  .log_file = session_.get_log_path(fmt::format(
+                                      "srun-{}{}", request_.should_stop ? "down" : "up", ++step_count_))})
+        .map([this](std::unique_ptr<Subprocess> process) { process_ = std::move(process); });
+  }
+
+  // Returns whether every node answered. Leaves half of the remaining time for another step.
+  Result<bool> collect_greetings() {
+    std::set<std::string> silent_hosts = pending_hosts_;
+    const auto handle_line = [&](const std::string& line) {
+      const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
+      if (silent_hosts.erase(fields.first) == 0) {
+        record_output(line);
+      } else if (const Status greeting = parse_greeting(line).value_or(
+                     make_error(ENOENT, "{}", explain_launcher_output(fields.second, request_.remote)));
+                 !greeting) {
+        complete_host({fields.first, greeting.error().message});
+      }
+      return silent_hosts.empty();
+    };
+    const Status status = process_->read_lines_until(deadline_ - (deadline_ - Clock::now()) / 2, handle_line);
+    if (!status) return forward_error(status);
+    fail_hosts(silent_hosts);
+    return silent_hosts.empty();
+  }
+
+  Status collect_reports() {
+    request_.timeout = get_delegate_timeout(deadline_);
+    request_.relay_hosts = choose_relay_hosts(hosts_, request_.fan_out);
+    process_->send_input(format_request(request_));
+    const auto handle_line = [this](const std::string& line) {
+      if (const std::optional<HostReport> report = parse_report(line)) complete_host(*report);
+      record_output(line);
+      return pending_hosts_.empty();
+    };
+    return process_->read_lines_until(deadline_, handle_line).map([this] {
+      fail_hosts(std::set(pending_hosts_));
+    });
+  }
+
+  // Keeps the first error of srun, which is the cause of the later ones, or else its last message.
+  void record_output(const std::string& line) {
+    if (line.starts_with("srun: ") && !srun_message_.starts_with("srun: error")) srun_message_ = line;
+  }
+
+  void fail_hosts(const std::set<std::string>& hosts) {
+    const std::string error =
+        srun_message_.empty() ? "no answer to srun before --timeout expired" : "no answer; " + srun_message_;
+    for (const std::string& host : hosts) complete_host({host, error});
+    srun_message_.clear();
+  }
+
+  void complete_host(const HostReport& report) {
+    if (pending_hosts_.erase(report.host) != 0) on_report_(report);
+  }
+
+  const SessionDirectory& session_;
+  AgentRequest request_;
+  const ReportHandler& on_report_;
+  TimePoint deadline_;
+  HostList hosts_;  // Of the current step.
+  std::set<std::string> pending_hosts_;
+  std::unique_ptr<Subprocess> process_;
+  int step_count_ = 0;
+  std::string srun_message_;
+};
+
+}  // namespace
+
+Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
+  const auto process = Subprocess::start(
+      {.arguments = {"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%A|%T|%N"}});
+  if (!process) return forward_error(process);
+  std::vector<std::vector<std::string>> rows;
+  std::string message = "squeue does not list it";
+  const Status status = (*process)->read_lines_until(Clock::now() + timeout, [&](const std::string& line) {
+    if (line.starts_with("job|")) {
+      rows.push_back(absl::StrSplit(line, '|'));
+    } else {
+      message = line;
+    }
+    return false;
+  });
+  if (!status) return forward_error(status);
+  if (!(*process)->is_finished())
+    return make_error(ETIMEDOUT, "squeue did not answer before --timeout expired");
+  if (rows.empty() || rows.front().size() != 4)
+    return make_error(ENOENT, "cannot find Slurm job {}: {}", job, message);
+  if (rows.size() > 1)
+    return make_error(EINVAL, "Slurm job {} has several parts; name one as squeue prints it, such as {}_0",
+                      job, job);
+  const std::vector<std::string>& fields = rows.front();
+  if (fields[2] != "RUNNING") return make_error(EINVAL, "Slurm job {} is {}, not RUNNING", job, fields[2]);
+  return parse_host_list(fields[3]).map([&](HostList hosts) {
+    return SlurmJob{fields[1], std::move(hosts)};
+  });
+}
+
+Status launch_with_srun(const SessionDirectory& session, const AgentRequest& request,
+                        const ReportHandler& on_report) {
+  return SrunLauncher(session, request, on_report).run();
+}
+
+}  // namespace tgfs

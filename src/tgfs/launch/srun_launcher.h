@@ -1,0 +1,20 @@
+// Runs agents on many hosts as one Slurm job step.
+#pragma once
+
+#include "tgfs/launch/agent_protocol.h"
+
+namespace tgfs {
+
+struct SlurmJob {
+  std::string id;  // The plain number that `srun --jobid` takes, also for an element of an array.
+  HostList hosts;
+};
+
+// Returns an error unless `job` is running.
+Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout);
+
+// As launch_with_ssh. srun stays, as a process of the session, until the daemons exit.
+Status launch_with_srun(const SessionDirectory& session, const AgentRequest& request,
+                        const ReportHandler& on_report);
+
+}  // namespace tgfs

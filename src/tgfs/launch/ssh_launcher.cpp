@@ -1,0 +1,154 @@
+#include "tgfs/launch/ssh_launcher.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <deque>
+#include <list>
+#include <set>
+
+#include "tgfs/launch/interruption.h"
+#include "tgfs/launch/subprocess.h"
+
+namespace tgfs {
+namespace {
+
+// A host that has not sent its greeting after this long loses its subtree (journal/launch.md).
+constexpr Duration kGreetingHedgeDelay = std::chrono::seconds(1);
+// A subtree that lost its first host is split this many ways, so adjacent dead hosts are tried concurrently.
+constexpr uint32_t kReassignmentFanOut = 4;
+// Each connection takes a process and two descriptors.
+constexpr size_t kMaxConnectionCount = 256;
+
+std::string quote_for_shell(const std::string& word) {
+  return fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
+}
+
+std::vector<std::string> build_ssh_arguments(const RemoteSettings& remote, const std::string& host) {
+  return {"/bin/sh", "-c", "exec " + remote.ssh_command + R"( -T -x -o BatchMode=yes "$@")",
+          "sh",      host, "exec " + quote_for_shell(remote.tgfs_path) + " agent"};
+}
+
+struct SshConnection {
+  std::string host;
+  HostList delegated_hosts;
+  std::unique_ptr<Subprocess> process;
+  TimePoint hedge_time;     // kNever after the greeting.
+  std::string last_output;  // The last line that is not a message of the agent.
+};
+
+class SshLauncher {
+ public:
+  SshLauncher(AgentRequest request, const ReportHandler& on_report)
+      : request_(std::move(request)), on_report_(on_report), deadline_(Clock::now() + request_.timeout) {
+    const HostList hosts = std::exchange(request_.delegated_hosts, {});
+    pending_hosts_.insert(hosts.begin(), hosts.end());
+    queue_subtrees(hosts, request_.fan_out);
+  }
+
+  Status run() {
+    while (!pending_hosts_.empty() && Clock::now() < deadline_) {
+      if (Status status = check_interruption().and_then([this] { return open_connections(); }); !status)
+        return status;
+      std::vector<const Subprocess*> processes;
+      for (const SshConnection& connection : connections_) processes.push_back(connection.process.get());
+      Subprocess::wait_for_output(processes);
+      connections_.remove_if([this](SshConnection& connection) { return !poll_connection(connection); });
+    }
+    for (const std::string& host : pending_hosts_)
+      on_report_({host, "no answer to ssh before --timeout expired"});
+    return {};
+  }
+
+ private:
+  void queue_subtrees(HostList hosts, uint32_t fan_out) {
+    std::erase_if(hosts, [this](const std::string& host) { return !pending_hosts_.contains(host); });
+    for (HostList& subtree : split_into_subtrees(hosts, fan_out))
+      queued_subtrees_.push_back(std::move(subtree));
+  }
+
+  Status open_connections() {
+    for (; !queued_subtrees_.empty() && connections_.size() < kMaxConnectionCount;
+         queued_subtrees_.pop_front()) {
+      const HostList& subtree = queued_subtrees_.front();
+      auto process = Subprocess::start({.arguments = build_ssh_arguments(request_.remote, subtree.front())});
+      if (!process) return forward_error(process);
+      connections_.push_back({subtree.front(),
+                              {subtree.begin() + 1, subtree.end()},
+                              std::move(*process),
+                              Clock::now() + kGreetingHedgeDelay});
+    }
+    return {};
+  }
+
+  // Returns whether the connection is still open.
+  bool poll_connection(SshConnection& connection) {
+    Status status;
+    for (const std::string& line : connection.process->read_lines()) {
+      if (status) status = handle_line(connection, line);
+    }
+    if (status && connection.process->is_finished()) status = describe_exit(connection);
+    if (!status) complete_host({connection.host, status.error().message});
+    if (!status || Clock::now() >= connection.hedge_time) {
+      queue_subtrees(std::exchange(connection.delegated_hosts, {}), kReassignmentFanOut);
+    }
+    return status.has_value();
+  }
+
+  // Without the host's name, equal failures fold into one line.
+  Status describe_exit(const SshConnection& connection) const {
+    if (connection.last_output.empty()) return make_error(ECONNRESET, "ssh exited without a message");
+    const std::string output =
+        absl::StrReplaceAll(connection.last_output, {{" " + connection.host + " port", " port"},
+                                                     {" " + connection.host + ":", ":"},
+                                                     {"@" + connection.host + ":", ":"}});
+    return make_error(ECONNRESET, "{}", explain_launcher_output(output, request_.remote));
+  }
+
+  Status handle_line(SshConnection& connection, const std::string& line) {
+    if (const std::optional<Status> greeting = parse_greeting(line)) {
+      if (!*greeting) return *greeting;
+      send_request(connection);
+    } else if (const std::optional<HostReport> report = parse_report(line)) {
+      // Some clusters allow ssh only from the login host, so the root tries such a host itself.
+      const bool is_root = request_.host.empty();
+      if (is_root && !report->was_reached) {
+        std::erase(connection.delegated_hosts, report->host);
+        queued_subtrees_.push_back({report->host});
+      } else {
+        complete_host(*report);
+      }
+    } else {
+      connection.last_output = line;
+    }
+    return {};
+  }
+
+  void send_request(SshConnection& connection) const {
+    AgentRequest request = request_;
+    request.timeout = get_delegate_timeout(deadline_);
+    request.host = connection.host;
+    request.delegated_hosts = connection.delegated_hosts;
+    request.relay_hosts = connection.delegated_hosts.empty() ? HostList{} : HostList{connection.host};
+    connection.process->send_input(format_request(request));
+    connection.hedge_time = kNever;
+  }
+
+  void complete_host(const HostReport& report) {
+    if (pending_hosts_.erase(report.host) != 0) on_report_(report);
+  }
+
+  AgentRequest request_;
+  const ReportHandler& on_report_;
+  TimePoint deadline_;
+  std::set<std::string> pending_hosts_;
+  std::deque<HostList> queued_subtrees_;
+  std::list<SshConnection> connections_;
+};
+
+}  // namespace
+
+Status launch_with_ssh(const AgentRequest& request, const ReportHandler& on_report) {
+  return SshLauncher(request, on_report).run();
+}
+
+}  // namespace tgfs

@@ -1,0 +1,137 @@
+// `tgfs status` and `tgfs topology`.
+#include <nlohmann/json.hpp>
+
+#include "base/common/text.h"
+#include "base/common/text_table.h"
+#include "runtime/session/session_directory.h"
+#include "tgfs/command/options.h"
+#include "tgfs/launch/commands.h"
+#include "tgfs/launch/health.h"
+
+namespace tgfs {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Topology = std::vector<DaemonStatus>;
+
+struct StatusOptions {
+  std::string format = "text";
+  Duration wait_timeout{};
+};
+
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
+}
+
+Json describe_daemons(const Topology& topology) {
+  Json daemons = Json::array();
+  for (const DaemonStatus& daemon : topology) {
+    daemons.push_back({{"name", daemon.identity.name},
+                       {"role", get_role_name(daemon.identity.role)},
+                       {"host", daemon.identity.host},
+                       {"pid", daemon.identity.pid == 0 ? Json() : Json(daemon.identity.pid)},
+                       {"parent", daemon.parent.empty() ? Json() : Json(daemon.parent)},
+                       {"state", get_health_name(daemon.health)},
+                       {"address", daemon.identity.address},
+                       {"reason", daemon.reason}});
+  }
+  return daemons;
+}
+
+std::string format_topology_table(const Topology& topology) {
+  TextTable rows = {{"NAME", "ROLE", "HOST", "PID", "PARENT", "STATE"}};
+  for (const DaemonStatus& daemon : topology) {
+    const DaemonIdentity& identity = daemon.identity;
+    rows.push_back({identity.name, std::string(get_role_name(identity.role)), identity.host,
+                    identity.pid == 0 ? "" : std::to_string(identity.pid), daemon.parent,
+                    std::string(get_health_name(daemon.health))});
+  }
+  for (auto& row : rows) std::ranges::replace(row, std::string(), "-");
+  return format_table(std::move(rows));
+}
+
+Result<ExitStatus> run_topology(const CommandContext& context, const StatusOptions& options) {
+  return AdminClient::connect(context.session_directory)
+      .and_then([](AdminClient client) { return client.get_topology(); })
+      .and_then([&](const Topology& topology) {
+        return write_output(options.format == "json" ? format_json(describe_daemons(topology))
+                                                     : format_topology_table(topology));
+      })
+      .map([] { return ExitStatus::kComplete; });
+}
+
+struct SessionStatus {
+  std::vector<std::pair<std::string, std::string>> properties;
+  Topology unhealthy_daemons;
+  Counters counters;
+};
+
+Result<SessionStatus> query_status(const CommandContext& context, Duration wait_timeout) {
+  Result<AdminClient> client = AdminClient::connect(context.session_directory);
+  if (!client) return forward_error(client);
+  const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
+  if (!session) return forward_error(session);
+  Result<Topology> topology = wait_until_up(*client, std::nullopt, {.deadline = Clock::now() + wait_timeout})
+                                  .and_then([&](bool /*is_complete*/) { return client->get_topology(); });
+  if (!topology) return forward_error(topology);
+  const Result<Counters> counters = client->get_counters();
+  if (!counters) return forward_error(counters);
+
+  const std::string address = topology->front().identity.address;
+  std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
+  return SessionStatus{{{"status", topology->empty() ? "healthy" : "degraded"},
+                        {"session", session->get_path()},
+                        {"address", address},
+                        {"mount", session->load_state(SavedState::kMountPoint).value_or("")}},
+                       *topology,
+                       *counters};
+}
+
+std::string format_status_text(const SessionStatus& status) {
+  std::string text;
+  for (const auto& [name, value] : status.properties) {
+    if (!value.empty()) text += fmt::format("{}: {}\n", name, escape_control_characters(value));
+  }
+  if (!status.unhealthy_daemons.empty()) {
+    text += fmt::format("unhealthy_daemons:{}\n",
+                        format_messages(describe_unhealthy_daemons(status.unhealthy_daemons)));
+  }
+  text += "counters:\n";
+  for (const auto& [name, value] : status.counters) text += fmt::format("  {}: {}\n", name, value);
+  return text;
+}
+
+std::string format_status_json(const SessionStatus& status) {
+  Json document;
+  for (const auto& [name, value] : status.properties) document[name] = value;
+  document["unhealthy_daemons"] = describe_daemons(status.unhealthy_daemons);
+  for (const auto& [name, value] : status.counters) document["counters"][name] = value;
+  return format_json(document);
+}
+
+Result<ExitStatus> run_status(const CommandContext& context, const StatusOptions& options) {
+  const Result<SessionStatus> status = query_status(context, options.wait_timeout);
+  if (!status) return forward_error(status);
+  return write_output(options.format == "json" ? format_status_json(*status) : format_status_text(*status))
+      .map([&] { return get_exit_status(status->unhealthy_daemons.empty()); });
+}
+
+}  // namespace
+
+void add_status_commands(CommandLine& command_line) {
+  auto options = std::make_shared<StatusOptions>();
+  CLI::App& status = command_line.add_command(
+      "status", "Shows the tree's health and counters, and why a daemon is down.",
+      [options](const CommandContext& context) { return run_status(context, *options); });
+  add_duration_option(status, "--wait", options->wait_timeout,
+                      "First waits up to this long for every daemon to be up.");
+  CLI::App& topology = command_line.add_command(
+      "topology", "Lists the daemons and their parents.",
+      [options](const CommandContext& context) { return run_topology(context, *options); });
+  for (CLI::App* command : {&status, &topology}) {
+    add_text_option(*command, "--format", "text|json", options->format, "Default: text.")
+        ->check(CLI::IsMember({"text", "json"}).description(""));
+  }
+}
+
+}  // namespace tgfs

@@ -1,0 +1,151 @@
+#include "tgfs/launch/subprocess.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "tgfs/launch/interruption.h"
+
+namespace tgfs {
+namespace {
+
+constexpr int kPollIntervalMilliseconds = 10;
+
+std::vector<std::string> build_environment(const std::string& added_variable) {
+  const std::string prefix = added_variable.substr(0, added_variable.find('=')) + '=';
+  std::vector<std::string> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with(prefix)) variables.emplace_back(*variable);
+  }
+  if (!added_variable.empty()) variables.push_back(added_variable);
+  return variables;
+}
+
+Result<pid_t> spawn_process(const SubprocessOptions& options, int input, int output) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  const std::vector<std::string> environment = build_environment(options.environment_variable);
+  pid_t pid = 0;
+  const int code =
+      posix_spawnp(&pid, options.arguments.front().c_str(), &actions, &attributes,
+                   make_pointer_array(options.arguments).data(), make_pointer_array(environment).data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (code != 0) return make_error(code, "cannot run {}: {}", options.arguments.front(), std::strerror(code));
+  return pid;
+}
+
+}  // namespace
+
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+Result<std::unique_ptr<Subprocess>> Subprocess::start(const SubprocessOptions& options) {
+  std::unique_ptr<Subprocess> process(new Subprocess);
+  process->is_persistent_ = options.is_persistent;
+
+  // Unlike a pipe, a socket can be written without the risk of SIGPIPE.
+  auto sockets = create_socket_pair(SOCK_STREAM);
+  if (!sockets) return forward_error(sockets);
+  auto& [child_input, input] = *sockets;
+  process->input_ = std::move(input);
+  const Result<FileDescriptor> child_output = process->open_output(options.log_file);
+  if (!child_output) return forward_error(child_output);
+
+  const Result<pid_t> pid = spawn_process(options, child_input.get(), child_output->get());
+  if (!pid) return forward_error(pid);
+  process->pid_ = *pid;
+  return process;
+}
+
+// Opens `output_`, and returns the descriptor that the child writes to.
+Result<FileDescriptor> Subprocess::open_output(const std::string& log_file) {
+  has_log_file_ = !log_file.empty();
+  if (has_log_file_) {
+    FileDescriptor file(open(log_file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0600));
+    if (file) output_.reset(open(log_file.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!output_) return make_system_error("cannot open " + log_file);
+    return file;
+  }
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  output_ = std::move(pipe->first);
+  fcntl(output_.get(), F_SETFL, O_NONBLOCK);
+  return std::move(pipe->second);
+}
+
+Subprocess::~Subprocess() {
+  if (pid_ == 0 || is_persistent_) return;
+  kill(-pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+void Subprocess::send_input(std::string_view data) {
+  unsent_input_.append(data);
+  const ssize_t size =
+      send(input_.get(), unsent_input_.data(), unsent_input_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size > 0) unsent_input_.erase(0, size);
+}
+
+std::vector<std::string> Subprocess::read_lines() {
+  if (is_finished_) return {};
+  if (!unsent_input_.empty()) send_input({});
+  if (has_log_file_ && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
+
+  std::array<char, 16384> buffer{};
+  ssize_t size = 0;
+  while ((size = read(output_.get(), buffer.data(), buffer.size())) > 0)
+    partial_line_.append(buffer.data(), size);
+  is_finished_ = has_log_file_ ? pid_ == 0 : size == 0;
+
+  std::vector<std::string> lines = absl::StrSplit(partial_line_, '\n');
+  if (!is_finished_) partial_line_ = std::exchange(lines.back(), {});
+  for (std::string& line : lines) absl::StripAsciiWhitespace(&line);
+  std::erase(lines, "");
+  return lines;
+}
+
+Status Subprocess::read_lines_until(TimePoint deadline,
+                                    const std::function<bool(const std::string&)>& on_line) {
+  do {
+    wait_for_output(std::array{this});
+    if (Status status = check_interruption(); !status) return status;
+  } while (std::ranges::none_of(read_lines(), on_line) && !is_finished_ && Clock::now() < deadline);
+  return {};
+}
+
+void Subprocess::wait_for_output(std::span<const Subprocess* const> processes) {
+  std::vector<pollfd> descriptors;
+  for (const Subprocess* process : processes) {
+    if (!process->is_finished_ && !process->has_log_file_)
+      descriptors.push_back({process->output_.get(), POLLIN});
+  }
+  poll(descriptors.data(), descriptors.size(), kPollIntervalMilliseconds);
+}
+
+}  // namespace tgfs

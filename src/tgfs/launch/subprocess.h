@@ -1,0 +1,65 @@
+// A child process whose output is read line by line without blocking.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/common/error.h"
+#include "base/common/file_descriptor.h"
+#include "base/common/time.h"
+
+namespace tgfs {
+
+struct SubprocessOptions {
+  std::vector<std::string> arguments;  // The first is the program, which is searched in $PATH.
+  std::string environment_variable;    // An optional `NAME=VALUE` that is added to the environment.
+  // Receives the output instead of a pipe, for a process that goes on writing after the caller has exited.
+  std::string log_file;
+  bool is_persistent = false;  // The destructor leaves the process running.
+};
+
+// The process runs in its own process session, and inherits no descriptor, terminal or signal disposition.
+class Subprocess {
+ public:
+  static Result<std::unique_ptr<Subprocess>> start(const SubprocessOptions& options);
+  Subprocess(const Subprocess&) = delete;
+  Subprocess& operator=(const Subprocess&) = delete;
+  ~Subprocess();
+
+  // Queues `data` for standard input. `read_lines` sends what does not fit at once.
+  void send_input(std::string_view data);
+  // Returns the new lines of standard output and standard error, without surrounding whitespace.
+  std::vector<std::string> read_lines();
+  // Whether `read_lines` has returned the last line.
+  bool is_finished() const { return is_finished_; }
+
+  // Passes lines to `on_line` until it returns true, the output ends or `deadline` passes. Returns an error
+  // only after an interruption.
+  Status read_lines_until(TimePoint deadline, const std::function<bool(const std::string&)>& on_line);
+
+  // Returns when one of `processes` may have output, or after a few milliseconds.
+  static void wait_for_output(std::span<const Subprocess* const> processes);
+
+ private:
+  Subprocess() = default;
+  Result<FileDescriptor> open_output(const std::string& log_file);
+
+  pid_t pid_ = 0;
+  bool is_persistent_ = false;
+  bool has_log_file_ = false;
+  bool is_finished_ = false;
+  FileDescriptor input_;
+  FileDescriptor output_;
+  std::string unsent_input_;
+  std::string partial_line_;
+};
+
+// Returns the null-terminated array that `exec` takes. It points into `strings`.
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings);
+
+}  // namespace tgfs

@@ -1,0 +1,22 @@
+// The `tgfs` command line.
+#include "tgfs/check_filter/check_filter_command.h"
+#include "tgfs/command/command.h"
+#include "tgfs/file_commands.h"
+#include "tgfs/file_tools/file_tools.h"
+#include "tgfs/launch/commands.h"
+#include "tgfs/stacks/stacks_command.h"
+
+int main(int argument_count, char** arguments) {
+  tgfs::CommandLine command_line;
+  // One line for each module's subcommands, in the order of the help text.
+  tgfs::add_launch_commands(command_line);
+  tgfs::add_file_commands(command_line);
+  tgfs::add_stacks_command(command_line);
+  tgfs::tools::add_top_command(command_line);
+  tgfs::tools::add_grep_command(command_line);
+  tgfs::tools::add_tail_command(command_line);
+  tgfs::tools::add_diff_command(command_line);
+  tgfs::tools::add_copy_command(command_line);
+  tgfs::add_check_filter_command(command_line);
+  return static_cast<int>(command_line.run(argument_count, arguments));
+}

@@ -1,0 +1,66 @@
+#include "tgfs/stacks/cleanup_process.h"
+
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "tgfs/command/command.h"
+
+namespace tgfs::stacks {
+namespace {
+
+constexpr std::array kTerminationSignals = {SIGINT, SIGTERM, SIGHUP, SIGPIPE};
+
+std::atomic<CleanupProcess*> latest_process = nullptr;
+
+void handle_termination(int signal_number) {
+  while (CleanupProcess* process = latest_process) process->finish();
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+[[noreturn]] void run_child(const FileDescriptor& pipe, const std::function<Status()>& action) {
+  setsid();  // Leaves the terminal's foreground process group.
+  for (const int signal_number : kTerminationSignals) std::signal(signal_number, SIG_IGN);
+  char byte = 0;
+  TEMP_FAILURE_RETRY(read(pipe.get(), &byte, 1));
+  const Status status = action();
+  if (!status) print_diagnostic(status.error().message);
+  _exit(status ? 0 : 1);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::function<Status()>& action) {
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  auto& [read_end, write_end] = *pipe;
+  const pid_t pid = fork();
+  if (pid < 0) return make_system_error("fork");
+  if (pid == 0) {
+    // The child keeps the write ends of earlier objects, so their actions wait for its exit.
+    write_end.reset();
+    run_child(read_end, action);
+  }
+  auto process = std::make_unique<CleanupProcess>();
+  process->pid_ = pid;
+  process->pipe_ = std::move(write_end);
+  process->previous_ = latest_process;
+  latest_process = process.get();
+  for (const int signal_number : kTerminationSignals) {
+    if (std::signal(signal_number, handle_termination) == SIG_IGN) std::signal(signal_number, SIG_IGN);
+  }
+  return process;
+}
+
+bool CleanupProcess::finish() {
+  if (latest_process == this) {
+    pipe_.reset();
+    TEMP_FAILURE_RETRY(waitpid(pid_, &exit_status_, 0));
+    latest_process = previous_;
+  }
+  return exit_status_ == 0;
+}
+
+}  // namespace tgfs::stacks

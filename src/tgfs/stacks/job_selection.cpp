@@ -1,0 +1,48 @@
+#include "tgfs/stacks/job_selection.h"
+
+#include "tgfs/file_tools/group_report.h"
+
+namespace tgfs::stacks {
+namespace {
+
+// Returns a row with the job's name, rank count and most frequent command line.
+std::string describe_job(client::Session& session, const std::string& job) {
+  auto file = session.open_file(fmt::format("jobs/{}/@all:format=json:timeout=2s/cmdline", job));
+  const auto report = file.and_then(tools::read_report);
+  const auto commands = report ? report->get_classes() : std::vector<tools::ContentClass>();
+  if (commands.empty()) return fmt::format("\n  {}", job);
+  const std::string& command = commands.front().content;
+  return fmt::format("\n  {:<32} {:>7}  {:.60}", job, report->get_member_count(),
+                     command.substr(0, command.find('\n')));
+}
+
+}  // namespace
+
+Result<std::string> select_job(client::Session& session, const std::string& requested_job) {
+  const auto listing = session.list_directory("jobs");
+  if (!listing) return forward_error(listing);
+  std::vector<std::string> matches;
+  for (const DirectoryEntry& job : listing->entries) {
+    if (job.name == requested_job) return job.name;
+    if (requested_job.empty() || job.name.starts_with(requested_job + '.')) matches.push_back(job.name);
+  }
+  if (matches.size() == 1) return matches.front();
+
+  std::string message =
+      requested_job.empty() ? "no job was found" : fmt::format("the job '{}' was not found", requested_job);
+  if (!matches.empty())
+    message = fmt::format("{} jobs are running; choose one with `tgfs stacks JOB`", matches.size());
+  if (!listing->missing_nodes.empty()) message += fmt::format(" (no answer from {})", listing->missing_nodes);
+  if (listing->entries.empty()) {
+    return make_error(
+        ENOENT,
+        "{}: none of your processes on the session's nodes is a rank of Open MPI, MPICH, Slurm or torchrun. "
+        "For a job on other hosts, pass --hosts SET or --slurm-job ID",
+        message);
+  }
+  message += fmt::format("\n  {:<32} {:>7}  COMMAND", "JOB", "RANKS");
+  for (const DirectoryEntry& job : listing->entries) message += describe_job(session, job.name);
+  return tl::unexpected(Error{matches.empty() ? ENOENT : EINVAL, message});
+}
+
+}  // namespace tgfs::stacks

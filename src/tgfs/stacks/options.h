@@ -1,0 +1,33 @@
+// The options of `tgfs stacks`.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/common/error.h"
+#include "base/common/time.h"
+#include "tgfs/command/options.h"
+
+namespace tgfs::stacks {
+
+struct Options {
+  std::string job;  // Empty selects the only job.
+  std::string ranks = "all";
+  std::string cut = "^P?MPI_";  // Empty keeps all frames.
+  std::string format = "text";
+  std::string timeout = "5s";
+  Duration interval = std::chrono::milliseconds(200);
+  uint32_t sample_count = 1;
+  bool shows_lines = false;
+  bool shows_threads = false;
+  bool stops_job = false;
+  std::vector<std::string> launch_arguments;  // For `tgfs up`.
+
+  // Returns the path of the directories of `rank_set` in the job. More selector options can be appended.
+  std::string format_selection(std::string_view rank_set) const {
+    return fmt::format("jobs/{}/@{}:timeout={}", job, escape_selector_set(std::string(rank_set)), timeout);
+  }
+};
+
+}  // namespace tgfs::stacks

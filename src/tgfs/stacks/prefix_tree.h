@@ -1,0 +1,22 @@
+// The call-prefix tree of a report's classes.
+#pragma once
+
+#include "tgfs/stacks/report.h"
+
+namespace tgfs::stacks {
+
+// A maximal run of frames that the same classes pass through. Points into the classes.
+struct TreeNode {
+  std::span<const std::string> frames;
+  RangeSet ranks;                            // Includes those of the descendants.
+  const StackClass* ending_class = nullptr;  // The class whose innermost frame is the last of `frames`.
+  std::optional<size_t> parent;              // An earlier index.
+  size_t depth = 0;
+  bool is_last_child = true;
+  bool has_children = false;
+};
+
+// Returns the nodes in preorder. Siblings are ordered by size, largest first.
+std::vector<TreeNode> build_prefix_tree(const std::vector<StackClass>& classes);
+
+}  // namespace tgfs::stacks

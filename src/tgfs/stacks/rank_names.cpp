@@ -1,0 +1,42 @@
+#include "tgfs/stacks/rank_names.h"
+
+#include "base/sets/name_set.h"
+#include "client/client.h"
+
+namespace tgfs::stacks {
+
+constexpr uint64_t kFirstQualifiedValue = uint64_t{1} << 32;
+
+RangeSet RankNames::parse_set(const std::string& text) {
+  if (auto ranks = parse_range_list(text)) return std::move(*ranks);
+  RangeSet values;
+  for (const std::string& name : client::expand_set(text).value_or(std::vector<std::string>())) {
+    if (const auto rank = parse_range_list(name)) {
+      values.insert(rank->front());
+      continue;
+    }
+    const auto [entry, is_new] =
+        values_by_name_.emplace(name, kFirstQualifiedValue + qualified_names_.size());
+    if (is_new) qualified_names_.push_back(name);
+    values.insert(entry->second);
+  }
+  return values;
+}
+
+std::string RankNames::format_set(const RangeSet& values) const {
+  if (qualified_names_.empty()) return format_range_list(values);
+  std::vector<std::string> names;
+  values.for_each([&](uint64_t value) {
+    names.push_back(value < kFirstQualifiedValue ? std::to_string(value)
+                                                 : qualified_names_[value - kFirstQualifiedValue]);
+  });
+  return fold_names(names);
+}
+
+uint64_t RankNames::get_rank(uint64_t value) const {
+  if (value < kFirstQualifiedValue) return value;
+  const std::string& name = qualified_names_[value - kFirstQualifiedValue];
+  return std::stoull(name.substr(name.rfind('/') + 1));
+}
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,26 @@
+// Conversion between the member sets of results and RangeSet.
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/sets/range_set.h"
+
+namespace tgfs::stacks {
+
+// A rank is its own value. A rank that two nodes claim is named `NODE/RANK`, and gets a value above all
+// ranks.
+class RankNames {
+ public:
+  RangeSet parse_set(const std::string& text);
+  std::string format_set(const RangeSet& values) const;
+  // Returns the rank of `value`, without any node.
+  uint64_t get_rank(uint64_t value) const;
+
+ private:
+  std::vector<std::string> qualified_names_;
+  std::unordered_map<std::string, uint64_t> values_by_name_;
+};
+
+}  // namespace tgfs::stacks

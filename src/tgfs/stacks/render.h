@@ -1,0 +1,24 @@
+// The output formats of `tgfs stacks`.
+#pragma once
+
+#include "tgfs/stacks/report.h"
+
+namespace tgfs::stacks {
+
+struct TextStyle {
+  bool is_abbreviated = false;  // Lists only the smallest classes.
+  bool has_color = false;
+};
+
+// Returns `N ranks: SET`. A long set is abbreviated on a terminal.
+std::string format_counted_set(const Report& report, const RangeSet& ranks);
+// Returns a line with the status and counts, then one for each cause of a rank's absence.
+std::vector<std::string> format_header_lines(const Report& report);
+
+std::string render_text(const Report& report, const TextStyle& style);
+std::string render_json(const Report& report);
+std::string render_html(const Report& report);
+std::string render_dot(const Report& report);
+std::string render_folded(const Report& report);
+
+}  // namespace tgfs::stacks

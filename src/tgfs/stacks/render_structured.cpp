@@ -1,0 +1,132 @@
+#include <absl/strings/str_replace.h>
+
+#include "base/common/stack_formats.h"
+#include "tgfs/stacks/prefix_tree.h"
+#include "tgfs/stacks/render.h"
+
+namespace tgfs::stacks {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxEdgeLabelLength = 60;
+constexpr const char* kPageTemplate =
+#include "page.inc"
+    ;
+
+std::string serialize_json(const Json& value, int indent) {
+  return value.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
+}
+
+Json describe_class(const Report& report, const StackClass& stack_class) {
+  Json description = {{"count", stack_class.ranks.size()},
+                      {"members", report.rank_names.format_set(stack_class.ranks)},
+                      {"representative", nullptr}};
+  if (const auto& process = stack_class.representative) {
+    description["representative"] = {{"rank", process->rank}, {"host", process->host}, {"pid", process->pid}};
+  }
+  return description;
+}
+
+Json describe_samples(const Report& report) {
+  if (report.sample_count == 1) return {{"count", 1}};
+  return {{"count", report.sample_count},
+          {"moved", report.rank_names.format_set(report.moved_ranks)},
+          {"unmoved", report.rank_names.format_set(report.unmoved_ranks)}};
+}
+
+// Has the layout of the result of the filter `tree`: one entry a frame.
+Json describe_frames(const Report& report) {
+  Json frames = Json::array();
+  std::vector<size_t> last_frame_indexes;  // By node.
+  for (const TreeNode& node : build_prefix_tree(report.classes)) {
+    Json parent = node.parent ? Json(last_frame_indexes[*node.parent]) : Json();
+    const uint64_t count = node.ranks.size();
+    for (const std::string& frame : node.frames) {
+      frames.push_back({{"frame", frame}, {"parent", parent}, {"count", count}, {"members", ""}});
+      parent = frames.size() - 1;
+    }
+    if (node.ending_class != nullptr)
+      frames.back()["members"] = report.rank_names.format_set(node.ending_class->ranks);
+    last_frame_indexes.push_back(frames.size() - 1);
+  }
+  return frames;
+}
+
+// Returns a quoted label of left-justified lines.
+std::string format_dot_label(std::span<const std::string> lines) {
+  std::string label;
+  for (const std::string& line : lines) label += escape_dot_label(line) + "\\l";
+  return fmt::format("\"{}\"", label);
+}
+
+}  // namespace
+
+std::string render_json(const Report& report) {
+  Json document = {{"job", report.job}};
+  document.update(Json(report.accounting.document));
+  document["samples"] = describe_samples(report);
+  Json classes = Json::array();
+  for (const StackClass& stack_class : report.classes) {
+    classes.push_back(describe_class(report, stack_class));
+    classes.back()["frames"] = stack_class.frames;
+  }
+  document["classes"] = std::move(classes);
+  document["tree"] = describe_frames(report);
+  return serialize_json(document, 2);
+}
+
+std::string render_html(const Report& report) {
+  Json nodes = Json::array();
+  for (const TreeNode& node : build_prefix_tree(report.classes)) {
+    nodes.push_back(
+        {{"frames", node.frames},
+         {"parent", node.parent ? Json(*node.parent) : Json()},
+         {"count", node.ranks.size()},
+         {"members", report.rank_names.format_set(node.ranks)},
+         {"ending", node.ending_class != nullptr ? describe_class(report, *node.ending_class) : Json()}});
+  }
+  const Json data = {{"header", format_header_lines(report)},
+                     {"samples", describe_samples(report)},
+                     {"nodes", std::move(nodes)}};
+  // Without `<`, no frame can end the script element or start a comment in it.
+  const std::string script_text = absl::StrReplaceAll(serialize_json(data, -1), {{"<", "\\u003c"}});
+  return absl::StrReplaceAll(kPageTemplate, {{"REPORT_DATA", script_text}});
+}
+
+std::string render_dot(const Report& report) {
+  std::string text = fmt::format(
+      "digraph stacks {{\n  label={};\n  labelloc=t;\n  node [shape=box, fontname=monospace];\n  root "
+      "[shape=point];\n",
+      format_dot_label(format_header_lines(report)));
+  const std::vector<TreeNode> nodes = build_prefix_tree(report.classes);
+  const auto format_ranks = [&](const RangeSet& ranks) {
+    const std::string label = format_counted_set(report, ranks);
+    return label.size() > kMaxEdgeLabelLength
+               ? label.substr(0, label.rfind(',', kMaxEdgeLabelLength)) + ",..."
+               : label;
+  };
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const TreeNode& node = nodes[index];
+    std::vector<std::string> lines(node.frames.begin(), node.frames.end());
+    if (node.ending_class != nullptr)
+      lines.push_back("innermost for " + format_ranks(node.ending_class->ranks));
+    text += fmt::format("  n{} [label={}{}];\n", index, format_dot_label(lines),
+                        node.ending_class != nullptr ? ", style=bold" : "");
+    text += fmt::format("  {} -> n{} [label={}];\n", node.parent ? fmt::format("n{}", *node.parent) : "root",
+                        index, format_dot_label(std::array{format_ranks(node.ranks)}));
+  }
+  return text + "}\n";
+}
+
+std::string render_folded(const Report& report) {
+  std::string text;
+  for (const StackClass& stack_class : report.classes) {
+    for (const std::string& frame : stack_class.frames) text += escape_folded_frame(frame) + ';';
+    text.back() = ' ';
+    text += fmt::format("{}\n", stack_class.ranks.size());
+  }
+  return text;
+}
+
+}  // namespace tgfs::stacks

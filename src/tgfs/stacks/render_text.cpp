@@ -1,0 +1,130 @@
+#include "base/common/text.h"
+#include "tgfs/file_tools/display.h"
+#include "tgfs/stacks/prefix_tree.h"
+#include "tgfs/stacks/render.h"
+
+namespace tgfs::stacks {
+namespace {
+
+constexpr size_t kMaxAbbreviatedClassCount = 10;
+
+// Parameters of the terminal's Select Graphic Rendition sequence.
+constexpr std::string_view kBold = "1";
+constexpr std::string_view kBoldRed = "1;31";
+constexpr std::string_view kCyan = "36";
+
+std::string apply_color(std::string_view text, std::string_view color, const TextStyle& style) {
+  return style.has_color ? fmt::format("\x1b[{}m{}\x1b[0m", color, text) : std::string(text);
+}
+
+std::string format_rank_count(uint64_t count) {
+  return fmt::format("{} rank{}", count, count == 1 ? "" : "s");
+}
+
+class TextRenderer {
+ public:
+  TextRenderer(const Report& report, const TextStyle& style) : report_(report), style_(style) {}
+
+  std::string render() && {
+    for (const std::string& line : format_header_lines(report_)) {
+      append_line(apply_color(line, report_.is_complete() ? kBold : kBoldRed, style_));
+    }
+    if (report_.classes.empty()) return std::move(text_);
+    append_tree();
+    append_classes();
+    if (report_.sample_count > 1) {
+      append_line(
+          fmt::format("\nMoved in {} samples: {}", report_.sample_count, format_ranks(report_.moved_ranks)));
+      append_line("Did not move: " + format_ranks(report_.unmoved_ranks));
+    }
+    return std::move(text_);
+  }
+
+ private:
+  void append_line(std::string_view line) { text_.append(line).push_back('\n'); }
+
+  std::string format_ranks(const RangeSet& ranks) const {
+    if (ranks.empty()) return "none";
+    return apply_color(fmt::format("[{}]", format_counted_set(report_, ranks)), kCyan, style_);
+  }
+
+  // Highlights the classes of the smallest size, unless all have that size.
+  std::string format_innermost_frame(const StackClass& stack_class) const {
+    const bool is_smallest = stack_class.ranks.size() == smallest_size_ && smallest_size_ < largest_size_;
+    return apply_color(stack_class.frames.back(), is_smallest ? kBoldRed : kBold, style_);
+  }
+
+  void append_tree() {
+    std::vector<std::string> indents;  // For the lines below a node's first, by the node's depth.
+    for (const TreeNode& node : build_prefix_tree(report_.classes)) {
+      indents.resize(node.depth);
+      const std::string branch = node.parent ? indents.back() + (node.is_last_child ? "└─ " : "├─ ") : "\n";
+      indents.push_back(node.parent ? indents.back() + (node.is_last_child ? "   " : "│  ") : "");
+      text_ += branch;
+      for (const std::string& frame : node.frames.first(node.frames.size() - 1)) {
+        append_line(frame);
+        text_ += indents.back();
+      }
+      const bool is_leaf = !node.has_children;
+      append_line(fmt::format("{}  {}",
+                              is_leaf ? format_innermost_frame(*node.ending_class) : node.frames.back(),
+                              format_ranks(node.ranks)));
+      if (!is_leaf && node.ending_class != nullptr) {
+        append_line(fmt::format("{}├─ (in {})  {}", indents.back(),
+                                format_innermost_frame(*node.ending_class),
+                                format_ranks(node.ending_class->ranks)));
+      }
+    }
+  }
+
+  void append_classes() {
+    const size_t class_count = report_.classes.size();
+    const size_t shown_count =
+        style_.is_abbreviated ? std::min(class_count, kMaxAbbreviatedClassCount) : class_count;
+    append_line("\nClasses, smallest first:");
+    for (const StackClass& stack_class : std::span(report_.classes).first(shown_count)) {
+      append_line(
+          fmt::format("  {}  {}", format_innermost_frame(stack_class), format_ranks(stack_class.ranks)));
+      if (const auto& process = stack_class.representative) {
+        append_line(fmt::format("      rank {} is PID {} on {}", process->rank, process->pid,
+                                escape_control_characters(process->host)));
+      }
+    }
+    if (shown_count < class_count) {
+      append_line(
+          fmt::format("  ... and {} more; redirect the output to list all", class_count - shown_count));
+    }
+  }
+
+  const Report& report_;
+  TextStyle style_;
+  uint64_t smallest_size_ = report_.classes.empty() ? 0 : report_.classes.front().ranks.size();
+  uint64_t largest_size_ = report_.classes.empty() ? 0 : report_.classes.back().ranks.size();
+  std::string text_;
+};
+
+}  // namespace
+
+std::string format_counted_set(const Report& report, const RangeSet& ranks) {
+  return fmt::format("{}: {}", format_rank_count(ranks.size()),
+                     tools::abbreviate_members(report.rank_names.format_set(ranks)));
+}
+
+std::vector<std::string> format_header_lines(const Report& report) {
+  std::vector<std::string> lines = {
+      fmt::format("{}: job {}, {} in {} class{}", report.accounting.document.value("status", ""), report.job,
+                  format_rank_count(report.sampled_ranks.size()), report.classes.size(),
+                  report.classes.size() == 1 ? "" : "es")};
+  for (const tools::Problem& problem : report.accounting.problems) {
+    lines.push_back(fmt::format("no stack from {}: {} ({})", tools::abbreviate_members(problem.members),
+                                problem.message, problem.error_name));
+  }
+  for (std::string& line : lines) line = escape_control_characters(line);
+  return lines;
+}
+
+std::string render_text(const Report& report, const TextStyle& style) {
+  return TextRenderer(report, style).render();
+}
+
+}  // namespace tgfs::stacks

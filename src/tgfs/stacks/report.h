@@ -1,0 +1,39 @@
+// What `tgfs stacks` has found, independent of the output format.
+#pragma once
+
+#include <optional>
+
+#include "tgfs/file_tools/group_report.h"
+#include "tgfs/stacks/rank_names.h"
+
+namespace tgfs::stacks {
+
+// A process to attach a debugger to.
+struct Representative {
+  uint64_t rank = 0;
+  std::string host;
+  uint64_t pid = 0;
+};
+
+// With several threads or samples, a rank can be in several classes.
+struct StackClass {
+  std::vector<std::string> frames;  // Outermost first, not empty, without control characters.
+  RangeSet ranks;
+  std::optional<Representative> representative;
+};
+
+struct Report {
+  std::string job;
+  // The group result of the last partial sample, or else of the first sample, without its data.
+  tools::GroupReport accounting;
+  std::vector<StackClass> classes;  // Smallest first.
+  uint32_t sample_count = 0;
+  RangeSet moved_ranks;    // Their stacks differ between two samples.
+  RangeSet unmoved_ranks;  // They have one stack in every sample.
+  RangeSet sampled_ranks;  // They have a stack in some sample.
+  RankNames rank_names;
+
+  bool is_complete() const { return accounting.document.at("status") == "complete"; }
+};
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,66 @@
+#include "tgfs/stacks/sample_merger.h"
+
+#include <algorithm>
+
+#include "base/common/lines.h"
+#include "base/common/text.h"
+#include "tgfs/stacks/range_union.h"
+
+namespace tgfs::stacks {
+
+std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& content) const {
+  std::vector<Frames> stacks(1);
+  bool is_cut = false;
+  for (std::string_view line : split_fields(content, '\n')) {
+    if (has_threads_ && line.starts_with("thread ")) {
+      if (!stacks.back().empty()) stacks.emplace_back();
+      is_cut = false;
+    } else if (!is_cut) {
+      if (has_threads_) line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
+      is_cut = cut_pattern_ != nullptr && RE2::PartialMatch(line, *cut_pattern_);
+      // The line within the last frame depends on the dropped frames, and would split the class.
+      stacks.back().push_back(escape_control_characters(is_cut ? line.substr(0, line.rfind(" at ")) : line));
+    }
+  }
+  if (stacks.back().empty()) stacks.back().emplace_back("[no frames]");
+  return stacks;
+}
+
+void SampleMerger::add_sample(tools::GroupReport result) {
+  RangeUnion in_new_state;
+  for (const tools::ContentClass& content_class : result.get_classes()) {
+    const RangeSet ranks = report_.rank_names.parse_set(content_class.members);
+    RangeSet& earlier_ranks = ranks_by_state_[parse_stacks(content_class.content)];
+    if (report_.sample_count > 0) in_new_state.add_set(ranks - earlier_ranks);
+    earlier_ranks |= ranks;
+  }
+  const RangeSet ok_ranks = report_.rank_names.parse_set(result.get_members("ok"));
+  report_.moved_ranks |= in_new_state.build_set() & report_.sampled_ranks;
+  report_.unmoved_ranks =
+      (report_.sample_count == 0 ? ok_ranks : report_.unmoved_ranks & ok_ranks) - report_.moved_ranks;
+  report_.sampled_ranks |= ok_ranks;
+
+  for (const char* key : {"operation", "filter", "result"}) result.document.erase(key);
+  if (report_.sample_count == 0 || result.document.at("status") != "complete")
+    report_.accounting = std::move(result);
+  ++report_.sample_count;
+}
+
+Report SampleMerger::build_report() && {
+  std::map<Frames, RangeUnion> ranks_by_stack;
+  while (!ranks_by_state_.empty()) {
+    const auto state = ranks_by_state_.extract(ranks_by_state_.begin());
+    for (Frames& frames : state.key()) ranks_by_stack[std::move(frames)].add_set(state.mapped());
+  }
+  std::multimap<std::pair<uint64_t, uint64_t>, StackClass> classes_by_size;
+  while (!ranks_by_stack.empty()) {
+    const auto stack = ranks_by_stack.extract(ranks_by_stack.begin());
+    RangeSet ranks = stack.mapped().build_set();
+    const std::pair key(ranks.size(), ranks.front());
+    classes_by_size.emplace(key, StackClass{std::move(stack.key()), std::move(ranks)});
+  }
+  for (auto& [key, stack_class] : classes_by_size) report_.classes.push_back(std::move(stack_class));
+  return std::move(report_);
+}
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,34 @@
+// Merges the results of several reads into a report.
+#pragma once
+
+#include <re2/re2.h>
+
+#include <map>
+
+#include "tgfs/stacks/report.h"
+
+namespace tgfs::stacks {
+
+class SampleMerger {
+ public:
+  // `cut_pattern` matches the last frame to keep. It may be null, and outlives the merger. With
+  // `has_threads`, contents have the format of `thread_stacks`.
+  SampleMerger(const RE2* cut_pattern, bool has_threads)
+      : cut_pattern_(cut_pattern), has_threads_(has_threads) {}
+
+  // Takes a result of the filter `classes`.
+  void add_sample(tools::GroupReport result);
+  Report build_report() &&;
+
+ private:
+  using Frames = std::vector<std::string>;
+
+  std::vector<Frames> parse_stacks(const std::string& content) const;
+
+  const RE2* cut_pattern_;
+  bool has_threads_;
+  Report report_;
+  std::map<std::vector<Frames>, RangeSet> ranks_by_state_;  // A state is the stacks of all threads of a rank.
+};
+
+}  // namespace tgfs::stacks

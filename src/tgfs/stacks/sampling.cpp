@@ -1,0 +1,70 @@
+#include "tgfs/stacks/sampling.h"
+
+#include <thread>
+
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+#include "tgfs/command/progress_line.h"
+#include "tgfs/file_tools/selection.h"
+#include "tgfs/stacks/sample_merger.h"
+
+namespace tgfs::stacks {
+namespace {
+
+constexpr size_t kMaxRepresentativeCount = 1000;
+
+std::string make_stack_path(const Options& options) {
+  std::string selection = options.format_selection(options.ranks);
+  // A cut at the node would drop the later threads too.
+  if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
+  return fmt::format("{}:format=json/{}{}", selection, options.shows_threads ? "thread_stacks" : "stack",
+                     options.shows_lines ? "_source" : "");
+}
+
+}  // namespace
+
+Result<Report> sample_job(client::Session& session, const Options& options) {
+  const ProgressLine progress;
+  progress.show_text("opening the job");
+  auto file = session.open_file(make_stack_path(options));
+  if (!file) return forward_error(file);
+
+  const RE2 cut_pattern(options.cut);
+  SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
+  for (uint32_t index = 0; index < options.sample_count; ++index) {
+    if (index > 0) std::this_thread::sleep_for(options.interval);
+    progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
+    auto result = tools::read_report(*file);
+    if (!result) return forward_error(result);
+    merger.add_sample(std::move(*result));
+  }
+  Report report = std::move(merger).build_report();
+  report.job = options.job;
+  return report;
+}
+
+void find_representatives(client::Session& session, const Options& options, Report& report) {
+  const auto classes =
+      std::span(report.classes).first(std::min(report.classes.size(), kMaxRepresentativeCount));
+  if (classes.empty()) return;
+  std::vector<uint64_t> ranks;
+  for (const StackClass& stack_class : classes)
+    ranks.push_back(report.rank_names.get_rank(stack_class.ranks.front()));
+  const std::string selection = options.format_selection(fmt::to_string(fmt::join(ranks, ",")));
+  auto file = session.open_file(selection + ":format=json/status");
+  const auto statuses = file.and_then(tools::read_report);
+  if (!statuses)
+    return print_diagnostic("cannot read the hosts and PIDs of the ranks: " + statuses.error().message);
+
+  for (const tools::ContentClass& status : statuses->get_classes()) {
+    const uint64_t member = report.rank_names.parse_set(status.members).front();
+    Representative representative{report.rank_names.get_rank(member)};
+    representative.host = find_field(status.content, "node").value_or("");
+    representative.pid = parse_leading_number(find_field(status.content, "pid").value_or(""));
+    for (StackClass& stack_class : classes) {
+      if (stack_class.ranks.front() == member) stack_class.representative = representative;
+    }
+  }
+}
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,96 @@
+#include "tgfsd/front_end_daemon.h"
+
+#include <filesystem>
+
+#include "runtime/session/dead_mount.h"
+#include "tgfsd/runtime.h"
+#include "vfs/fuse/fuse_mount.h"
+#include "vfs/socket/client_server.h"
+
+namespace tgfs {
+namespace {
+
+Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings) {
+  const auto epoch = settings.session->increment_epoch();
+  if (!epoch) return forward_error(epoch);
+  auto roster = settings.session->load_state(SavedState::kRoster);
+  if (!roster) return forward_error(roster);
+  const auto save_roster = [&settings](std::string_view content) {
+    if (settings.session->is_deleted()) return;  // Another session may have its path now.
+    const Status status = settings.session->save_state(SavedState::kRoster, content);
+    if (!status) write_log(settings.config.identity.name, status.error().message);
+  };
+  return FrontEndConfig{.epoch = *epoch,
+                        .fan_out = options.fan_out,
+                        .expected_nodes = options.expected_nodes,
+                        .saved_roster = std::move(*roster),
+                        .save_roster = save_roster};
+}
+
+bool is_loopback_address(const std::string& text) {
+  const auto address = SocketAddress::parse(text);
+  return address && address->is_loopback();
+}
+
+// Only the front end knows whether the session may span hosts: a wildcard listener also accepts on loopback.
+Status check_advertised_address(const std::string& front_end_address, const DaemonIdentity& identity) {
+  if (is_loopback_address(front_end_address) || !is_loopback_address(identity.address)) return {};
+  return make_error(EADDRNOTAVAIL, "other hosts cannot reach the loopback address {} of '{}'; use --join {}",
+                    identity.address, identity.name, front_end_address);
+}
+
+// Returns null if `mount_point` is empty. Also removes the mount of a crashed predecessor.
+Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& file_system,
+                                                   const SessionDirectory& session,
+                                                   const std::string& mount_point) {
+  const std::string previous_path = session.load_state(SavedState::kMountPoint).value_or("");
+  Status status = previous_path.empty() ? Status() : remove_dead_mount(previous_path);
+  const std::string path = mount_point.empty() ? "" : std::filesystem::absolute(mount_point);
+  if (status) status = session.save_state(SavedState::kMountPoint, path);
+  if (!status) return forward_error(status);
+  if (path.empty()) return nullptr;
+  return create_fuse_mount(loop, file_system, path);
+}
+
+Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
+                     const std::string& mount_point, Startup& startup) {
+  bool is_shut_down = false;
+  const auto finish_shutdown = [&] {
+    is_shut_down = true;
+    runtime.get_environment().request_exit({});
+  };
+  FileSystem file_system(front_end.get_group_service());
+  const auto server = create_client_server(runtime.get_loop(), file_system, front_end,
+                                           session.get_socket_path(), finish_shutdown);
+  if (!server) return forward_error(server);
+  const auto mount = mount_namespace(runtime.get_loop(), file_system, session, mount_point);
+  if (!mount) return forward_error(mount);
+  const DaemonIdentity& identity = runtime.get_config().identity;
+  if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
+
+  startup.report_ready(identity.address);
+  write_log(identity.name, fmt::format("tgfs {} listens on {}", TGFS_VERSION, identity.address));
+  Status status = runtime.run(front_end, [&](StopCause cause) {
+    if (cause == StopCause::kSignal) return runtime.get_environment().request_exit({});
+    front_end.shut_down(true, [&](const auto& /*unconfirmed_nodes*/) { finish_shutdown(); });
+  });
+  // Before the server closes its connections, which tells `tgfs down` that the session has ended.
+  if (is_shut_down && !session.is_deleted()) session.clear_state();
+  return status;
+}
+
+}  // namespace
+
+Status run_front_end(const DaemonOptions& options, const DaemonSettings& settings, Startup& startup) {
+  DaemonRuntime runtime;
+  if (Status status = runtime.initialize(settings); !status) return status;
+  auto config = load_front_end_config(options, settings);
+  if (!config) return forward_error(config);
+  config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
+  const auto front_end =
+      create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
+  if (!front_end) return forward_error(front_end);
+  return serve_clients(runtime, **front_end, *settings.session, options.mount_point, startup);
+}
+
+}  // namespace tgfs

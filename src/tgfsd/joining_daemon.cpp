@@ -1,0 +1,102 @@
+#include "tgfsd/joining_daemon.h"
+
+#include "tgfsd/runtime.h"
+
+namespace tgfs {
+namespace {
+
+// Runs a state machine, and reports the daemon's readiness once the front end has accepted its join.
+class JoiningDaemon {
+ public:
+  JoiningDaemon(const DaemonSettings& settings, ReadinessCallback on_readiness)
+      : settings_(settings), on_readiness_(std::move(on_readiness)) {
+    const Status status =
+        runtime_.initialize(settings, [this](const Status& result) { handle_connect_result(result); });
+    if (!status) exit_process(status);
+  }
+
+  DaemonRuntime& get_runtime() { return runtime_; }
+
+  DaemonConfig build_config() {
+    DaemonConfig config = runtime_.get_config();
+    config.on_join = [this] {
+      join_timer_.reset();
+      if (on_readiness_) std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);
+    };
+    return config;
+  }
+
+  [[noreturn]] void run(StateMachine& machine, const std::function<void()>& before_stop) {
+    join_timer_ = runtime_.get_loop().create_timer([this] { fail_to_join(); });
+    join_timer_->set_expiry(runtime_.get_environment().get_time() + settings_.join_timeout);
+    exit_process(runtime_.run(machine, [&](StopCause) {
+      before_stop();
+      runtime_.get_environment().request_exit({});
+    }));
+  }
+
+ private:
+  void handle_connect_result(const Status& result) {
+    if (!on_readiness_ || result) return;
+    last_error_ = result.error();
+    if (last_error_.code == EKEYREJECTED || last_error_.code == EPROTONOSUPPORT ||
+        last_error_.code == EPROTO) {
+      fail_to_join();
+    }
+  }
+
+  void fail_to_join() {
+    runtime_.get_environment().request_exit(make_error(last_error_.code,
+                                                       "cannot join the front end at {}: {}",
+                                                       settings_.config.join_address, last_error_.message));
+  }
+
+  [[noreturn]] void exit_process(const Status& status) {
+    if (on_readiness_) {
+      on_readiness_(status ? make_error(ECANCELED, "stopped before it reached the front end")
+                           : forward_error(status));
+      _exit(EXIT_FAILURE);
+    }
+    if (!status) write_log(settings_.config.identity.name, status.error().message);
+    _exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+
+  const DaemonSettings& settings_;
+  ReadinessCallback on_readiness_;  // Null once called.
+  DaemonRuntime runtime_;
+  std::unique_ptr<Timer> join_timer_;
+  Error last_error_{ETIMEDOUT, "no answer within --join-timeout; a firewall may block the port"};
+};
+
+}  // namespace
+
+Result<NodeFiles> load_node_files(const DaemonOptions& options) {
+  auto exports = parse_exports(options.exports);
+  if (!exports) return forward_error(exports);
+  const auto text =
+      options.views_file.empty() ? options.views_text : read_views_file(options.views_file, *exports);
+  if (!text) return forward_error(text);
+  auto views = parse_views(*text, *exports);
+  if (!views) return forward_error(views);
+  return NodeFiles{std::move(*exports), std::move(*views)};
+}
+
+void run_relay(const DaemonSettings& settings, ReadinessCallback on_readiness) {
+  JoiningDaemon daemon(settings, std::move(on_readiness));
+  DaemonRuntime& runtime = daemon.get_runtime();
+  daemon.run(*create_relay(runtime.get_environment(), daemon.build_config()), [] {});
+}
+
+void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, const NodeFiles& files,
+                     ReadinessCallback on_readiness) {
+  JoiningDaemon daemon(settings, std::move(on_readiness));
+  DaemonRuntime& runtime = daemon.get_runtime();
+  const NodeConfig node_config = {
+      .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views),
+      .resume_stopped_processes = [&provider] { provider.resume_stopped_processes(); },
+      .leave_processes_stopped = [&provider] { provider.leave_processes_stopped(); }};
+  daemon.run(*create_node_server(runtime.get_environment(), daemon.build_config(), node_config),
+             node_config.resume_stopped_processes);
+}
+
+}  // namespace tgfs

@@ -1,0 +1,70 @@
+// tgfsd: the front end, a relay, a node server, or a simulated cluster's daemons.
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "provider/process/provider.h"
+#include "tgfsd/front_end_daemon.h"
+#include "tgfsd/joining_daemon.h"
+#include "tgfsd/node_name_lock.h"
+#include "tgfsd/simulation.h"
+
+namespace tgfs {
+namespace {
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A file that took the number of a closed standard stream would be replaced when the daemon detaches.
+void open_standard_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
+}
+
+Status run_daemon(const DaemonOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A write beyond `ulimit -f` then fails with EFBIG.
+  open_standard_streams();
+  raise_descriptor_limit();
+  Startup startup;
+  if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
+  const auto settings = load_settings(options, startup);
+  if (!settings) return forward_error(settings);
+  if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, *settings, startup);
+  if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
+
+  const auto report_readiness = [&startup](const Result<std::string>& address) {
+    address ? startup.report_ready(*address) : print_error(address.error().message);
+  };
+  if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
+  const auto files = load_node_files(options);
+  if (!files) return forward_error(files);
+  // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.
+  FileDescriptor name_lock;
+  const DaemonConfig& config = settings->config;
+  const auto provider = create_real_process_provider(config.identity.name);
+  run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
+    if (address) {
+      const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);
+      name_lock = acquire_node_name(server_id);
+      provider->attach_stop_record(server_id);
+    }
+    report_readiness(address);
+  });
+}
+
+}  // namespace
+}  // namespace tgfs
+
+int main(int argument_count, char** arguments) {
+  const auto options = tgfs::parse_daemon_arguments(argument_count, arguments);
+  if (!options) return options.error();
+  const tgfs::Status status = tgfs::run_daemon(*options);
+  if (!status) tgfs::print_error(status.error().message);
+  return status ? EXIT_SUCCESS : EXIT_FAILURE;
+}

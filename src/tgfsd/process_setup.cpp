@@ -1,0 +1,103 @@
+#include "tgfsd/process_setup.h"
+
+#include <fmt/chrono.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstdio>
+#include <tuple>
+
+#include "base/common/text.h"
+
+namespace tgfs {
+namespace {
+
+[[noreturn]] void exit_with_child_readiness(pid_t child, const FileDescriptor& pipe) {
+  char byte = 0;
+  if (read(pipe.get(), &byte, 1) == 1) _exit(EXIT_SUCCESS);
+  int status = 0;
+  waitpid(child, &status, 0);
+  if (WIFSIGNALED(status))
+    print_error(fmt::format("ended by signal {} before it was ready", WTERMSIG(status)));
+  _exit(EXIT_FAILURE);
+}
+
+// Unlike fmt::print, does not throw if the reader has gone.
+void write_line(std::FILE* stream, std::string_view text) {
+  std::fputs((escape_control_characters(text) + '\n').c_str(), stream);
+  std::fflush(stream);
+}
+
+}  // namespace
+
+void print_error(std::string_view message) { write_line(stderr, fmt::format("tgfsd: {}", message)); }
+
+void write_log(std::string_view daemon_name, std::string_view message) {
+  write_line(stderr, fmt::format("{:%FT%TZ} {}[{}]: {}", fmt::gmtime(std::time(nullptr)), daemon_name,
+                                 getpid(), message));
+}
+
+Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_signals) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
+  for (const int number : other_signals) sigaddset(&signals, number);
+  // The kernel queues a blocked signal even if it is ignored, as SIGHUP is under `nohup`.
+  struct sigaction hangup {};
+  if (sigaction(SIGHUP, nullptr, &hangup) == 0 && hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  FileDescriptor descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!descriptor) return make_system_error("cannot create a signalfd");
+  return descriptor;
+}
+
+int read_signal(const FileDescriptor& signal_descriptor) {
+  signalfd_siginfo information{};
+  if (read(signal_descriptor.get(), &information, sizeof information) <= 0) return 0;
+  return static_cast<int>(information.ssi_signo);
+}
+
+Status Startup::detach() {
+  closefrom(STDERR_FILENO + 1);
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  auto& [read_end, write_end] = *pipe;
+  parent_pipe_ = std::move(write_end);
+  const pid_t child = fork();
+  if (child < 0) return make_system_error("cannot fork");
+  if (child > 0) {
+    parent_pipe_.reset();
+    exit_with_child_readiness(child, read_end);
+  }
+  setsid();
+  is_detached_ = true;
+  return {};
+}
+
+Status Startup::open_log_file(const std::string& path) {
+  log_file_.reset(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!log_file_) return make_system_error("cannot open log file " + path);
+  return {};
+}
+
+void Startup::report_ready(std::string_view address) {
+  write_line(stdout, fmt::format("ready {}", address));
+  const FileDescriptor pipe = std::move(parent_pipe_);
+  release_caller();
+  if (pipe) std::ignore = write(pipe.get(), "", 1);
+}
+
+void Startup::release_caller() {
+  parent_pipe_.reset();
+  if (is_detached_) {
+    const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+    for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.get(), stream);
+    std::ignore = chdir("/");
+  }
+  if (log_file_) dup2(log_file_.get(), STDERR_FILENO);
+  log_file_.reset();
+}
+
+}  // namespace tgfs

@@ -1,0 +1,42 @@
+// The daemon as a Unix process: detaching, standard streams, signals and diagnostics.
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
+#include "base/common/file_descriptor.h"
+
+namespace tgfs {
+
+// Writes "tgfsd: MESSAGE" to standard error.
+void print_error(std::string_view message);
+// Writes a line with the time and `daemon_name` to standard error.
+void write_log(std::string_view daemon_name, std::string_view message);
+
+// Blocks SIGTERM, SIGINT, SIGHUP and `other_signals`, and returns a non-blocking signalfd for them. Must be
+// called before any thread starts.
+Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_signals = {});
+// Returns the next pending signal, or 0.
+int read_signal(const FileDescriptor& signal_descriptor);
+
+// The readiness protocol of daemon/options.h.
+class Startup {
+ public:
+  // Forks, and returns only in the child. The parent exits when the child is ready or has failed.
+  Status detach();
+  bool is_detached() const { return is_detached_; }
+
+  Status open_log_file(const std::string& path);
+  // Prints the readiness line, and then does release_caller.
+  void report_ready(std::string_view address);
+  // Redirects standard error to the log. A detached process also drops everything else of its caller's.
+  void release_caller();
+
+ private:
+  bool is_detached_ = false;
+  FileDescriptor parent_pipe_;
+  FileDescriptor log_file_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,75 @@
+#include "tgfsd/runtime.h"
+
+#include <sys/random.h>
+
+#include "runtime/transport/host_address.h"
+
+namespace tgfs {
+namespace {
+
+// Every join is one handshake at the front end, and on one thread these limit the speed of a launch.
+constexpr size_t kFrontEndAcceptThreadCount = 4;
+
+Result<SocketAddress> choose_advertised_address(const SocketAddress& listen_address,
+                                                const DaemonConfig& config) {
+  if (!listen_address.is_wildcard()) return listen_address;
+  auto address = config.identity.role == Role::kFrontEnd
+                     ? find_main_address()
+                     : SocketAddress::parse(config.join_address).and_then(find_source_address);
+  if (address) address->set_port(listen_address.get_port());
+  return address;
+}
+
+}  // namespace
+
+Status DaemonRuntime::initialize(const DaemonSettings& settings,
+                                 std::function<void(const Status&)> on_connect_result) {
+  auto signal_descriptor = open_signal_descriptor();
+  if (!signal_descriptor) return forward_error(signal_descriptor);
+  signal_descriptor_ = std::move(*signal_descriptor);
+  session_ = settings.session ? &*settings.session : nullptr;
+
+  TransportConfig transport = {.listen_address = settings.listen_address,
+                               .worker_limits = settings.worker_limits,
+                               .on_connect_result = std::move(on_connect_result)};
+  if (settings.config.identity.role == Role::kFrontEnd)
+    transport.handshake.accept_thread_count = kFrontEndAcceptThreadCount;
+  auto environment = create_tls_environment(*loop_, *settings.tls_context, std::move(transport));
+  if (!environment) return forward_error(environment);
+  environment_ = std::move(*environment);
+
+  const auto address = choose_advertised_address(environment_->get_listen_address(), settings.config);
+  if (!address) return forward_error(address);
+  config_ = settings.config;
+  config_.identity.address = address->to_string();
+  config_.identity.pid = getpid();
+  while (config_.identity.incarnation == 0) {
+    if (getentropy(&config_.identity.incarnation, sizeof(uint64_t)) != 0)
+      return make_system_error("getentropy");
+  }
+  return {};
+}
+
+Status DaemonRuntime::run(StateMachine& machine, const std::function<void(StopCause)>& on_stop) {
+  const auto signal_watch = loop_->watch_descriptor(signal_descriptor_.get(), [&](bool, bool) {
+    if (read_signal(signal_descriptor_) != 0 && !environment_->is_exiting()) on_stop(StopCause::kSignal);
+  });
+  std::unique_ptr<Timer> session_timer;
+  session_timer = loop_->create_timer([&] {
+    if (!session_->is_deleted())
+      return session_timer->set_expiry(environment_->get_time() + kSessionCheckInterval);
+    write_log(config_.identity.name, fmt::format("session directory {} was deleted", session_->get_path()));
+    if (!environment_->is_exiting()) on_stop(StopCause::kSessionDeleted);
+  });
+  if (session_ != nullptr) session_timer->set_expiry(environment_->get_time());
+
+  Status exit_status;
+  environment_->start(machine, [&](Status status) {
+    exit_status = std::move(status);
+    loop_->stop();
+  });
+  loop_->run();
+  return exit_status;
+}
+
+}  // namespace tgfs

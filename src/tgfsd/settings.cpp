@@ -1,0 +1,140 @@
+#include "tgfsd/settings.h"
+
+#include <filesystem>
+
+#include "base/common/host_name.h"
+#include "runtime/transport/host_address.h"
+
+namespace tgfs {
+namespace {
+
+std::string choose_name(const DaemonOptions& options) {
+  if (!options.name.empty()) return options.name;
+  if (options.mode == DaemonMode::kFrontEnd) return "front_end";
+  if (options.mode == DaemonMode::kSimulation) return "simulation";
+  return (options.mode == DaemonMode::kRelay ? "relay-" : "") + get_host_name();
+}
+
+// Each step fills its part of the settings, and may use the parts before it.
+class SettingsLoader {
+ public:
+  SettingsLoader(const DaemonOptions& options, Startup& startup) : options_(options), startup_(startup) {
+    settings_.config.identity = {.name = choose_name(options),
+                                 .role = is_front_end() ? Role::kFrontEnd : Role::kNode,
+                                 .host = get_host_name(),
+                                 .preferred_parent = options.preferred_parent};
+    if (options.mode == DaemonMode::kRelay) settings_.config.identity.role = Role::kRelay;
+    settings_.config.timing.hedge_delay = options.hedge_delay;
+    // A healthy relay must report progress at least twice within the hedge delay.
+    settings_.config.timing.progress_interval =
+        std::min(Timing{}.progress_interval, options.hedge_delay * 2 / 5);
+    settings_.config.timing.orphan_timeout = options.orphan_timeout;
+    settings_.join_timeout = options.join_timeout;
+  }
+
+  Result<DaemonSettings> load() {
+    for (const auto step : {&SettingsLoader::find_plugin_directory, &SettingsLoader::open_session,
+                            &SettingsLoader::find_join_address, &SettingsLoader::find_listen_address,
+                            &SettingsLoader::create_tls_context, &SettingsLoader::open_log}) {
+      if (const Status status = (this->*step)(); !status) return forward_error(status);
+    }
+    return std::move(settings_);
+  }
+
+ private:
+  bool is_front_end() const { return options_.mode == DaemonMode::kFrontEnd; }
+
+  Status find_plugin_directory() {
+    if (options_.plugin_directory.empty()) return {};
+    std::error_code error;
+    settings_.config.plugin_directory = std::filesystem::absolute(options_.plugin_directory, error);
+    // Another host may lack the directory: its members then fail only the reads that name a plug-in.
+    if (is_front_end() && !std::filesystem::is_directory(options_.plugin_directory, error) && !error) {
+      error = std::make_error_code(std::errc::not_a_directory);
+    }
+    if (!error) return {};
+    return make_error(error.value(), "--plugin-directory {}: {}", options_.plugin_directory, error.message());
+  }
+
+  Status open_session() {
+    if (!options_.join_address.empty()) return {};
+    auto session =
+        (is_front_end() ? SessionDirectory::create : SessionDirectory::open)(options_.session_directory);
+    if (!session) return forward_error(session);
+    settings_.session = std::move(*session);
+    if (!is_front_end()) return {};
+    return settings_.session->acquire_lock().map(
+        [this](auto lock) { settings_.session_lock = std::move(lock); });
+  }
+
+  Status find_join_address() {
+    const auto text =
+        settings_.session ? settings_.session->load_state(SavedState::kAddress) : options_.join_address;
+    if (!text) return forward_error(text);
+    if (text->empty()) {
+      if (is_front_end()) return {};
+      return make_error(ENOENT, "session {} has no front end; start one, or give --join and --key-file",
+                        settings_.session->get_path());
+    }
+    const auto address = resolve_address(*text);
+    if (!address) return forward_error(address);
+    if (address->get_port() == 0) return make_error(EINVAL, "--join must be HOST:PORT, got '{}'", *text);
+    join_address_ = *address;
+    settings_.config.join_address = address->to_string();
+    return {};
+  }
+
+  Result<SocketAddress> choose_listen_address() const {
+    if (!options_.listen_address.empty()) return resolve_address(options_.listen_address);
+    if (!is_front_end()) return find_source_address(*join_address_);
+    return join_address_ ? *join_address_ : SocketAddress::parse("127.0.0.1");
+  }
+
+  Status find_listen_address() {
+    auto address = choose_listen_address();
+    if (!address) return forward_error(address);
+    uint16_t port = address->get_port();
+    if (port == 0 && is_front_end() && join_address_) port = join_address_->get_port();
+    if (!options_.network.empty()) address = find_address_in_network(options_.network);
+    if (!address) return forward_error(address);
+    if (!is_front_end() && address->is_loopback() && !join_address_->is_loopback()) {
+      return make_error(EINVAL, "cannot listen on loopback: the session at {} may span other hosts",
+                        settings_.config.join_address);
+    }
+    settings_.listen_address = *address;
+    settings_.listen_address.set_port(port);
+    return {};
+  }
+
+  Result<SessionKey> obtain_key() const {
+    if (options_.key_file == "-") return read_key_line(STDIN_FILENO);
+    const std::string path =
+        options_.key_file.empty() ? settings_.session->get_key_path() : options_.key_file;
+    return is_front_end() && options_.key_file.empty() ? load_or_create_key(path) : load_key(path);
+  }
+
+  Status create_tls_context() {
+    const auto key = obtain_key();
+    if (!key) return forward_error(key);
+    return TlsContext::create(*key).map([this](auto context) { settings_.tls_context = std::move(context); });
+  }
+
+  Status open_log() {
+    if (!options_.log_file.empty()) return startup_.open_log_file(options_.log_file);
+    if (!startup_.is_detached() || !settings_.session) return {};
+    return startup_.open_log_file(settings_.session->get_log_path(settings_.config.identity.name));
+  }
+
+  const DaemonOptions& options_;
+  Startup& startup_;
+  DaemonSettings settings_;
+  std::optional<SocketAddress> join_address_;  // For the front end: the address of its predecessor, if any.
+};
+
+}  // namespace
+
+Result<DaemonSettings> load_settings(const DaemonOptions& options, Startup& startup) {
+  return SettingsLoader(options, startup).load();
+}
+
+}  // namespace tgfs

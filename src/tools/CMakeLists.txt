@@ -1,1 +1,0 @@
-tgfs_add_module(tools tgfs_client tgfs_command absl::flat_hash_set absl::strings nlohmann_json::nlohmann_json)

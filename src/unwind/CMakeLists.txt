@@ -1,1 +1,0 @@
-tgfs_add_module(unwind tgfs_common static::dw)

@@ -1,0 +1,100 @@
+// Listings. opendir and rewinddir list a directory afresh.
+#include "vfs/fuse/request.h"
+
+namespace tgfs::fuse {
+namespace {
+
+// Long enough for `ls -l`, which calls stat on the entries of each batch before it reads the next.
+constexpr double kListedAttributesTimeoutSeconds = 1.0;
+
+struct ListRequest {
+  fuse_req_t request;
+  fuse_ino_t directory;
+  size_t size;
+  size_t offset;
+  bool has_attributes;  // READDIRPLUS.
+};
+
+// Appends the entry if it fits into `buffer`, and returns its size in either case.
+size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t next_offset,
+                    std::span<char> buffer) {
+  MountState& state = get_state(list.request);
+  const char* name = entry.name.c_str();
+  const FileStatus status{entry.attributes};
+  std::string path = state.inodes.get_child_path(list.directory, entry.name);
+  fuse_entry_param parameters{};
+  parameters.attr.st_ino = get_serial_number(path);
+  parameters.attr.st_mode = is_directory(status) ? S_IFDIR : S_IFREG;
+  if (!list.has_attributes)
+    return fuse_add_direntry(list.request, buffer.data(), buffer.size(), name, &parameters.attr, next_offset);
+
+  const size_t entry_size = fuse_add_direntry_plus(list.request, nullptr, 0, name, nullptr, 0);
+  if (entry_size > buffer.size()) return entry_size;
+  // A file is left to its own lookup, which gives it a new inode and its size.
+  if (is_directory(status) && entry.name != "." && entry.name != "..") {
+    parameters = add_entry(state, std::move(path), status);
+    parameters.attr_timeout = kListedAttributesTimeoutSeconds;
+  }
+  return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
+}
+
+void reply_entries(const ListRequest& list, const std::vector<DirectoryEntry>& entries) {
+  std::vector<char> buffer(list.size);
+  size_t used_size = 0;
+  for (size_t index = list.offset; index < entries.size(); ++index) {
+    const size_t entry_size = append_entry(list, entries[index], static_cast<off_t>(index + 1),
+                                           std::span(buffer).subspan(used_size));
+    if (used_size + entry_size > buffer.size()) break;
+    used_size += entry_size;
+  }
+  fuse_reply_buf(list.request, buffer.data(), used_size);
+}
+
+std::vector<DirectoryEntry> add_dot_entries(Listing listing) {
+  listing.entries.insert(listing.entries.begin(),
+                         {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
+  return std::move(listing.entries);
+}
+
+// The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
+// does not pass FUSE_CAP_PARALLEL_DIROPS on.
+void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* /*info*/) {
+  MountState& state = get_state(request);
+  const auto reply = [&state, request, id, thread = fuse_req_ctx(request)->pid](Listing listing) {
+    const fuse_file_info opened{.fh = ++state.last_handle};
+    if (fuse_reply_open(request, &opened) == 0)
+      state.directories[opened.fh] = {add_dot_entries(std::move(listing)), id, thread};
+  };
+  state.file_system.list_directory(state.inodes.get_inode(id).path,
+                                   make_callback<Listing>(request, OnInterrupt::kFail, reply));
+}
+
+template <bool kHasAttributes>
+void read_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
+  MountState& state = get_state(request);
+  const ListRequest list{request, id, size, static_cast<size_t>(offset), kHasAttributes};
+  DirectoryHandle& directory = state.directories.at(info->fh);
+  const bool is_rewound = std::exchange(directory.has_been_read, true) && offset == 0;
+  if (!is_rewound) return reply_entries(list, directory.entries);
+  const auto reply = [&state, list, handle = info->fh](Listing listing) {
+    reply_entries(list, state.directories.at(handle).entries = add_dot_entries(std::move(listing)));
+  };
+  state.file_system.list_directory(state.inodes.get_inode(id).path,
+                                   make_callback<Listing>(request, OnInterrupt::kFail, reply));
+}
+
+void release_directory(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
+  get_state(request).directories.erase(info->fh);
+  fuse_reply_err(request, 0);
+}
+
+}  // namespace
+
+void add_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.opendir = open_directory;
+  operations.readdir = read_directory<false>;
+  operations.readdirplus = read_directory<true>;
+  operations.releasedir = release_directory;
+}
+
+}  // namespace tgfs::fuse

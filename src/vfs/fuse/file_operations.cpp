@@ -1,0 +1,163 @@
+// Open files. All I/O is direct: the page cache would repeat old results and merge writes.
+#include <climits>
+
+#include "vfs/fuse/request.h"
+#include "vfs/namespace/chunked_content.h"
+#include "vfs/namespace/subtree.h"
+
+namespace tgfs::fuse {
+namespace {
+
+// An open file holds a reference to its inode, so that the order of RELEASE and FORGET does not matter.
+fuse_file_info add_file(MountState& state, fuse_ino_t id, int flags, OpenFilePointer file) {
+  Inode& inode = state.inodes.get_inode(id);
+  ++inode.open_count;
+  ++inode.lookup_count;
+  state.files[++state.last_handle] = {std::move(file)};
+  fuse_file_info info{};
+  info.fh = state.last_handle;
+  info.direct_io = 1;
+  info.noflush = is_opened_for_writing(flags) ? 0 : 1;
+  return info;
+}
+
+void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
+  state.files.erase(handle);
+  --state.inodes.get_inode(id).open_count;
+  state.inodes.forget_lookups(id, 1);
+}
+
+void start_open(fuse_req_t request, const std::string& path, int flags,
+                std::function<void(OpenFilePointer)> reply) {
+  MountState& state = get_state(request);
+  state.listed_lookup = {};
+  const Duration lookup_duration =
+      state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
+  state.file_system.open_file(path, flags,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, std::move(reply)),
+                              lookup_duration);
+}
+
+void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+  MountState& state = get_state(request);
+  // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
+  const int flags = info->flags | ((info->flags & (O_TRUNC | O_APPEND)) != 0 ? O_CREAT : 0);
+  const auto reply = [&state, request, id, flags](OpenFilePointer file) {
+    const fuse_file_info opened = add_file(state, id, flags, std::move(file));
+    if (fuse_reply_open(request, &opened) != 0) remove_file(state, id, opened.fh);
+  };
+  start_open(request, state.inodes.get_inode(id).path, flags, reply);
+}
+
+void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
+  MountState& state = get_state(request);
+  const std::string path = state.inodes.get_child_path(parent, name);
+  const int flags = info->flags & ~O_EXCL;  // The kernel's lookup has just checked it.
+  const auto reply = [&state, request, path, flags, mode](OpenFilePointer file) {
+    // The kernel has applied the caller's umask. A node server opens the file again for each write.
+    file->set_creation_permissions((mode & ACCESSPERMS) | S_IWUSR);
+    const fuse_entry_param entry = add_entry(state, path, {{FileType::kFile, true}, 0});
+    const fuse_file_info opened = add_file(state, entry.ino, flags, std::move(file));
+    if (fuse_reply_create(request, &entry, &opened) == 0) return;
+    remove_file(state, entry.ino, opened.fh);
+    state.inodes.forget_lookups(entry.ino, 1);
+  };
+  start_open(request, path, flags, reply);
+}
+
+void reply_chunks(fuse_req_t request, const Chunks& chunks) {
+  // The reply's header takes one of the IOV_MAX vectors.
+  if (chunks.size() >= IOV_MAX) {
+    const std::string joined = join_chunks(chunks);
+    fuse_reply_buf(request, joined.data(), joined.size());
+    return;
+  }
+  std::vector<iovec> vectors(chunks.size());
+  std::transform(chunks.begin(), chunks.end(), vectors.begin(), make_iovec);
+  fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+}
+
+void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
+  MountState& state = get_state(request);
+  // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
+  if (info->lock_owner == 0 && is_generated_file(state.inodes.get_inode(id).status)) {
+    fuse_reply_err(request, EINVAL);
+    return;
+  }
+  const OpenFilePointer file = state.files.at(info->fh).file;
+  const auto reply = [&state, request, offset, key = info->fh,
+                      is_report = file->has_pending_report()](const Chunks& chunks) {
+    uint64_t& position = state.files.at(key).position;
+    if (is_report && position == static_cast<uint64_t>(offset)) position += count_bytes(chunks);
+    reply_chunks(request, chunks);
+  };
+  file->read(offset, size, make_callback<Chunks>(request, OnInterrupt::kFail, reply));
+}
+
+void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
+                fuse_file_info* info) {
+  MountState& state = get_state(request);
+  state.listed_lookup = {};
+  const FileHandle handle = state.files.at(info->fh);
+  const uint64_t position = offset;
+  const uint64_t start = position == handle.position ? handle.write_end : position;
+  const auto reply = [&state, request, size, position, start, key = info->fh] {
+    state.files.at(key).position = position + size;
+    state.files.at(key).write_end = start + size;
+    fuse_reply_write(request, size);
+  };
+  handle.file->write(start, {data, size}, make_callback<void>(request, OnInterrupt::kContinue, reply));
+}
+
+void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
+  get_state(request).files.at(info->fh).file->flush(
+      make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); }));
+}
+
+// close has returned already, so only `results/` reports a failure here.
+void release_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+  MountState& state = get_state(request);
+  const std::string& path = state.inodes.get_inode(id).path;
+  const bool is_first = state.deferred_lookups.try_emplace(path).second;
+  state.files.at(info->fh).file->finish([weak_state = state.weak_from_this(), path, is_first](const Status&) {
+    if (!is_first || weak_state.expired()) return;
+    const auto lookups = weak_state.lock()->deferred_lookups.extract(path);
+    for (const auto& look_up : lookups.mapped()) look_up();
+  });
+  remove_file(state, id, info->fh);
+  fuse_reply_err(request, 0);
+}
+
+// Supports truncation to size 0, and ignores times.
+void set_attributes(fuse_req_t request, fuse_ino_t id, struct stat* attributes, int fields,
+                    fuse_file_info* info) {
+  MountState& state = get_state(request);
+  const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
+  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0 ||
+      (has_size && attributes->st_size != 0)) {
+    fuse_reply_err(request, EOPNOTSUPP);
+    return;
+  }
+  if (!has_size) return reply_attributes(request, id);
+  const auto truncate = [request, id](const OpenFilePointer& file) {
+    file->truncate(make_callback<void>(request, OnInterrupt::kContinue,
+                                       [request, id] { reply_attributes(request, id); }));
+  };
+  if (info != nullptr) return truncate(state.files.at(info->fh).file);
+  state.file_system.open_file(state.inodes.get_inode(id).path, O_WRONLY,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, truncate));
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = open_file;
+  operations.create = create_file;
+  operations.read = read_file;
+  operations.write = write_file;
+  operations.flush = flush_file;
+  operations.release = release_file;
+  operations.setattr = set_attributes;
+}
+
+}  // namespace tgfs::fuse

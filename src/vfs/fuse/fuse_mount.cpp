@@ -1,0 +1,113 @@
+#include "vfs/fuse/fuse_mount.h"
+
+#include <linux/magic.h>
+#include <sys/statfs.h>
+
+#include <filesystem>
+
+#include "base/common/file_descriptor.h"
+#include "runtime/session/dead_mount.h"
+#include "vfs/fuse/request.h"
+
+namespace tgfs {
+namespace {
+
+// The kernel's limit. A write that the kernel splits starts with a part above kMaxWriteBytes, and is refused.
+constexpr unsigned kMaxTransferBytes = 1U << 20;
+static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
+
+void negotiate_features(void* /*state*/, fuse_conn_info* connection) {
+  connection->max_write = kMaxTransferBytes;
+  connection->want =
+      connection->capable & (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
+                             FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
+}
+
+// libfuse prints the cause of a failed mount instead of returning it.
+std::string diagnose_mount_failure(const std::string& mount_point) {
+  if (!FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC))) {
+    return make_system_error("FUSE is unavailable: /dev/fuse").value().message +
+           " (load the module `fuse` and allow access to the device)";
+  }
+  if (::access(mount_point.c_str(), W_OK) != 0) return "the directory is not writable";
+  return "FUSE is unavailable: fusermount3 is missing or refused the mount (install the package `fuse3`)";
+}
+
+bool is_fuse_mount_point(const std::filesystem::path& directory) {
+  struct statfs file_system {};
+  struct stat status {};
+  struct stat parent_status {};
+  return ::statfs(directory.c_str(), &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC &&
+         ::stat(directory.c_str(), &status) == 0 &&
+         ::stat(directory.parent_path().c_str(), &parent_status) == 0 &&
+         status.st_dev != parent_status.st_dev;
+}
+
+class SessionMount final : public FuseMount {
+ public:
+  SessionMount(EventLoop& loop, FileSystem& file_system)
+      : state_(std::make_shared<fuse::MountState>(loop, file_system)) {}
+
+  ~SessionMount() override {
+    watch_.reset();
+    if (state_->session != nullptr) {
+      fuse_session_unmount(state_->session);
+      fuse_session_destroy(state_->session);
+    }
+    std::free(buffer_.mem);
+  }
+
+  Status mount(EventLoop& loop, const std::string& mount_point) {
+    fuse_lowlevel_ops operations{.init = negotiate_features};
+    fuse::add_lookup_operations(operations);
+    fuse::add_directory_operations(operations);
+    fuse::add_file_operations(operations);
+    fuse_args arguments{};
+    fuse_opt_add_arg(&arguments, "tgfsd");
+    fuse_opt_add_arg(&arguments, "-ofsname=tgfs,subtype=tgfs,noatime");
+    state_->session = fuse_session_new(&arguments, &operations, sizeof operations, state_.get());
+    fuse_opt_free_args(&arguments);
+    if (state_->session == nullptr || fuse_session_mount(state_->session, mount_point.c_str()) != 0) {
+      return make_error(ENODEV, "cannot mount on {}: {}; without --mount, use `tgfs ls|read|write`",
+                        mount_point, diagnose_mount_failure(mount_point));
+    }
+    // No other process may inherit the descriptor: the mount fails at once only when its last copy is closed.
+    const int descriptor = fuse_session_fd(state_->session);
+    if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0)
+      return make_system_error("/dev/fuse");
+    watch_ = loop.watch_descriptor(descriptor, [this](bool, bool) { process_request(); });
+    return {};
+  }
+
+ private:
+  void process_request() {
+    const int size = fuse_session_receive_buf(state_->session, &buffer_);
+    if (size > 0) return fuse_session_process_buf(state_->session, &buffer_);
+    // Any other result means that a user has unmounted the directory. The session continues.
+    if (size != -EAGAIN && size != -EINTR) watch_.reset();
+  }
+
+  std::shared_ptr<fuse::MountState> state_;
+  fuse_buf buffer_{};
+  std::unique_ptr<DescriptorWatch> watch_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
+                                                     const std::string& mount_point) {
+  if (const Status status = remove_dead_mount(mount_point); !status) return forward_error(status);
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
+  if (error) return make_error(error.value(), "cannot mount on {}: {}", mount_point, error.message());
+  // An unmount takes a path, so the owner of the lower mount would detach the upper one.
+  if (is_fuse_mount_point(directory)) {
+    return make_error(EBUSY, "cannot mount on {}: another session or FUSE file system is mounted there",
+                      mount_point);
+  }
+  auto mount = std::make_unique<SessionMount>(loop, file_system);
+  if (const Status status = mount->mount(loop, directory); !status) return forward_error(status);
+  return mount;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,89 @@
+// What the handlers of FUSE requests share.
+#pragma once
+
+#include "vfs/fuse/inode_table.h"
+#include "vfs/fuse/interrupt_monitor.h"
+#include "vfs/fuse/walk_timer.h"
+#include "vfs/namespace/file_system.h"
+
+namespace tgfs::fuse {
+
+struct FileHandle {
+  OpenFilePointer file;
+  // Reading a report advances the kernel's file position too. A write at `position` continues at `write_end`.
+  uint64_t position = 0;
+  uint64_t write_end = 0;
+};
+
+struct DirectoryHandle {
+  std::vector<DirectoryEntry> entries;
+  fuse_ino_t inode = 0;
+  pid_t thread = 0;  // That opened it.
+  bool has_been_read = false;
+};
+
+// `ls -l` looks each file up three times: for its status, its security label and its ACL.
+struct ListedLookup {
+  pid_t thread = 0;
+  std::string path;
+  FileStatus status;
+  TimePoint expiry;
+};
+
+struct MountState : std::enable_shared_from_this<MountState> {
+  MountState(EventLoop& loop, FileSystem& served_file_system)
+      : file_system(served_file_system), interrupts(loop) {}
+
+  FileSystem& file_system;
+  fuse_session* session = nullptr;
+  InodeTable inodes;
+  InterruptMonitor interrupts;
+  WalkTimer walk_timer;
+  ListedLookup listed_lookup;  // The latest by a thread that is listing the file's directory.
+  absl::flat_hash_map<uint64_t, FileHandle> files;
+  absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
+  uint64_t last_handle = 0;
+  // The lookups that await the work of a file's last close, such as the truncation in `: > FILE`, by path.
+  absl::flat_hash_map<std::string, std::vector<std::function<void()>>> deferred_lookups;
+};
+
+inline MountState& get_state(fuse_req_t request) {
+  return *static_cast<MountState*>(fuse_req_userdata(request));
+}
+
+inline void reply_status(fuse_req_t request, const Status& status) {
+  fuse_reply_err(request, status ? 0 : status.error().code);
+}
+
+// A request with effects is never interrupted: its caller would repeat it.
+enum class OnInterrupt : uint8_t { kFail, kContinue };
+
+// Returns a callback that answers `request` with an error, or passes the value to `on_value`, which answers
+// it. The callback does nothing once the request has failed with EINTR or the mount is gone.
+template <typename Value, typename Handler>
+Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value) {
+  MountState& state = get_state(request);
+  auto watch = on_interrupt == OnInterrupt::kFail ? state.interrupts.watch_request(request) : nullptr;
+  return [request, watch = std::move(watch), weak_state = state.weak_from_this(),
+          on_value = std::move(on_value)](Result<Value> result) {
+    if (weak_state.expired() || (watch && std::exchange(watch->request, nullptr) == nullptr)) return;
+    if (!result) return reply_status(request, forward_error(result));
+    if constexpr (std::is_void_v<Value>) {
+      on_value();
+    } else {
+      on_value(std::move(*result));
+    }
+  };
+}
+
+// Counts a lookup of `path`, and returns its entry. The kernel does not cache the attributes.
+fuse_entry_param add_entry(MountState& state, std::string path, const FileStatus& status);
+
+// Answers with the attributes that the inode has now.
+void reply_attributes(fuse_req_t request, fuse_ino_t id);
+
+void add_lookup_operations(fuse_lowlevel_ops& operations);
+void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+
+}  // namespace tgfs::fuse

@@ -1,0 +1,1 @@
+tgfs_add_module(namespace tgfs_overlay tgfs_selectors absl::strings)

@@ -1,0 +1,109 @@
+#include "vfs/namespace/file_system.h"
+
+#include "protocol/overlay/layout.h"
+#include "vfs/namespace/distributed_subtree.h"
+#include "vfs/namespace/groups_subtree.h"
+
+namespace tgfs {
+namespace {
+
+class RootDirectory final : public Subtree {
+ public:
+  void stat_path(const Path& /*path*/, Callback<FileStatus> on_done) override {
+    on_done(FileStatus{kDirectoryAttributes});
+  }
+
+  void list_directory(const Path& /*path*/, Callback<Listing> on_done) override {
+    Listing listing;
+    for (const char* name : {"groups", "jobs", "nodes", "results", "views"}) {
+      listing.entries.push_back({name, kDirectoryAttributes});
+    }
+    on_done(std::move(listing));
+  }
+
+  void open_file(const Path& path, int /*flags*/, Callback<OpenFilePointer> on_done) override {
+    on_done(make_path_error(EISDIR, path));
+  }
+};
+
+Result<Path> parse_group_directory(std::string_view text) {
+  Result<Path> path = parse_path(text);
+  if (path && (path->components.size() != 2 || path->get_selector_count() != 0 ||
+               path->components[0].text != "groups")) {
+    return make_error(EPERM, "only a directory groups/NAME can be created or removed, got '{}'", text);
+  }
+  return path;
+}
+
+}  // namespace
+
+struct FileSystem::Route {
+  Subtree* subtree = nullptr;
+  Path path;
+};
+
+FileSystem::FileSystem(GroupService& service)
+    : context_(std::make_shared<FileContext>(service)),
+      root_(std::make_unique<RootDirectory>()),
+      distributed_(create_distributed_subtree(context_)),
+      groups_(std::make_unique<GroupsSubtree>(context_)) {}
+
+FileSystem::~FileSystem() = default;
+
+Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {
+  Result<Path> path = parse_path(text);
+  if (!path) return forward_error(path);
+  if (path->components.empty()) return Route{root_.get(), std::move(*path)};
+  if (is_distributed_path(*path)) return Route{distributed_.get(), std::move(*path)};
+  if (const PathComponent& first = path->components.front(); !first.is_selector) {
+    if (first.text == "groups") return Route{groups_.get(), std::move(*path)};
+    if (first.text == "results") return Route{&context_->results, std::move(*path)};
+  }
+  return make_error(ENOENT, "a path starts with groups, jobs, nodes, results or views, got '{:.200}'", text);
+}
+
+std::optional<Attributes> FileSystem::predict_attributes(std::string_view path) {
+  const Result<Route> route = route_path(path);
+  return route ? route->subtree->predict_attributes(route->path) : std::nullopt;
+}
+
+void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) {
+  const Result<Route> route = route_path(path);
+  if (!route) return on_done(forward_error(route));
+  route->subtree->stat_path(route->path, std::move(on_done));
+}
+
+void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done) {
+  const Result<Route> route = route_path(path);
+  if (!route) return on_done(forward_error(route));
+  route->subtree->list_directory(route->path, [on_done = std::move(on_done)](Result<Listing> listing) {
+    if (listing) {
+      for (DirectoryEntry& entry : listing->entries) {
+        if (entry.name.starts_with('@')) entry.name.insert(0, 1, '@');
+      }
+    }
+    on_done(std::move(listing));
+  });
+}
+
+void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
+                           Duration lookup_duration) {
+  if ((flags & O_EXCL) != 0) return on_done(make_error(EINVAL, "the flag O_EXCL is not supported"));
+  Result<Route> route = route_path(path);
+  if (!route) return on_done(forward_error(route));
+  // The nodes keep at least half of the timeout.
+  route->path.options.add_lookup_duration(lookup_duration);
+  route->subtree->open_file(route->path, flags, std::move(on_done));
+}
+
+Status FileSystem::make_directory(std::string_view path) {
+  return parse_group_directory(path).and_then(
+      [this](const Path& group) { return groups_->add_group(group); });
+}
+
+Status FileSystem::remove_directory(std::string_view path) {
+  return parse_group_directory(path).and_then(
+      [this](const Path& group) { return groups_->remove_group(group); });
+}
+
+}  // namespace tgfs

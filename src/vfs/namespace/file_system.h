@@ -1,0 +1,47 @@
+// The file operations of the whole namespace. The FUSE mount and the client socket are adapters of this
+// class.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "protocol/front_end/group_service.h"
+#include "vfs/namespace/open_file.h"
+
+namespace tgfs {
+
+class Subtree;
+class GroupsSubtree;
+struct FileContext;
+
+// Single-threaded, with callbacks as in GroupService. Paths are relative to the root. The front end destroys
+// its parts in this order, after its event loop has stopped: FuseMount, ClientServer, FileSystem,
+// GroupService.
+class FileSystem {
+ public:
+  explicit FileSystem(GroupService& service);
+  ~FileSystem();
+
+  // Returns the attributes that `path` has if it exists, where the layout of the namespace implies them. It
+  // asks no node.
+  std::optional<Attributes> predict_attributes(std::string_view path);
+  void stat_path(std::string_view path, Callback<FileStatus> on_done);
+  // The names are path components: a leading `@` is doubled.
+  void list_directory(std::string_view path, Callback<Listing> on_done);
+  // `flags` are those of open(2). The caller has already waited for `lookup_duration`.
+  void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
+                 Duration lookup_duration = {});
+  Status make_directory(std::string_view path);
+  Status remove_directory(std::string_view path);
+
+ private:
+  struct Route;
+  Result<Route> route_path(std::string_view text);
+
+  std::shared_ptr<FileContext> context_;
+  std::unique_ptr<Subtree> root_;
+  std::unique_ptr<Subtree> distributed_;
+  std::unique_ptr<GroupsSubtree> groups_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,32 @@
+#include "vfs/namespace/generated_file.h"
+
+namespace tgfs {
+namespace {
+
+class FunctionFile final : public GeneratedFile {
+ public:
+  explicit FunctionFile(std::function<Result<Chunks>()> generate) : generate_(std::move(generate)) {}
+
+ private:
+  void generate_content(Callback<Chunks> on_done) override { on_done(generate_()); }
+
+  std::function<Result<Chunks>()> generate_;
+};
+
+}  // namespace
+
+void GeneratedFile::read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) {
+  if (offset != 0 && content_) return on_done(content_->get_slice(offset, size));
+  content_.reset();
+  generate_content(
+      [this, self = shared_from_this(), offset, size, on_done = std::move(on_done)](Result<Chunks> chunks) {
+        if (!chunks) return on_done(forward_error(chunks));
+        on_done(content_.emplace(std::move(*chunks)).get_slice(offset, size));
+      });
+}
+
+OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate) {
+  return std::make_shared<FunctionFile>(std::move(generate));
+}
+
+}  // namespace tgfs

@@ -1,0 +1,29 @@
+// A file whose content is produced as a whole.
+#pragma once
+
+#include <optional>
+
+#include "vfs/namespace/chunked_content.h"
+#include "vfs/namespace/open_file.h"
+
+namespace tgfs {
+
+// A read at offset 0 generates the content afresh, and later offsets continue in the same content.
+class GeneratedFile : public OpenFile {
+ public:
+  void read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) override;
+
+ protected:
+  // Makes every read return the end of the file, until one at offset 0.
+  void clear_content() { content_.emplace(Chunks{}); }
+
+ private:
+  virtual void generate_content(Callback<Chunks> on_done) = 0;
+
+  std::optional<ChunkedContent> content_;
+};
+
+// Returns a read-only file whose content `generate` produces at once.
+OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate);
+
+}  // namespace tgfs

@@ -1,0 +1,135 @@
+#include "vfs/namespace/groups_subtree.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <climits>
+
+#include "vfs/namespace/generated_file.h"
+#include "vfs/namespace/member_file.h"
+#include "vfs/namespace/select_file.h"
+
+namespace tgfs {
+namespace {
+
+enum class TargetKind : uint8_t { kRoot, kGroup, kSelectFile, kMembersFile, kMemberPath };
+
+// For every kind but kMemberPath.
+Attributes get_attributes(TargetKind kind) {
+  const bool is_directory = kind == TargetKind::kRoot || kind == TargetKind::kGroup;
+  return {is_directory ? FileType::kDirectory : FileType::kFile, kind != TargetKind::kMembersFile};
+}
+
+Result<Listing> list_group(NamedGroup& group) {
+  Listing listing{{{"members", get_attributes(TargetKind::kMembersFile)},
+                   {"select", get_attributes(TargetKind::kSelectFile)}}};
+  if (!group.is_selected()) return listing;
+  const Result<NameSet> members = group.get_members();
+  if (!members) return forward_error(members);
+  for (const std::string& name : members->expand()) {
+    listing.entries.push_back(
+        {absl::StrReplaceAll(name, {{"%", "%25"}, {"/", "%2F"}}), kDirectoryAttributes});
+  }
+  return listing;
+}
+
+}  // namespace
+
+struct GroupsSubtree::Target {
+  TargetKind kind = TargetKind::kRoot;
+  std::shared_ptr<NamedGroup> group;
+  Path member_path;
+
+  Path get_source_path() const { return group->get_source_path(member_path); }
+};
+
+Result<GroupsSubtree::Target> GroupsSubtree::resolve_path(const Path& path) const {
+  const std::vector<PathComponent>& components = path.components;
+  if (components.size() == 1) return Target{};
+  const auto found = groups_.find(components[1].text);
+  if (found == groups_.end() || components[1].is_selector) return make_path_error(ENOENT, path);
+  const std::shared_ptr<NamedGroup>& group = found->second;
+  if (components.size() == 2) return Target{TargetKind::kGroup, group};
+
+  Path member_path{{components.begin() + 2, components.end()}, path.options};
+  PathComponent& first = member_path.components.front();
+  if (!first.is_selector && components.size() == 3) {
+    if (first.text == "select") return Target{TargetKind::kSelectFile, group};
+    if (first.text == "members") return Target{TargetKind::kMembersFile, group};
+  }
+  if (!group->is_selected()) {
+    return make_error(ENOENT, "group '{0}' has no members: write a selection to groups/{0}/select",
+                      found->first);
+  }
+  if (!first.is_selector) {
+    first.text = absl::StrReplaceAll(first.text, {{"%25", "%"}, {"%2F", "/"}});
+    const Result<NameSet> members = group->get_members();
+    if (!members) return forward_error(members);
+    if (!members->contains(first.text))
+      return make_error(ENOENT, "group '{}' has no member '{}'", found->first, first.text);
+  }
+  return Target{TargetKind::kMemberPath, group, std::move(member_path)};
+}
+
+Status GroupsSubtree::add_group(const Path& path) {
+  const std::string& name = path.components[1].text;
+  if (name.size() > NAME_MAX) return make_path_error(ENAMETOOLONG, path);
+  if (groups_.contains(name)) return make_path_error(EEXIST, path);
+  if (groups_.size() >= kMaxGroupCount)
+    return make_error(ENOSPC, "a session has at most {} named groups", kMaxGroupCount);
+  groups_.emplace(name, std::make_shared<NamedGroup>(context_));
+  return {};
+}
+
+Status GroupsSubtree::remove_group(const Path& path) {
+  if (groups_.erase(path.components[1].text) == 0) return make_path_error(ENOENT, path);
+  return {};
+}
+
+std::optional<Attributes> GroupsSubtree::predict_attributes(const Path& path) {
+  const Result<Target> target = resolve_path(path);
+  if (!target || target->kind != TargetKind::kMemberPath) return std::nullopt;
+  return get_implied_attributes(classify_path(target->get_source_path()));
+}
+
+void GroupsSubtree::stat_path(const Path& path, Callback<FileStatus> on_done) {
+  const Result<Target> target = resolve_path(path);
+  if (!target) return on_done(forward_error(target));
+  if (target->kind != TargetKind::kMemberPath) return on_done(FileStatus{get_attributes(target->kind)});
+  // A member stays in its group after it has exited.
+  if (target->member_path.components.size() == 1) return on_done(FileStatus{kDirectoryAttributes});
+  service_.stat_path(target->get_source_path(), std::move(on_done));
+}
+
+void GroupsSubtree::list_directory(const Path& path, Callback<Listing> on_done) {
+  const Result<Target> target = resolve_path(path);
+  if (!target) return on_done(forward_error(target));
+  if (target->kind == TargetKind::kMemberPath)
+    return service_.list_directory(target->get_source_path(), std::move(on_done));
+  if (target->kind == TargetKind::kGroup) return on_done(list_group(*target->group));
+  if (target->kind != TargetKind::kRoot) return on_done(make_path_error(ENOTDIR, path));
+  Listing listing;
+  for (const auto& [name, group] : groups_)
+    listing.entries.push_back({name, get_attributes(TargetKind::kGroup)});
+  on_done(std::move(listing));
+}
+
+void GroupsSubtree::open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) {
+  const Result<Target> target = resolve_path(path);
+  if (!target) return on_done(forward_error(target));
+  if (target->kind == TargetKind::kSelectFile) return on_done(create_select_file(target->group));
+  if (target->kind == TargetKind::kMembersFile) {
+    if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
+    return on_done(create_generated_file(
+        [group = target->group] { return make_line_content(group->format_members()); }));
+  }
+  if (target->member_path.components.size() < 2) return on_done(make_path_error(EISDIR, path));
+  resolve_file_traits(service_, target->get_source_path(), flags, path.get_selector_count() > 0,
+                      [target, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
+                        if (!traits) return on_done(forward_error(traits));
+                        Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
+                        if (!subgroup) return on_done(forward_error(subgroup));
+                        on_done(create_member_file(std::move(*subgroup), *traits));
+                      });
+}
+
+}  // namespace tgfs

@@ -1,0 +1,22 @@
+// An open file whose members are on the nodes: a group file, or one ordinary file.
+#pragma once
+
+#include "protocol/overlay/layout.h"
+#include "vfs/namespace/scoped_group.h"
+
+namespace tgfs {
+
+struct MemberFileTraits {
+  int flags = 0;          // Those of open(2).
+  bool is_group = false;  // Reads return a rendered result instead of the only member's bytes.
+  PathKind kind = PathKind::kUnknown;
+};
+
+// Returns the traits of the file at the distributed path `path`. Only for a single file of a view does it ask
+// a node, which knows whether the file is real.
+void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
+                         Callback<MemberFileTraits> on_done);
+
+OpenFilePointer create_member_file(ScopedGroup group, const MemberFileTraits& traits);
+
+}  // namespace tgfs

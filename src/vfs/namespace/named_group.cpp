@@ -1,0 +1,63 @@
+#include "vfs/namespace/named_group.h"
+
+#include <absl/strings/str_split.h>
+
+#include "protocol/overlay/layout.h"
+
+namespace tgfs {
+
+void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
+  if (is_selected() || is_selecting_) {
+    return on_done(make_error(EEXIST, "the group's membership is already fixed; create another group"));
+  }
+  const Result<Path> selection = parse_path(line);
+  if (!selection) return on_done(forward_error(selection));
+  if (!is_distributed_path(*selection) || selection->get_selector_count() == 0) {
+    return on_done(make_error(
+        EINVAL, "a selection is a path with a selector in nodes/, jobs/ or views/, got '{:.200}'", line));
+  }
+  is_selecting_ = true;
+  context_.lock()->service.open_group(*selection, OpenMode::kDirectory,
+                                      [this, self = shared_from_this(), line = std::string(line), selection,
+                                       on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
+                                        is_selecting_ = false;
+                                        if (!handle) return on_done(forward_error(handle));
+                                        group_.emplace(context_, *handle);
+                                        line_ = line;
+                                        selection_ = *selection;
+                                        on_done({});
+                                      });
+}
+
+std::string NamedGroup::format_members() const {
+  return group_ ? group_->get_service().format_members(group_->get_handle()) : "";
+}
+
+Result<NameSet> NamedGroup::get_members() {
+  if (!members_) members_ = NameSet::parse(format_members());
+  return *members_;
+}
+
+Path NamedGroup::get_source_path(const Path& member_path) const {
+  Path path{selection_.components, member_path.options};
+  if (const PathComponent& member = member_path.components.front(); !member.is_selector) {
+    // A member's name ends with what each selector matched.
+    std::vector<std::string> matches = absl::StrSplit(member.text, '/');
+    for (size_t index = path.components.size(); index-- > 0 && !matches.empty();) {
+      if (!path.components[index].is_selector) continue;
+      path.components[index] = {.text = std::move(matches.back())};
+      matches.pop_back();
+    }
+  }
+  path.components.insert(path.components.end(), member_path.components.begin() + 1,
+                         member_path.components.end());
+  return path;
+}
+
+Result<ScopedGroup> NamedGroup::open_subgroup(const Path& member_path) const {
+  const Result<GroupHandle> handle = group_->get_service().open_subgroup(group_->get_handle(), member_path);
+  if (!handle) return forward_error(handle);
+  return ScopedGroup(context_, *handle);
+}
+
+}  // namespace tgfs

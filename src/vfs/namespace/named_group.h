@@ -1,0 +1,35 @@
+// One directory of `groups/`: a selection, and the membership that it fixed.
+#pragma once
+
+#include "vfs/namespace/scoped_group.h"
+
+namespace tgfs {
+
+class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
+ public:
+  explicit NamedGroup(std::weak_ptr<FileContext> context) : context_(std::move(context)) {}
+
+  // Fixes the membership, once.
+  void select_members(std::string_view line, Callback<void> on_done);
+  bool is_selected() const { return group_.has_value(); }
+  // Empty until the membership is fixed.
+  const std::string& get_selection_line() const { return line_; }
+  std::string format_members() const;
+
+  // The calls below require a fixed membership. A `member_path` is relative to the group's directory: its
+  // first component is a selector or a member's name.
+  Result<NameSet> get_members();
+  // Returns the distributed path that `member_path` stands for. A selector stands for the whole selection.
+  Path get_source_path(const Path& member_path) const;
+  Result<ScopedGroup> open_subgroup(const Path& member_path) const;
+
+ private:
+  std::weak_ptr<FileContext> context_;
+  bool is_selecting_ = false;
+  std::string line_;
+  Path selection_;
+  std::optional<ScopedGroup> group_;
+  std::optional<Result<NameSet>> members_;  // Parsed at first use.
+};
+
+}  // namespace tgfs

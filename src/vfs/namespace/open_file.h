@@ -1,0 +1,39 @@
+// The state behind one descriptor.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "protocol/front_end/group_service.h"
+
+namespace tgfs {
+
+// Dropping the last reference releases the file's group. A pending operation holds a reference.
+class OpenFile : public std::enable_shared_from_this<OpenFile> {
+ public:
+  virtual ~OpenFile() = default;
+
+  // Returns at most `size` bytes, and none only at the end.
+  virtual void read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) = 0;
+  // Applies all of `data` or fails.
+  virtual void write(uint64_t /*offset*/, std::string_view /*data*/, Callback<void> on_done) {
+    on_done(make_error(EBADF, "the file is not open for writing"));
+  }
+  // Applies to the real files that a later write creates.
+  virtual void set_creation_permissions(uint32_t /*permissions*/) {}
+  // Empties a real file.
+  virtual void truncate(Callback<void> on_done) { on_done({}); }
+  // Called at each close of a descriptor, whose duplicates may still be open.
+  virtual void flush(Callback<void> on_done) { on_done({}); }
+  // Called after the last close. Includes the work of `flush`.
+  virtual void finish(Callback<void> on_done) { flush(std::move(on_done)); }
+
+  // False if the latest read or write gave a partial result or report.
+  virtual bool is_complete() const { return true; }
+  // True if the next read continues the report of a write.
+  virtual bool has_pending_report() const { return false; }
+};
+
+using OpenFilePointer = std::shared_ptr<OpenFile>;
+
+}  // namespace tgfs

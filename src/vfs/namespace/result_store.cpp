@@ -1,0 +1,55 @@
+#include "vfs/namespace/result_store.h"
+
+#include "vfs/namespace/generated_file.h"
+
+namespace tgfs {
+
+std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, Chunks chunks) {
+  auto report = std::make_shared<StoredReport>(StoredReport{operation, ChunkedContent(std::move(chunks))});
+  total_bytes_ += report->content.size();
+  while (!reports_.empty() && (reports_.size() >= kMaxReportCount || total_bytes_ > kMaxTotalBytes)) {
+    total_bytes_ -= reports_.front()->content.size();
+    reports_.pop_front();
+  }
+  reports_.push_back(report);
+  return report;
+}
+
+Result<std::shared_ptr<StoredReport>> ResultStore::find_report(const Path& path) const {
+  if (path.components.size() == 1) return make_path_error(EISDIR, path);
+  if (path.components.size() == 2 && !path.components[1].is_selector && !reports_.empty()) {
+    const std::string& name = path.components[1].text;
+    if (name == "last") return reports_.back();
+    for (const auto& report : reports_) {
+      if (std::to_string(report->operation) == name) return report;
+    }
+  }
+  return make_path_error(ENOENT, path);
+}
+
+void ResultStore::stat_path(const Path& path, Callback<FileStatus> on_done) {
+  if (path.components.size() == 1) return on_done(FileStatus{kDirectoryAttributes});
+  on_done(find_report(path).map([](const auto&) { return FileStatus{kReadOnlyFileAttributes}; }));
+}
+
+void ResultStore::list_directory(const Path& path, Callback<Listing> on_done) {
+  if (path.components.size() > 1) return on_done(make_path_error(find_report(path) ? ENOTDIR : ENOENT, path));
+  Listing listing;
+  for (const auto& report : reports_) {
+    listing.entries.push_back({std::to_string(report->operation), kReadOnlyFileAttributes});
+  }
+  if (!reports_.empty()) listing.entries.push_back({"last", kReadOnlyFileAttributes});
+  on_done(std::move(listing));
+}
+
+void ResultStore::open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) {
+  if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
+  const auto found = find_report(path);
+  if (!found) return on_done(forward_error(found));
+  on_done(create_generated_file([report = *found] {
+    report->has_been_read = true;
+    return report->content.get_slice(0, UINT64_MAX);
+  }));
+}
+
+}  // namespace tgfs

@@ -1,0 +1,36 @@
+// `results/`: the reports of the latest writes.
+#pragma once
+
+#include <deque>
+
+#include "vfs/namespace/chunked_content.h"
+#include "vfs/namespace/subtree.h"
+
+namespace tgfs {
+
+struct StoredReport {
+  uint64_t operation = 0;
+  ChunkedContent content;
+  bool has_been_read = false;
+};
+
+class ResultStore final : public Subtree {
+ public:
+  // The oldest reports are dropped beyond either limit. The latest one always stays.
+  static constexpr size_t kMaxReportCount = 1024;
+  static constexpr uint64_t kMaxTotalBytes = uint64_t{32} << 20;
+
+  std::shared_ptr<StoredReport> add_report(uint64_t operation, Chunks chunks);
+
+  void stat_path(const Path& path, Callback<FileStatus> on_done) override;
+  void list_directory(const Path& path, Callback<Listing> on_done) override;
+  void open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) override;
+
+ private:
+  Result<std::shared_ptr<StoredReport>> find_report(const Path& path) const;
+
+  std::deque<std::shared_ptr<StoredReport>> reports_;  // In order of completion.
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,39 @@
+// Ownership of an open group.
+#pragma once
+
+#include <memory>
+
+#include "vfs/namespace/result_store.h"
+
+namespace tgfs {
+
+// What open files share. FileSystem is its only owner.
+struct FileContext {
+  explicit FileContext(GroupService& group_service) : service(group_service) {}
+
+  GroupService& service;
+  ResultStore results;
+};
+
+// Closes its group when destroyed, unless the FileSystem is gone: the service's own destructor drops the
+// callbacks of pending operations, and with them their files.
+class ScopedGroup {
+ public:
+  ScopedGroup(std::weak_ptr<FileContext> context, GroupHandle handle)
+      : context_(std::move(context)), handle_(handle) {}
+  ScopedGroup(ScopedGroup&&) noexcept = default;
+  ScopedGroup& operator=(ScopedGroup&&) = delete;
+  ~ScopedGroup() {
+    if (const auto context = context_.lock()) context->service.close_group(handle_);
+  }
+
+  GroupHandle get_handle() const { return handle_; }
+  GroupService& get_service() const { return context_.lock()->service; }
+  ResultStore& get_results() const { return context_.lock()->results; }
+
+ private:
+  std::weak_ptr<FileContext> context_;
+  GroupHandle handle_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,1 @@
+tgfs_add_module(socket tgfs_namespace tgfs_client_protocol)

@@ -1,0 +1,147 @@
+#include "vfs/socket/client_connection.h"
+
+#include "runtime/client_protocol/frame.h"
+#include "vfs/namespace/chunked_content.h"
+
+namespace tgfs {
+
+namespace protocol = client_protocol;
+
+ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket,
+                                   std::function<void()> on_closed)
+    : context_(context),
+      stream_(
+          context.loop, std::move(socket), [this](std::string_view body) { dispatch_request(body); },
+          std::move(on_closed)) {}
+
+ClientConnection::~ClientConnection() {
+  // Another client may have removed a group already.
+  for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);
+}
+
+template <typename Reply>
+void ClientConnection::send_reply(Reply reply, const Chunks& payload) {
+  stream_.send_reply(
+      protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), count_bytes(payload)), payload);
+}
+
+void ClientConnection::send_status(const Status& status) {
+  if (status) return send_reply(protocol::EmptyReply{});
+  stream_.send_reply(protocol::encode_frame(protocol::ReplyBody<protocol::EmptyReply>(status.error())));
+}
+
+template <typename Value, typename Handler>
+Callback<Value> ClientConnection::make_callback(Handler on_value) {
+  return [this, self = weak_from_this(), on_value = std::move(on_value)](Result<Value> result) {
+    if (self.expired()) return;
+    if (!result) return send_status(forward_error(result));
+    on_value(std::move(*result));
+  };
+}
+
+void ClientConnection::dispatch_request(std::string_view body) {
+  const Result<protocol::Request> decoded = decode_value<protocol::Request>(body);
+  if (!decoded) return send_status(forward_error(decoded));
+  const auto dispatch = [this](const auto& request) {
+    if constexpr (requires { request.file; }) {
+      const auto found = files_.find(request.file);
+      if (found == files_.end()) return send_status(make_error(EBADF, "file {} is not open", request.file));
+      this->handle_request(request, OpenFilePointer(found->second));
+    } else {
+      this->handle_request(request);
+    }
+  };
+  std::visit(dispatch, *decoded);
+}
+
+void ClientConnection::handle_request(const protocol::StatRequest& request) {
+  context_.file_system.stat_path(request.path, make_callback<FileStatus>([this](const FileStatus& status) {
+                                   send_reply(protocol::StatRequest::Reply{status.attributes, status.size});
+                                 }));
+}
+
+void ClientConnection::handle_request(const protocol::ListRequest& request) {
+  context_.file_system.list_directory(request.path, make_callback<Listing>([this](Listing listing) {
+                                        send_reply(protocol::ListRequest::Reply{
+                                            std::move(listing.entries), std::move(listing.missing_nodes)});
+                                      }));
+}
+
+void ClientConnection::handle_request(const protocol::OpenRequest& request) {
+  if (files_.size() >= kMaxOpenFileCount) {
+    return send_status(make_error(EMFILE, "a connection has at most {} open files", kMaxOpenFileCount));
+  }
+  const auto add_file = [this](OpenFilePointer file) {
+    files_.emplace(++last_file_id_, std::move(file));
+    send_reply(last_file_id_);
+  };
+  context_.file_system.open_file(request.path, request.flags, make_callback<OpenFilePointer>(add_file));
+}
+
+void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {
+  file->read(request.offset, request.size, make_callback<Chunks>([this, file](const Chunks& chunks) {
+               send_reply(protocol::ReadRequest::Reply{file->is_complete()}, chunks);
+             }));
+}
+
+void ClientConnection::handle_request(const protocol::WriteFileRequest& request,
+                                      const OpenFilePointer& file) {
+  file->write(request.offset, request.data, [this, self = weak_from_this(), file](const Status& status) {
+    if (self.expired()) return;
+    send_reply(protocol::WriteFileRequest::Reply{status ? std::nullopt : std::optional(status.error()),
+                                                 file->is_complete()});
+  });
+}
+
+void ClientConnection::handle_request(const protocol::CloseRequest& request, const OpenFilePointer& file) {
+  files_.erase(request.file);
+  if (!request.should_finish) return send_status({});
+  file->finish([this, self = weak_from_this()](const Status& status) {
+    if (!self.expired()) send_status(status);
+  });
+}
+
+void ClientConnection::handle_request(const protocol::MakeDirectoryRequest& request) {
+  send_status(context_.file_system.make_directory(request.path));
+}
+
+void ClientConnection::handle_request(const protocol::RemoveDirectoryRequest& request) {
+  temporary_groups_.erase(std::string(request.path));
+  send_status(context_.file_system.remove_directory(request.path));
+}
+
+void ClientConnection::handle_request(const protocol::TemporaryGroupRequest& /*request*/) {
+  std::string path;
+  Status status;
+  do {
+    path = fmt::format("groups/temporary-{}", ++context_.temporary_group_count);
+    status = context_.file_system.make_directory(path);
+  } while (!status && status.error().code == EEXIST);
+  if (!status) return send_status(status);
+  temporary_groups_.insert(path);
+  send_reply(path);
+}
+
+void ClientConnection::handle_request(const protocol::TopologyRequest& /*request*/) {
+  send_reply(context_.session.get_topology());
+}
+
+void ClientConnection::handle_request(const protocol::CountersRequest& /*request*/) {
+  send_reply(context_.session.get_counters());
+}
+
+void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& request) {
+  const Result<NameSet> names = NameSet::parse(request.names);
+  send_status(names ? context_.session.remove_daemons(*names) : forward_error(names));
+}
+
+void ClientConnection::handle_request(const protocol::ShutDownRequest& request) {
+  const auto reply = make_callback<std::string>([this](std::string nodes) { send_reply(std::move(nodes)); });
+  context_.session.shut_down(request.should_resume, [reply, on_shut_down = context_.on_shut_down](
+                                                        const Result<std::string>& unconfirmed_nodes) {
+    reply(unconfirmed_nodes);
+    if (unconfirmed_nodes) on_shut_down();
+  });
+}
+
+}  // namespace tgfs

@@ -1,0 +1,59 @@
+// Serves the requests of one client. Destroying it releases the client's files and temporary groups.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/client_protocol/messages.h"
+#include "vfs/namespace/file_system.h"
+#include "vfs/socket/frame_stream.h"
+
+namespace tgfs {
+
+struct ServerContext {
+  EventLoop& loop;
+  FileSystem& file_system;
+  SessionService& session;
+  std::function<void()> on_shut_down;
+  uint64_t temporary_group_count = 0;
+};
+
+class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
+ public:
+  static constexpr size_t kMaxOpenFileCount = 4096;
+
+  ClientConnection(ServerContext& context, FileDescriptor socket, std::function<void()> on_closed);
+  ~ClientConnection();
+
+ private:
+  void dispatch_request(std::string_view body);
+  void handle_request(const client_protocol::StatRequest& request);
+  void handle_request(const client_protocol::ListRequest& request);
+  void handle_request(const client_protocol::OpenRequest& request);
+  void handle_request(const client_protocol::ReadRequest& request, const OpenFilePointer& file);
+  void handle_request(const client_protocol::WriteFileRequest& request, const OpenFilePointer& file);
+  void handle_request(const client_protocol::CloseRequest& request, const OpenFilePointer& file);
+  void handle_request(const client_protocol::MakeDirectoryRequest& request);
+  void handle_request(const client_protocol::RemoveDirectoryRequest& request);
+  void handle_request(const client_protocol::TemporaryGroupRequest& request);
+  void handle_request(const client_protocol::TopologyRequest& request);
+  void handle_request(const client_protocol::CountersRequest& request);
+  void handle_request(const client_protocol::RemoveDaemonsRequest& request);
+  void handle_request(const client_protocol::ShutDownRequest& request);
+
+  template <typename Reply>
+  void send_reply(Reply reply, const Chunks& payload = {});
+  void send_status(const Status& status);
+  // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has
+  // ended.
+  template <typename Value, typename Handler>
+  Callback<Value> make_callback(Handler on_value);
+
+  ServerContext& context_;
+  FrameStream stream_;
+  std::map<client_protocol::FileId, OpenFilePointer> files_;
+  client_protocol::FileId last_file_id_ = 0;
+  std::set<std::string> temporary_groups_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,58 @@
+#include "vfs/socket/client_server.h"
+
+#include "runtime/client_protocol/unix_socket.h"
+#include "vfs/socket/client_connection.h"
+
+namespace tgfs {
+namespace {
+
+// While the process has no free descriptor, the listener stays readable; it is polled at this interval.
+constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
+
+class SocketServer final : public ClientServer {
+ public:
+  SocketServer(ServerContext context, std::string socket_path, FileDescriptor listener)
+      : context_(std::move(context)),
+        socket_path_(std::move(socket_path)),
+        listener_(std::move(listener)),
+        watch_(context_.loop.watch_descriptor(listener_.get(), [this](bool, bool) { accept_connection(); })),
+        retry_timer_(context_.loop.create_timer([this] { watch_->set_interest(true, false); })) {}
+
+  ~SocketServer() override { ::unlink(socket_path_.c_str()); }
+
+ private:
+  void accept_connection() {
+    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (errno == EAGAIN) return;
+      watch_->set_interest(false, false);
+      return retry_timer_->set_expiry(Clock::now() + kAcceptRetryInterval);
+    }
+    const int descriptor = socket.get();
+    const Result<ucred> peer = client_protocol::get_peer_credentials(descriptor);
+    if (!peer || (peer->uid != ::geteuid() && peer->uid != 0)) return;
+    connections_[descriptor] = std::make_shared<ClientConnection>(
+        context_, std::move(socket), [this, descriptor] { connections_.erase(descriptor); });
+  }
+
+  ServerContext context_;
+  std::string socket_path_;
+  FileDescriptor listener_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  std::unique_ptr<Timer> retry_timer_;
+  std::map<int, std::shared_ptr<ClientConnection>> connections_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ClientServer>> create_client_server(EventLoop& loop, FileSystem& file_system,
+                                                           SessionService& session,
+                                                           const std::string& socket_path,
+                                                           std::function<void()> on_shut_down) {
+  Result<FileDescriptor> listener = client_protocol::listen_on_socket(socket_path);
+  if (!listener) return forward_error(listener);
+  return std::make_unique<SocketServer>(ServerContext{loop, file_system, session, std::move(on_shut_down)},
+                                        socket_path, std::move(*listener));
+}
+
+}  // namespace tgfs

@@ -1,1 +1,0 @@
-tgfs_add_unit_test(files tgfs_files tgfs_simulated)

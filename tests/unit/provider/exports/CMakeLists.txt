@@ -1,0 +1,1 @@
+tgfs_add_unit_test(exports tgfs_exports tgfs_simulated)

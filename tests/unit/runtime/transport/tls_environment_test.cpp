@@ -1,0 +1,214 @@
+#include "runtime/transport/tls_environment.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <map>
+
+#include "loop_test_support.h"
+#include "runtime/transport/tcp_socket.h"
+
+namespace tgfs {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr SessionKey kKey = {1, 2, 3};
+constexpr std::string_view kPartialTlsRecord = "\x16\x03\x01";
+
+SocketAddress get_loopback() { return SocketAddress::parse("127.0.0.1").value(); }
+
+// Records the events of one environment.
+struct Peer final : StateMachine {
+  explicit Peer(EventLoop& loop, TransportConfig config = {}, const SessionKey& key = kKey,
+                std::string_view protocol_name = kProtocolName)
+      : tls_context(TlsContext::create(key, protocol_name).value()) {
+    config.listen_address = get_loopback();
+    environment = create_tls_environment(loop, *tls_context, config).value();
+    environment->start(*this, [this](Status status) { exit_status = std::move(status); });
+  }
+
+  LinkId send_to(const SocketAddress& address, std::string_view message) {
+    const LinkId link = environment->open_link(address.to_string());
+    environment->send_message(link, message);
+    return link;
+  }
+  SocketAddress get_address() const { return environment->get_listen_address(); }
+
+  void handle_message(LinkId link, std::string_view message) override {
+    if (should_close_on_message) environment->close_link(link);
+    last_link = link;
+    messages.emplace_back(message);
+  }
+  void handle_link_closed(LinkId link, const Error& error) override {
+    EXPECT_TRUE(error_codes.emplace(link, error.code).second);
+  }
+  void advance_time() override { message_counts_at_wakeup.push_back(messages.size()); }
+
+  std::unique_ptr<TlsContext> tls_context;
+  std::unique_ptr<TlsEnvironment> environment;
+  bool should_close_on_message = false;
+  LinkId last_link = kNoLink;
+  std::vector<std::string> messages;
+  std::map<LinkId, int> error_codes;
+  std::vector<size_t> message_counts_at_wakeup;
+  std::optional<Status> exit_status;
+};
+
+// A connection without TLS that has sent `data`.
+FileDescriptor connect_plain(const Peer& server, std::string_view data) {
+  FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+  const SocketAddress address = server.get_address();
+  EXPECT_EQ(connect(connection.get(), address.get_native(), address.get_native_size()), 0);
+  EXPECT_EQ(send(connection.get(), data.data(), data.size(), 0), data.size());
+  return connection;
+}
+
+bool is_closed_by_peer(const FileDescriptor& connection) {
+  std::array<char, 256> buffer{};
+  const ssize_t size = recv(connection.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  return size == 0 || (size < 0 && errno != EAGAIN);
+}
+
+class TlsEnvironmentTest : public testing::Test {
+ protected:
+  bool wait_for_messages(const Peer& peer, size_t count) {
+    return run_until(*loop_, [&] { return peer.messages.size() >= count; });
+  }
+  int wait_for_error_code(Peer& peer, LinkId link) {
+    return run_until(*loop_, [&] { return peer.error_codes.contains(link); }) ? peer.error_codes[link] : 0;
+  }
+  LinkId establish_link(Peer& client) {
+    const LinkId link = client.send_to(server_.get_address(), "hello");
+    EXPECT_TRUE(wait_for_messages(server_, 1));
+    server_.messages.clear();
+    return link;
+  }
+
+  std::unique_ptr<EventLoop> loop_ = create_event_loop();
+  Peer server_{*loop_};
+  Peer client_{*loop_};
+};
+
+TEST_F(TlsEnvironmentTest, DeliversMessagesOfAllSizesInOrderBothWays) {
+  std::vector<std::string> expected;
+  for (const size_t size : {0, 1, 16379, 16380, 16381, 20 << 20, 5, 100000, 0}) {
+    std::string& message = expected.emplace_back(size, '\0');
+    for (size_t index = 0; index < size; ++index) message[index] = static_cast<char>(index % 251);
+  }
+  for (int index = 0; index < 1000; ++index) expected.push_back(std::to_string(index));
+  const LinkId link = client_.environment->open_link(server_.get_address().to_string());
+  for (const std::string& message : expected) client_.environment->send_message(link, message);
+  ASSERT_TRUE(wait_for_messages(server_, expected.size()));
+  for (const std::string& message : server_.messages)
+    server_.environment->send_message(server_.last_link, message);
+  ASSERT_TRUE(wait_for_messages(client_, expected.size()));
+  EXPECT_TRUE(client_.messages == expected);
+}
+
+TEST_F(TlsEnvironmentTest, RejectsAnotherKeyOrVersionWithoutTellingTheStateMachine) {
+  Peer other_key(*loop_, {}, SessionKey{9});
+  Peer other_version(*loop_, {}, kKey, "tgfs/other");
+  EXPECT_EQ(wait_for_error_code(other_key, other_key.send_to(server_.get_address(), "a")), EKEYREJECTED);
+  EXPECT_EQ(wait_for_error_code(other_version, other_version.send_to(server_.get_address(), "a")),
+            EPROTONOSUPPORT);
+  EXPECT_TRUE(server_.messages.empty());
+  EXPECT_TRUE(server_.error_codes.empty());
+}
+
+TEST_F(TlsEnvironmentTest, ReportsFailedConnectionsAfterOpenLinkReturns) {
+  server_.environment->request_exit({});
+  const LinkId refused_link = client_.send_to(server_.get_address(), "a");
+  const LinkId malformed_link = client_.environment->open_link("no address");
+  client_.environment->close_link(client_.environment->open_link("no address"));
+  EXPECT_TRUE(client_.error_codes.empty());
+  EXPECT_EQ(wait_for_error_code(client_, refused_link), ECONNREFUSED);
+  EXPECT_EQ(wait_for_error_code(client_, malformed_link), EINVAL);
+  EXPECT_EQ(client_.error_codes.size(), 2);
+}
+
+TEST_F(TlsEnvironmentTest, HandshakeTimesOutOnBothSides) {
+  Peer peer(*loop_, {.handshake = {.timeout = 20ms}});
+  const FileDescriptor silent_listener = create_listening_socket(get_loopback()).value();
+  EXPECT_EQ(wait_for_error_code(peer, peer.send_to(get_local_address(silent_listener.get()), "a")),
+            ETIMEDOUT);
+  const FileDescriptor connection = connect_plain(peer, kPartialTlsRecord);
+  EXPECT_TRUE(run_until(*loop_, [&] { return is_closed_by_peer(connection); }));
+}
+
+TEST_F(TlsEnvironmentTest, ClosedLinkDeliversNoFurtherEvent) {
+  server_.should_close_on_message = true;
+  const LinkId link = client_.send_to(server_.get_address(), "first");
+  client_.environment->send_message(link, "second");
+  EXPECT_NE(wait_for_error_code(client_, link), 0);
+  EXPECT_THAT(server_.messages, ElementsAre("first"));
+  EXPECT_TRUE(server_.error_codes.empty());
+}
+
+TEST_F(TlsEnvironmentTest, OversizedMessageOrFullQueueClosesTheLink) {
+  Peer client(*loop_, {.max_queued_bytes = 1 << 20});
+  const LinkId link = establish_link(client);
+  for (int index = 0; index < 64; ++index) client.environment->send_message(link, std::string(1 << 20, 'x'));
+  EXPECT_EQ(wait_for_error_code(client, link), ENOBUFS);
+  const std::string oversized_message(kMaxMessageBytes + 1, 'x');
+  EXPECT_EQ(wait_for_error_code(client, client.send_to(server_.get_address(), oversized_message)), EMSGSIZE);
+}
+
+TEST_F(TlsEnvironmentTest, ExitDeliversQueuedMessages) {
+  Peer client(*loop_, {.exit_timeout = 1min});
+  client.send_to(server_.get_address(), std::string(10 << 20, 'x'));
+  client.environment->request_exit(make_error(EIO, "cause"));
+  ASSERT_TRUE(run_until(*loop_, [&] { return client.exit_status.has_value(); }));
+  EXPECT_EQ(client.exit_status->error().message, "cause");
+  EXPECT_EQ(server_.messages.size(), 1);
+}
+
+TEST_F(TlsEnvironmentTest, ReadyInputPrecedesTheWakeup) {
+  constexpr size_t kLinkCount = 200;
+  std::vector<LinkId> links;
+  while (links.size() < kLinkCount) links.push_back(establish_link(client_));
+  for (const LinkId link : links) client_.environment->send_message(link, "reply");
+  server_.environment->set_wakeup(server_.environment->get_time());
+  ASSERT_TRUE(run_until(*loop_, [&] { return server_.message_counts_at_wakeup.size() == 2; }));
+  EXPECT_THAT(server_.message_counts_at_wakeup, ElementsAre(0, kLinkCount));
+}
+
+TEST_F(TlsEnvironmentTest, KeylessConnectionsAreBoundedAndDoNotDisplaceOthers) {
+  constexpr int kLimit = 16;
+  constexpr int kConnectionCount = 100;
+  Peer server(*loop_, {.handshake = {.max_anonymous_count = kLimit}});
+  client_.send_to(server.get_address(), "before");
+  std::vector<FileDescriptor> connections;
+  while (connections.size() < kConnectionCount)
+    connections.push_back(connect_plain(server, kPartialTlsRecord));
+  client_.send_to(server.get_address(), "after");
+  EXPECT_TRUE(wait_for_messages(server, 2));
+  EXPECT_TRUE(run_until(*loop_, [&] {
+    return std::count_if(connections.begin(), connections.end(), is_closed_by_peer) >=
+           kConnectionCount - kLimit;
+  }));
+}
+
+TEST_F(TlsEnvironmentTest, AcceptThreadsPassEveryLinkToTheEventLoop) {
+  constexpr size_t kLinkCount = 100;
+  Peer server(*loop_, {.handshake = {.accept_thread_count = 3}});
+  for (size_t index = 0; index < kLinkCount; ++index) client_.send_to(server.get_address(), "join");
+  EXPECT_TRUE(wait_for_messages(server, kLinkCount));
+  EXPECT_TRUE(client_.error_codes.empty());
+}
+
+TEST_F(TlsEnvironmentTest, AcceptsAgainAfterDescriptorExhaustion) {
+  client_.send_to(server_.get_address(), "a");
+  rlimit original_limit{};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit exhausted_limit = {0, original_limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &exhausted_limit);
+  run_for(*loop_, 30ms);
+  setrlimit(RLIMIT_NOFILE, &original_limit);
+  EXPECT_TRUE(server_.messages.empty());
+  EXPECT_TRUE(wait_for_messages(server_, 1));
+}
+
+}  // namespace
+}  // namespace tgfs

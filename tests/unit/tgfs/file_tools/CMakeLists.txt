@@ -1,0 +1,1 @@
+tgfs_add_unit_test(file_tools tgfs_file_tools)

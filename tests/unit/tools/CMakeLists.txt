@@ -1,1 +1,0 @@
-tgfs_add_unit_test(tools tgfs_tools)

@@ -1,0 +1,150 @@
+// The cases that are hard to produce on a running cluster. tests/e2e covers the rest.
+#include "vfs/namespace/file_system.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "vfs/namespace/groups_subtree.h"
+#include "vfs/namespace/select_file.h"
+
+namespace tgfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kExportedGroup = "nodes/@all/files/data/file";
+
+class FakeGroupService final : public GroupService {
+ public:
+  void stat_path(const Path&, Callback<FileStatus> on_done) override { on_done(FileStatus{}); }
+  void list_directory(const Path&, Callback<Listing> on_done) override { on_done(Listing{}); }
+  void open_group(const Path&, OpenMode, Callback<GroupHandle> on_done) override {
+    run_or_defer([this, on_done] { on_done(add_handle()); });
+  }
+  Result<GroupHandle> open_subgroup(GroupHandle, const Path&) override { return add_handle(); }
+  void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
+  std::string format_members(GroupHandle) override { return "0-3"; }
+  void read_group(GroupHandle, Callback<Report> on_done) override {
+    run_or_defer([on_done] { on_done(Report{}); });
+  }
+  void read_file(GroupHandle, const ByteRange&, Callback<Bytes> on_done) override { on_done(Bytes{}); }
+  void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
+    writes.push_back(std::move(request));
+    on_done(Report{writes.size(), !member_error, member_error, {report}});
+  }
+
+  std::set<GroupHandle> open_handles;
+  std::vector<WriteRequest> writes;
+  std::optional<Error> member_error;
+  Bytes report = make_bytes("report");
+  bool should_defer = false;
+  std::function<void()> deferred_completion;
+
+ private:
+  GroupHandle add_handle() { return *open_handles.insert(++last_handle_).first; }
+  void run_or_defer(std::function<void()> completion) {
+    if (!should_defer) return completion();
+    deferred_completion = std::move(completion);
+  }
+
+  GroupHandle last_handle_ = 0;
+};
+
+class FileSystemTest : public testing::Test {
+ protected:
+  // Returns null on failure.
+  OpenFilePointer open_file(std::string_view path, int flags = O_RDONLY) {
+    OpenFilePointer file;
+    file_system_->open_file(path, flags, [&](const auto& opened) { file = opened.value_or(nullptr); });
+    return file;
+  }
+
+  // Returns the errno, or 0.
+  static int write_file(const OpenFilePointer& file, std::string_view data, uint64_t offset = 0) {
+    int code = -1;
+    file->write(offset, data, [&](const Status& status) { code = status ? 0 : status.error().code; });
+    return code;
+  }
+
+  FakeGroupService service_;
+  std::optional<FileSystem> file_system_{std::in_place, service_};
+};
+
+TEST(ChunkedContentTest, SlicesEqualSubstrings) {
+  const Chunks chunks{make_bytes(""), make_bytes("abc"), make_bytes(""), make_bytes("d"), make_bytes("efgh")};
+  const std::string text = join_chunks(chunks);
+  for (size_t offset = 0; offset < 10; ++offset) {
+    for (size_t size = 0; size < 10; ++size) {
+      EXPECT_EQ(join_chunks(ChunkedContent(chunks).get_slice(offset, size)),
+                text.substr(std::min(offset, text.size()), size));
+    }
+  }
+}
+
+TEST_F(FileSystemTest, TruncationJoinsTheFirstWrite) {
+  const OpenFilePointer file = open_file(kExportedGroup, O_WRONLY | O_TRUNC);
+  write_file(file, "ab");
+  write_file(file, "c", 2);
+  file->finish([](const Status&) {});
+  EXPECT_THAT(service_.writes, ElementsAre(FieldsAre("ab", WriteMode::kReplace, 0, kDefaultPermissions),
+                                           FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions)));
+}
+
+TEST_F(FileSystemTest, TruncationPrecedesAWriteAtALaterOffset) {
+  write_file(open_file(kExportedGroup, O_WRONLY | O_TRUNC), "c", 2);
+  EXPECT_THAT(service_.writes, ElementsAre(FieldsAre("", WriteMode::kReplace, 0, kDefaultPermissions),
+                                           FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions)));
+}
+
+TEST_F(FileSystemTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {
+  service_.member_error = Error{ETIMEDOUT, "no reply"};
+  const OpenFilePointer file = open_file("jobs/sim/0/ctl", O_WRONLY);
+  EXPECT_EQ(write_file(file, "signal USR1"), ETIMEDOUT);
+  EXPECT_EQ(write_file(file, "signal USR1"), ETIMEDOUT);
+  EXPECT_EQ(service_.writes.size(), 1);
+}
+
+TEST_F(FileSystemTest, ResultsAreBoundedByCountAndBytes) {
+  const OpenFilePointer file = open_file("jobs/sim/@all/ctl", O_WRONLY);
+  for (size_t index = 0; index <= ResultStore::kMaxReportCount; ++index) write_file(file, "stop");
+  EXPECT_FALSE(open_file("results/1"));
+  EXPECT_TRUE(open_file("results/2"));
+  service_.report = make_bytes(std::string(ResultStore::kMaxTotalBytes + 1, 'x'));
+  write_file(file, "stop");
+  EXPECT_FALSE(open_file(fmt::format("results/{}", service_.writes.size() - 1)));
+  EXPECT_TRUE(open_file("results/last"));
+}
+
+TEST_F(FileSystemTest, RemovalDuringSelectionReleasesTheGroup) {
+  ASSERT_TRUE(file_system_->make_directory("groups/a"));
+  service_.should_defer = true;
+  open_file("groups/a/select", O_WRONLY)->write(0, "jobs/sim/@all\n", [](const Status&) {});
+  EXPECT_EQ(write_file(open_file("groups/a/select", O_WRONLY), "jobs/sim/@1\n"), EEXIST);
+  ASSERT_TRUE(file_system_->remove_directory("groups/a"));
+  std::exchange(service_.deferred_completion, {})();
+  EXPECT_THAT(service_.open_handles, IsEmpty());
+}
+
+TEST_F(FileSystemTest, PendingReadDoesNotCallTheServiceAfterDestruction) {
+  OpenFilePointer file = open_file("jobs/sim/@all/stack");
+  service_.should_defer = true;
+  std::exchange(file, nullptr)->read(0, 1, [](const auto&) {});
+  file_system_.reset();
+  service_.deferred_completion = {};
+  EXPECT_EQ(service_.open_handles.size(), 1);
+}
+
+TEST_F(FileSystemTest, RefusesGroupsAndSelectionsBeyondTheLimits) {
+  for (size_t index = 0; index < GroupsSubtree::kMaxGroupCount; ++index) {
+    ASSERT_TRUE(file_system_->make_directory(fmt::format("groups/{}", index)));
+  }
+  EXPECT_EQ(file_system_->make_directory("groups/extra").error().code, ENOSPC);
+  EXPECT_EQ(write_file(open_file("groups/0/select", O_WRONLY), std::string(kMaxSelectionBytes + 1, '1')),
+            EFBIG);
+}
+
+}  // namespace
+}  // namespace tgfs
