@@ -8,72 +8,65 @@ namespace {
 
 using unwind::FrameStyle;
 
-enum class FileKind : uint8_t {
-  kCommandLine,
-  kControl,
-  kRegisters,
-  kStack,
-  kStackSource,
-  kStatus,
-  kThreadStacks,
-  kThreadStacksSource
-};
-// Indexed by FileKind.
-constexpr auto kFileNames =
-    std::to_array<std::string_view>({"cmdline", "ctl", "registers", "stack", "stack_source", "status",
-                                     "thread_stacks", "thread_stacks_source"});
+// One file of each process. Its functions run on a worker thread.
+struct FileType {
+  std::string_view name;
+  Result<std::string> (*generate_content)(ProviderState&, const Process&) = nullptr;
+  Status (*apply_write)(ProviderState&, const ProcessPointer&, std::string_view data) = nullptr;
 
-Attributes get_file_attributes(FileKind kind) {
-  return kind == FileKind::kControl ? kWritableFileAttributes : kReadOnlyFileAttributes;
+  Attributes get_attributes() const {
+    return apply_write != nullptr ? kWritableFileAttributes : kReadOnlyFileAttributes;
+  }
+};
+
+template <ThreadSelection kSelection, FrameStyle kStyle>
+Result<std::string> generate_stacks(ProviderState& state, const Process& process) {
+  return read_stacks(process, state.modules, kSelection, kStyle);
 }
+
+// In the order of the listing.
+constexpr auto kFileTypes = std::to_array<FileType>({
+    {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
+    {"ctl", [](ProviderState&, const Process&) { return Result<std::string>(); },
+     [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
+       return state.controller.apply_command(process, data);
+     }},
+    {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
+    {"stack", generate_stacks<ThreadSelection::kMain, FrameStyle::kFunction>},
+    {"stack_source", generate_stacks<ThreadSelection::kMain, FrameStyle::kSource>},
+    {"status",
+     [](ProviderState& state, const Process& process) {
+       return read_status(process, state.node_name, state.scanner, state.cpu_usage);
+     }},
+    {"thread_stacks", generate_stacks<ThreadSelection::kAll, FrameStyle::kFunction>},
+    {"thread_stacks_source", generate_stacks<ThreadSelection::kAll, FrameStyle::kSource>},
+});
 
 class ProcessFile : public Entry {
  public:
-  ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, FileKind kind)
-      : state_(std::move(state)), process_(std::move(process)), kind_(kind) {}
+  ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, const FileType& type)
+      : state_(std::move(state)), process_(std::move(process)), type_(type) {}
 
-  Attributes get_attributes() const override { return get_file_attributes(kind_); }
+  Attributes get_attributes() const override { return type_.get_attributes(); }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    auto content = generate_content();
+    auto content = type_.generate_content(*state_, *process_);
     if (!content) return forward_error(content);
     return select_range(make_bytes(std::move(*content)), range);
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
-    if (kind_ != FileKind::kControl) return Entry::write(request, blocking);
+    if (type_.apply_write == nullptr) return Entry::write(request, blocking);
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return state_->controller.apply_command(process_, request.data);
+    return type_.apply_write(*state_, process_, request.data);
   }
 
  private:
-  Result<std::string> generate_content() {
-    switch (kind_) {
-      case FileKind::kCommandLine:
-        return read_command_line(*process_);
-      case FileKind::kRegisters:
-        return read_registers(*process_);
-      case FileKind::kStack:
-        return read_stack(*process_, state_->modules, FrameStyle::kFunction);
-      case FileKind::kStackSource:
-        return read_stack(*process_, state_->modules, FrameStyle::kSource);
-      case FileKind::kStatus:
-        return read_status(*process_, state_->node_name, state_->scanner, state_->cpu_usage);
-      case FileKind::kThreadStacks:
-        return read_thread_stacks(*process_, state_->modules, FrameStyle::kFunction);
-      case FileKind::kThreadStacksSource:
-        return read_thread_stacks(*process_, state_->modules, FrameStyle::kSource);
-      case FileKind::kControl:
-        break;
-    }
-    return std::string();
-  }
-
   std::shared_ptr<ProviderState> state_;
   ProcessPointer process_;
-  FileKind kind_;
+  const FileType& type_;
 };
 
 class ProcessDirectory : public Directory {
@@ -84,18 +77,17 @@ class ProcessDirectory : public Directory {
   uint64_t get_ordering_key() const override { return process_->get_key(); }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
-    for (size_t index = 0; index < kFileNames.size(); ++index) {
-      if (kFileNames[index] == name)
-        return std::make_shared<ProcessFile>(state_, process_, static_cast<FileKind>(index));
+    for (const FileType& type : kFileTypes) {
+      if (type.name == name) return std::make_shared<ProcessFile>(state_, process_, type);
     }
     return make_not_found_error(name);
   }
 
   Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
     std::vector<DirectoryEntry> entries;
-    for (size_t index = 0; index < kFileNames.size(); ++index) {
-      entries.push_back({std::string(kFileNames[index]), get_file_attributes(static_cast<FileKind>(index))});
-    }
+    entries.reserve(kFileTypes.size());
+    for (const FileType& type : kFileTypes)
+      entries.push_back({std::string(type.name), type.get_attributes()});
     return entries;
   }
 

@@ -1,7 +1,5 @@
 #include "provider/process/capture/inspection.h"
 
-#include "provider/process/capture/thread_capture.h"
-
 namespace tgfs::process {
 namespace {
 
@@ -35,32 +33,23 @@ std::string format_registers(const user_regs_struct& source) {
 
 }  // namespace
 
-Result<std::string> read_stack(const Process& process, ModuleCache& modules, unwind::FrameStyle style) {
-  std::optional<AddressSpace> address_space;
-  const auto stack = capture_stack(process, process.get_pid(), modules, address_space);
-  if (!stack) return forward_error(stack);
-  return unwind::format_stack(*stack, style);
+Result<std::string> read_stacks(const Process& process, ModuleCache& modules, ThreadSelection selection,
+                                unwind::FrameStyle style) {
+  auto address_space = open_address_space(process, modules);
+  if (!address_space) return forward_error(address_space);
+  const auto threads = capture_threads(process, *address_space, selection);
+  if (!threads) return forward_error(threads);
+  if (selection == ThreadSelection::kMain) return unwind::format_stack(threads->front().stack, style);
+  std::string text;
+  for (const CapturedThread& thread : *threads) {
+    // An index instead of the thread's ID lets equal processes merge.
+    text += fmt::format("thread {}\n{}", thread.index, unwind::format_stack(thread.stack, style, "  "));
+  }
+  return text;
 }
 
 Result<std::string> read_registers(const Process& process) {
   return capture_registers(process, process.get_pid()).map(format_registers);
-}
-
-Result<std::string> read_thread_stacks(const Process& process, ModuleCache& modules,
-                                       unwind::FrameStyle style) {
-  const auto thread_ids = process.list_threads();
-  if (!thread_ids) return forward_error(thread_ids);
-  std::optional<AddressSpace> address_space;
-  std::string text;
-  for (size_t index = 0; index < thread_ids->size(); ++index) {
-    const auto stack = capture_stack(process, (*thread_ids)[index], modules, address_space);
-    if (!stack && stack.error().code == ESRCH) continue;
-    if (!stack) return forward_error(stack);
-    // An index instead of the thread's ID lets equal processes merge.
-    text += fmt::format("thread {}\n{}", index, unwind::format_stack(*stack, style, "  "));
-  }
-  if (text.empty()) return make_exited_error();
-  return text;
 }
 
 }  // namespace tgfs::process

@@ -1,17 +1,14 @@
 // The contents of `stack`, `stack_source`, `thread_stacks` and `registers`.
 #pragma once
 
-#include "provider/process/capture/module_cache.h"
-#include "provider/process/process.h"
-#include "provider/unwind/unwinder.h"
+#include "provider/process/capture/thread_capture.h"
 
 namespace tgfs::process {
 
-// Of the main thread.
-Result<std::string> read_stack(const Process& process, ModuleCache& modules, unwind::FrameStyle style);
-Result<std::string> read_registers(const Process& process);
+Result<std::string> read_stacks(const Process& process, ModuleCache& modules, ThreadSelection selection,
+                                unwind::FrameStyle style);
 
-Result<std::string> read_thread_stacks(const Process& process, ModuleCache& modules,
-                                       unwind::FrameStyle style);
+// Of the main thread.
+Result<std::string> read_registers(const Process& process);
 
 }  // namespace tgfs::process

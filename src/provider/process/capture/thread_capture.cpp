@@ -20,9 +20,10 @@ unwind::Registers convert_registers(const user_regs_struct& source) {
 // incomplete if a frame needs a register that no inner frame has saved.
 std::optional<unwind::Stack> unwind_blocked_thread(const Process& process, pid_t thread_id,
                                                    const ThreadStatus& status, const BlockedContext& context,
-                                                   AddressSpace& address_space) {
+                                                   AddressSpace& address_space, const SnapshotHook& hook) {
   StackWindow window(address_space.get_memory());
   unwind::Stack stack = unwind::unwind_stack(context.registers, window, address_space);
+  if (hook) hook({thread_id, context.registers, std::nullopt, context});
   if (read_blocked_context(process, thread_id) != context ||
       read_thread_status(process, thread_id) != status) {
     return std::nullopt;
@@ -31,12 +32,14 @@ std::optional<unwind::Stack> unwind_blocked_thread(const Process& process, pid_t
 }
 
 // Copies the top of the stack during the stop, and unwinds after it. A larger stack takes a second stop.
-Result<unwind::Stack> stop_and_unwind(const Process& process, pid_t thread_id, AddressSpace& address_space) {
+Result<unwind::Stack> stop_and_unwind(const Process& process, pid_t thread_id, AddressSpace& address_space,
+                                      const std::function<void(const user_regs_struct&)>& on_stop) {
   StackWindow window(address_space.get_memory());
   user_regs_struct copied_registers{};
   const Status copied = run_with_thread_stopped(process, thread_id, [&](const user_regs_struct& registers) {
     copied_registers = registers;
     window.load_at(registers.rsp);
+    on_stop(registers);
   });
   if (!copied) return forward_error(copied);
   window.set_frozen(true);
@@ -46,6 +49,7 @@ Result<unwind::Stack> stop_and_unwind(const Process& process, pid_t thread_id, A
   window.set_frozen(false);
   const Status unwound = run_with_thread_stopped(process, thread_id, [&](const user_regs_struct& registers) {
     window.load_at(registers.rsp);
+    on_stop(registers);
     stack = unwind::unwind_stack(convert_registers(registers), window, address_space);
   });
   if (!unwound) return forward_error(unwound);
@@ -84,29 +88,64 @@ Status run_with_retries(const Process& process, pid_t thread_id, const CaptureAt
   return result.map_error([&](const Error& error) { return explain_trace_error(process, thread_id, error); });
 }
 
-}  // namespace
-
-Result<unwind::Stack> capture_stack(const Process& process, pid_t thread_id, ModuleCache& modules,
-                                    std::optional<AddressSpace>& address_space) {
+Result<CapturedThread> capture_thread(const Process& process, pid_t thread_id, AddressSpace& address_space,
+                                      const SnapshotHook& hook) {
+  CapturedThread thread;
   std::optional<unwind::Stack> stack;
+  const SnapshotHook record_snapshot = [&](const ThreadSnapshot& snapshot) {
+    thread.snapshot = snapshot;
+    if (hook) hook(snapshot);
+  };
   const auto attempt = [&](const ThreadStatus& status,
                            const std::optional<BlockedContext>& context) -> Status {
-    if (!address_space) {
-      auto opened = AddressSpace::open(process, thread_id, modules);
-      if (!opened) return forward_error(opened);
-      address_space.emplace(std::move(*opened));
-    }
-    stack =
-        context ? unwind_blocked_thread(process, thread_id, status, *context, *address_space) : std::nullopt;
+    stack = context
+                ? unwind_blocked_thread(process, thread_id, status, *context, address_space, record_snapshot)
+                : std::nullopt;
     if (stack && stack->is_complete) return {};
+    const auto on_stop = [&](const user_regs_struct& registers) {
+      record_snapshot({thread_id, convert_registers(registers), registers.fs_base, context});
+    };
     return check_can_stop(process, thread_id, status)
-        .and_then([&] { return stop_and_unwind(process, thread_id, *address_space); })
+        .and_then([&] { return stop_and_unwind(process, thread_id, address_space, on_stop); })
         .map([&](unwind::Stack&& stopped_stack) { stack = std::move(stopped_stack); });
   };
   const Status result = run_with_retries(process, thread_id, attempt);
   // The inner frames of a thread that cannot be stopped still show where it is blocked.
-  if (result || (stack && result.error().code == EBUSY)) return std::move(*stack);
-  return forward_error(result);
+  if (!result && (!stack || result.error().code != EBUSY)) return forward_error(result);
+  thread.stack = std::move(*stack);
+  return thread;
+}
+
+}  // namespace
+
+Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules) {
+  pid_t thread_id = process.get_pid();
+  // A main thread that has exited has no memory, and `exe` is the cheapest file that shows it.
+  std::array<char, 1> link{};
+  if (readlink(process.get_pinned_path("exe").c_str(), link.data(), link.size()) < 0) {
+    const auto thread_ids = process.list_threads();
+    if (thread_ids && thread_ids->size() > 1) thread_id = (*thread_ids)[1];
+  }
+  return AddressSpace::open(process, thread_id, modules).map_error([&](const Error& error) {
+    return explain_trace_error(process, thread_id, error);
+  });
+}
+
+Result<std::vector<CapturedThread>> capture_threads(const Process& process, AddressSpace& address_space,
+                                                    ThreadSelection selection, const SnapshotHook& hook) {
+  const auto thread_ids =
+      selection == ThreadSelection::kAll ? process.list_threads() : std::vector{process.get_pid()};
+  if (!thread_ids) return forward_error(thread_ids);
+  std::vector<CapturedThread> threads;
+  for (size_t index = 0; index < thread_ids->size(); ++index) {
+    auto thread = capture_thread(process, (*thread_ids)[index], address_space, hook);
+    if (!thread && thread.error().code == ESRCH && selection == ThreadSelection::kAll) continue;
+    if (!thread) return forward_error(thread);
+    thread->index = index;
+    threads.push_back(std::move(*thread));
+  }
+  if (threads.empty()) return make_exited_error();
+  return threads;
 }
 
 Result<user_regs_struct> capture_registers(const Process& process, pid_t thread_id) {

@@ -1,15 +1,40 @@
-// Capture of one thread's stack or registers, with the least possible disturbance.
+// Capture of the stacks or registers of a process's threads, without changing what the process does.
 #pragma once
 
 #include <sys/user.h>
 
 #include "provider/process/capture/address_space.h"
+#include "provider/process/capture/thread_state.h"
 
 namespace tgfs::process {
 
-// Opens `address_space` if it is empty; the threads of a process share it.
-Result<unwind::Stack> capture_stack(const Process& process, pid_t thread_id, ModuleCache& modules,
-                                    std::optional<AddressSpace>& address_space);
+// A thread at one instant.
+struct ThreadSnapshot {
+  pid_t thread_id = 0;
+  unwind::Registers registers;             // Only those of `blocked_context` if the thread was not stopped.
+  std::optional<uint64_t> thread_pointer;  // Known only if the thread was stopped.
+  std::optional<BlockedContext> blocked_context;  // Empty if the thread was running.
+};
+
+struct CapturedThread {
+  size_t index = 0;  // In Process::list_threads.
+  ThreadSnapshot snapshot;
+  unwind::Stack stack;
+};
+
+// Copies further state of a thread from the process's memory. Runs on the caller's thread while the target
+// thread is stopped or asleep, so it must be brief; the other threads keep running. It may run several times
+// for one thread: the last run is the one that is consistent with the returned stack.
+using SnapshotHook = std::function<void(const ThreadSnapshot&)>;
+
+enum class ThreadSelection : uint8_t { kMain, kAll };
+
+// Works as long as any thread of `process` is alive.
+Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules);
+
+// Returns at least one thread. Omits the threads that have exited.
+Result<std::vector<CapturedThread>> capture_threads(const Process& process, AddressSpace& address_space,
+                                                    ThreadSelection selection, const SnapshotHook& hook = {});
 
 Result<user_regs_struct> capture_registers(const Process& process, pid_t thread_id);
 

@@ -138,11 +138,10 @@ TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
   const ProcessPointer process = Process::open(target.get_pid()).value();
   ModuleCache modules;
   // The ioctl fails with ENOTTY on any other file, as it does on `maps` before Linux 6.11.
-  std::optional<AddressSpace> address_space(std::in_place, *process, target.get_pid(), modules,
-                                            process->open_file("mem").value(),
-                                            process->open_file("stat").value());
-  const auto stack = capture_stack(*process, target.get_pid(), modules, address_space);
-  EXPECT_EQ(unwind::format_stack(stack.value(), unwind::FrameStyle::kFunction), expected);
+  AddressSpace address_space(*process, target.get_pid(), modules, process->open_file("mem").value(),
+                             process->open_file("stat").value());
+  const auto threads = capture_threads(*process, address_space, ThreadSelection::kMain);
+  EXPECT_EQ(unwind::format_stack(threads.value().front().stack, unwind::FrameStyle::kFunction), expected);
 }
 
 TEST_F(StackTest, ListsEveryThread) {

@@ -1,0 +1,94 @@
+#include "base/common/thread_pool.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <system_error>
+#include <thread>
+
+namespace tgfs {
+
+// Invariant: while a job is queued, a thread that runs no job is awake or waits for the next stall, unless no
+// more threads can be created. So blocked jobs never hold up the queue.
+class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState> {
+ public:
+  explicit SharedState(ThreadPoolLimits limits) : limits_(limits) {}
+
+  void submit_job(std::function<void()> job) {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+    if (jobs_.size() == 1 || idle_thread_count_ == 0) provide_idle_thread();
+  }
+
+  void close() {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = true;
+    jobs_.clear();
+    job_available_.notify_all();
+  }
+
+ private:
+  void provide_idle_thread() {
+    if (idle_thread_count_ > 0) return job_available_.notify_one();
+    if (start_times_.size() >= limits_.max_thread_count) return;
+    try {
+      std::thread(&SharedState::run_worker, shared_from_this()).detach();
+      ++idle_thread_count_;
+    } catch (const std::system_error&) {
+      return;  // Out of PIDs or memory. The next submission retries.
+    }
+  }
+
+  // Returns when the next job may start. Each stalled job admits two more, which gets past N blocked jobs in
+  // O(log N) intervals.
+  TimePoint get_admission_time() const {
+    if (start_times_.size() < limits_.burst_thread_count) return {};
+    const auto index = static_cast<ptrdiff_t>((start_times_.size() - limits_.burst_thread_count) / 2);
+    return *std::next(start_times_.begin(), index) + limits_.stall_interval;
+  }
+
+  void run_worker() {
+    std::unique_lock lock(mutex_);
+    const auto has_event = [this] { return is_closed_ || !jobs_.empty(); };
+    while (job_available_.wait_for(lock, limits_.idle_timeout, has_event) && !is_closed_) {
+      if (const TimePoint admission_time = get_admission_time(); admission_time > Clock::now()) {
+        job_available_.wait_until(lock, admission_time);
+      } else {
+        run_next_job(lock);
+      }
+    }
+    --idle_thread_count_;
+  }
+
+  void run_next_job(std::unique_lock<std::mutex>& lock) {
+    std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    const auto start_time = start_times_.insert(start_times_.end(), Clock::now());
+    --idle_thread_count_;
+    if (!jobs_.empty()) provide_idle_thread();
+    lock.unlock();
+    job();
+    job = nullptr;
+    lock.lock();
+    start_times_.erase(start_time);
+    ++idle_thread_count_;
+  }
+
+  const ThreadPoolLimits limits_;
+  std::mutex mutex_;
+  std::condition_variable job_available_;
+  std::deque<std::function<void()>> jobs_;
+  std::list<TimePoint> start_times_;  // Of the running jobs, in ascending order.
+  size_t idle_thread_count_ = 0;      // Includes threads that have not run yet.
+  bool is_closed_ = false;
+};
+
+ThreadPool::ThreadPool(ThreadPoolLimits limits) : state_(std::make_shared<SharedState>(limits)) {}
+
+ThreadPool::~ThreadPool() { state_->close(); }
+
+void ThreadPool::submit_job(std::function<void()> job) { state_->submit_job(std::move(job)); }
+
+}  // namespace tgfs
