@@ -1,1 +1,1 @@
-tgfs_add_module(process tgfs_entry tgfs_unwind)
+tgfs_add_module(process tgfs_entry tgfs_symbols)

@@ -1,1 +1,1 @@
-tgfs_add_module(symbols tgfs_common static::dw)
+tgfs_add_module(symbols tgfs_unwind)

@@ -1,1 +1,1 @@
-tgfs_add_module(unwind tgfs_symbols)
+tgfs_add_module(unwind tgfs_common static::dw)

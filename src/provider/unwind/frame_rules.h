@@ -10,6 +10,7 @@ namespace tgfs::unwind {
 struct FrameRules {
   Expression frame_address;
   std::vector<std::pair<uint8_t, Expression>> saved_registers;  // Register numbers and their locations.
+  std::optional<uint64_t> function_start;                       // Link-time, from the FDE.
   bool is_outermost = false;                                    // The return address is undefined.
   bool is_signal_frame = false;
   bool is_assumed = false;  // The code has no call frame information.

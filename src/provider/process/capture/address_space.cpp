@@ -2,15 +2,10 @@
 
 #include <algorithm>
 
+#include "provider/process/capture/mapped_file.h"
+
 namespace tgfs::process {
 namespace {
-
-ModuleCache::ModulePointer make_module(std::unique_ptr<unwind::ElfFile> file, std::string_view path) {
-  constexpr std::string_view kDeletedSuffix = " (deleted)";
-  if (!file) return nullptr;
-  if (path.ends_with(kDeletedSuffix)) path.remove_suffix(kDeletedSuffix.size());
-  return std::make_shared<unwind::Module>(std::move(file), path == "[vdso]" ? "vdso" : path);
-}
 
 bool contains_address(const Mapping& mapping, uint64_t address) {
   return mapping.start <= address && address < mapping.end;
@@ -34,18 +29,29 @@ AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache&
       memory_(std::move(memory_file)),
       maps_file_(std::move(maps_file)) {}
 
-std::optional<unwind::CodeAddress> AddressSpace::find_code(uint64_t address) {
+std::optional<unwind::CodeLocation> AddressSpace::find_code(uint64_t address) {
   auto region = std::find_if(regions_.begin(), regions_.end(), [&](const CodeRegion& known) {
     return contains_address(known.mapping, address);
   });
   if (region == regions_.end()) {
     auto mapping = find_mapping(address);
     if (!mapping || !mapping->is_executable) return std::nullopt;
-    auto module = find_file_module(*mapping);
-    if (!module) module = find_memory_module(*mapping);
-    region = regions_.insert(regions_.end(), {std::move(*mapping), std::move(module)});
+    auto file = find_file(*mapping);
+    region = regions_.insert(regions_.end(), {std::move(*mapping), std::move(file)});
   }
-  return unwind::CodeAddress{region->module, address - region->mapping.start + region->mapping.file_offset};
+  return unwind::CodeLocation{region->file, find_rules(region->file, address)};
+}
+
+std::vector<unwind::LoadedFilePointer> AddressSpace::list_files(
+    const std::function<bool(std::string_view)>& is_selected) {
+  std::vector<unwind::LoadedFilePointer> files;
+  for (const Mapping& mapping : get_all_mappings()) {
+    if (!mapping.is_executable || !is_selected(mapping.path)) continue;
+    auto file = find_file(mapping);
+    if (file && (files.empty() || files.back()->base_address != file->base_address))
+      files.push_back(std::move(file));
+  }
+  return files;
 }
 
 const std::vector<Mapping>& AddressSpace::get_all_mappings() {
@@ -64,43 +70,29 @@ std::optional<Mapping> AddressSpace::find_mapping(uint64_t address) {
   return std::nullopt;
 }
 
-std::optional<uint64_t> AddressSpace::find_base_address(const Mapping& mapping) {
-  if (mapping.file_offset == 0) return mapping.start;
-  std::optional<uint64_t> base_address;
-  for (const Mapping& other : get_all_mappings()) {
-    if (other.start < mapping.start && other.file_offset == 0 && other.inode == mapping.inode)
-      base_address = other.start;
+unwind::LoadedFilePointer AddressSpace::find_file(const Mapping& mapping) {
+  const auto& mappings = get_all_mappings();
+  for (auto header = mappings.rbegin(); header != mappings.rend(); ++header) {
+    if (header->start > mapping.start || header->file_offset != 0 || header->path != mapping.path) continue;
+    if (header->inode == 0 && header->path != "[vdso]") break;
+    auto file = load_mapped_file(thread_id_, *header, memory_, modules_);
+    if (!file) break;
+    const auto* segment = file->code->get_image().find_loaded_segment(mapping.start - file->load_bias);
+    if (header->start != mapping.start || (segment != nullptr && (segment->p_flags & PF_X) != 0)) return file;
   }
-  return base_address;
+  return nullptr;
 }
 
-ModuleCache::ModulePointer AddressSpace::find_file_module(const Mapping& mapping) {
-  if (mapping.inode == 0) return nullptr;
-  // A cached module keeps its file open, so no later file can get its inode number. The layers of an
-  // overlayfs and the subvolumes of a btrfs share one device here, and repeat inode numbers.
-  return modules_.find_or_load(fmt::format("{}:{}:{}", mapping.device, mapping.inode, mapping.path), [&] {
-    // `exe` and `map_files` reach deleted files; `map_files` needs privileges.
-    for (const std::string& name :
-         {fmt::format("task/{}/root{}", thread_id_, mapping.path), fmt::format("task/{}/exe", thread_id_),
-          fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end)}) {
-      auto file = unwind::ElfFile::open_path(process_.get_pinned_path(name));
-      // overlayfs may store a layer's number in the high bits of an inode number.
-      if (file && static_cast<uint32_t>(file->get_inode()) == static_cast<uint32_t>(mapping.inode)) {
-        return make_module(std::move(file), mapping.path);
-      }
+std::shared_ptr<const unwind::FrameRules> AddressSpace::find_rules(const unwind::LoadedFilePointer& file,
+                                                                   uint64_t address) {
+  if (file) {
+    address -= file->load_bias;
+    if (auto cached = file->code->find_cached_rules(address)) return cached;
+    if (auto rules = modules_.symbolizer.find_rules(file, address)) {
+      return file->code->cache_rules(address, rules->value_or(unwind::make_frame_pointer_rules()));
     }
-    return ModuleCache::ModulePointer();
-  });
-}
-
-ModuleCache::ModulePointer AddressSpace::find_memory_module(const Mapping& mapping) {
-  const auto base_address = find_base_address(mapping);
-  // The start of an object holds its program headers and its build ID.
-  const auto prefix = base_address ? memory_.read_value<std::array<char, 1024>>(*base_address) : std::nullopt;
-  if (!prefix) return nullptr;
-  return modules_.find_or_load(mapping.path + std::string(prefix->begin(), prefix->end()), [&] {
-    return make_module(unwind::ElfFile::copy_from_memory(memory_, *base_address), mapping.path);
-  });
+  }
+  return std::make_shared<const unwind::FrameRules>(unwind::make_frame_pointer_rules());
 }
 
 }  // namespace tgfs::process

@@ -1,6 +1,8 @@
 // The memory and code of a process, for the duration of one read.
 #pragma once
 
+#include <functional>
+
 #include "provider/process/capture/memory_map.h"
 #include "provider/process/capture/module_cache.h"
 #include "provider/process/capture/remote_memory.h"
@@ -20,19 +22,23 @@ class AddressSpace : public unwind::CodeMap {
                FileDescriptor maps_file);
 
   unwind::Memory& get_memory() { return memory_; }
-  std::optional<unwind::CodeAddress> find_code(uint64_t address) override;
+  std::optional<unwind::CodeLocation> find_code(uint64_t address) override;
+
+  // Returns the files with executable code whose path satisfies `is_selected`, in the order of their
+  // addresses. Reads the first page of each selected file, and no page of the others.
+  std::vector<unwind::LoadedFilePointer> list_files(const std::function<bool(std::string_view)>& is_selected);
 
  private:
   struct CodeRegion {
     Mapping mapping;
-    ModuleCache::ModulePointer module;
+    unwind::LoadedFilePointer file;
   };
 
   const std::vector<Mapping>& get_all_mappings();
   std::optional<Mapping> find_mapping(uint64_t address);
-  std::optional<uint64_t> find_base_address(const Mapping& mapping);
-  ModuleCache::ModulePointer find_file_module(const Mapping& mapping);
-  ModuleCache::ModulePointer find_memory_module(const Mapping& mapping);
+  unwind::LoadedFilePointer find_file(const Mapping& mapping);
+  std::shared_ptr<const unwind::FrameRules> find_rules(const unwind::LoadedFilePointer& file,
+                                                       uint64_t address);
 
   const Process& process_;
   pid_t thread_id_;

@@ -39,11 +39,13 @@ Result<std::string> read_stacks(const Process& process, ModuleCache& modules, Th
   if (!address_space) return forward_error(address_space);
   const auto threads = capture_threads(process, *address_space, selection);
   if (!threads) return forward_error(threads);
-  if (selection == ThreadSelection::kMain) return unwind::format_stack(threads->front().stack, style);
+  if (selection == ThreadSelection::kMain)
+    return modules.symbolizer.format_stack(threads->front().stack, style);
   std::string text;
   for (const CapturedThread& thread : *threads) {
     // An index instead of the thread's ID lets equal processes merge.
-    text += fmt::format("thread {}\n{}", thread.index, unwind::format_stack(thread.stack, style, "  "));
+    text += fmt::format("thread {}\n{}", thread.index,
+                        modules.symbolizer.format_stack(thread.stack, style, "  "));
   }
   return text;
 }

@@ -104,7 +104,7 @@ TEST_F(StackTest, KeepsBothEndsBeyondFrameLimit) {
 TEST_F(StackTest, NamesStrippedFramesByFile) {
   const Target target = start_copy("strip program && exec ./program sleep");
   EXPECT_THAT(read_until_suffix(target.get_path("stack"), "pause\n"),
-              StartsWith("[program]\n__libc_start_main\n"));
+              ContainsRegex("^\\[program\\+0x[0-9a-f]+\\]\n__libc_start_main\n"));
 }
 
 TEST_F(StackTest, ReadsSeparateDebugFile) {
@@ -116,10 +116,12 @@ TEST_F(StackTest, ReadsSeparateDebugFile) {
 }
 
 TEST_F(StackTest, ReloadsProgramThatWasOverwrittenInPlace) {
-  read_spinning_stack(start_copy("exec ./program spin"));
+  // `objcopy` would keep the build ID, which states that two files are one build.
+  read_spinning_stack(start_copy("objcopy -R .note.gnu.build-id program && exec ./program spin"));
   const Target target = start_copy(
-      "objcopy --redefine-sym spin_forever=renamed program copy && cat copy > program && exec ./program "
-      "spin");
+      "objcopy -R .note.gnu.build-id --redefine-sym spin_forever=renamed program copy && cat copy > program "
+      "&& "
+      "exec ./program spin");
   EXPECT_THAT(read_until_suffix(target.get_path("stack"), "main\nrenamed\n"), StartsWith("_start\n"));
 }
 
@@ -141,7 +143,8 @@ TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
   AddressSpace address_space(*process, target.get_pid(), modules, process->open_file("mem").value(),
                              process->open_file("stat").value());
   const auto threads = capture_threads(*process, address_space, ThreadSelection::kMain);
-  EXPECT_EQ(unwind::format_stack(threads.value().front().stack, unwind::FrameStyle::kFunction), expected);
+  EXPECT_EQ(modules.symbolizer.format_stack(threads.value().front().stack, unwind::FrameStyle::kFunction),
+            expected);
 }
 
 TEST_F(StackTest, ListsEveryThread) {

@@ -1,4 +1,4 @@
-// An executable or shared library, with caches that every process that maps it shares.
+// The names, lines and call frame information of one executable or shared library.
 #pragma once
 
 #include <filesystem>
@@ -12,27 +12,20 @@
 
 namespace tgfs::unwind {
 
-// What is known about one instruction.
-struct CodeLocation {
-  std::string function_name;  // `[FILE]` if no symbol covers the instruction.
-  FrameRules rules;
-};
-
-// Thread-safe. Loads each table at its first use.
+// Thread-safe. Loads each table at its first use. All addresses are link-time addresses.
 class Module {
  public:
   Module(std::unique_ptr<ElfFile> file, std::filesystem::path path);
 
-  bool is_modified() const { return file_->is_modified(); }
-
-  std::shared_ptr<const CodeLocation> find_location(uint64_t file_offset);
+  // Returns an empty string if no symbol covers `address`.
+  std::string find_function_name(uint64_t address);
   // See DebugInfo::format_source_frames.
-  std::vector<std::string> find_source_frames(uint64_t file_offset);
+  std::vector<std::string> find_source_frames(uint64_t address, const std::string& function_name);
+  std::optional<FrameRules> find_rules(uint64_t address);
 
  private:
   void load_tables();
   DebugInfo& get_debug_info();
-  CodeLocation resolve_location(uint64_t address);
 
   const std::unique_ptr<ElfFile> file_;
   const std::filesystem::path path_;
@@ -43,7 +36,7 @@ class Module {
   SymbolTable symbols_;
   std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> exception_frames_{nullptr, dwarf_cfi_end};
   std::optional<DebugInfo> debug_info_;
-  std::unordered_map<uint64_t, std::shared_ptr<const CodeLocation>> locations_;
+  std::unordered_map<uint64_t, std::string> function_names_;
   std::unordered_map<uint64_t, std::vector<std::string>> source_frames_;
 };
 

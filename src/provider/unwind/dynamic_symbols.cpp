@@ -1,0 +1,98 @@
+#include "provider/unwind/dynamic_symbols.h"
+
+#include <libelf.h>
+
+namespace tgfs::unwind {
+namespace {
+
+constexpr size_t kMaxTagCount = 1024;
+// Ends the search of a corrupt table.
+constexpr size_t kMaxChainLength = 1024;
+
+class SymbolFinder {
+ public:
+  SymbolFinder(Memory& memory, const LoadedFile& file, std::string_view name)
+      : memory_(memory), file_(file), name_(name) {}
+
+  std::optional<uint64_t> find_address() {
+    read_table_addresses();
+    if (symbols_ == 0 || strings_ == 0) return std::nullopt;
+    if (gnu_hash_ != 0) return search_gnu_hash();
+    return system_v_hash_ != 0 ? search_system_v_hash() : std::nullopt;
+  }
+
+ private:
+  void read_table_addresses() {
+    const ElfImage& image = file_.code->get_image();
+    const Elf64_Phdr* segment = image.find_segment(PT_DYNAMIC);
+    if (segment == nullptr) return;
+    std::vector<Elf64_Dyn> tags(std::min(segment->p_filesz / sizeof(Elf64_Dyn), kMaxTagCount));
+    memory_.read_bytes(file_.load_bias + segment->p_vaddr, std::as_writable_bytes(std::span(tags)));
+    for (const Elf64_Dyn& tag : tags) {
+      if (tag.d_tag == DT_NULL) break;
+      // glibc relocates these addresses in memory, except in the vDSO. musl does not.
+      const bool is_relocated = image.find_loaded_segment(tag.d_un.d_ptr - file_.load_bias) != nullptr;
+      const uint64_t address = tag.d_un.d_ptr + (is_relocated ? 0 : file_.load_bias);
+      if (tag.d_tag == DT_SYMTAB) symbols_ = address;
+      if (tag.d_tag == DT_STRTAB) strings_ = address;
+      if (tag.d_tag == DT_GNU_HASH) gnu_hash_ = address;
+      if (tag.d_tag == DT_HASH) system_v_hash_ = address;
+    }
+  }
+
+  uint32_t read_word(uint64_t table, uint64_t index) {
+    return memory_.read_value<uint32_t>(table + index * sizeof(uint32_t)).value_or(0);
+  }
+
+  std::optional<uint64_t> match_symbol(uint64_t index) {
+    const auto symbol = memory_.read_value<Elf64_Sym>(symbols_ + index * sizeof(Elf64_Sym));
+    if (!symbol || symbol->st_shndx == SHN_UNDEF) return std::nullopt;
+    std::string text(name_.size() + 1, '?');
+    memory_.read_bytes(strings_ + symbol->st_name, std::as_writable_bytes(std::span(text)));
+    if (text != name_ + '\0') return std::nullopt;
+    return file_.load_bias + symbol->st_value;
+  }
+
+  std::optional<uint64_t> search_gnu_hash() {
+    const auto header = memory_.read_value<std::array<uint32_t, 4>>(gnu_hash_);
+    if (!header || (*header)[0] == 0) return std::nullopt;
+    const auto [bucket_count, first_index, bloom_word_count, bloom_shift] = *header;
+    const uint64_t buckets = gnu_hash_ + sizeof(*header) + bloom_word_count * sizeof(uint64_t);
+    const auto hash = static_cast<uint32_t>(elf_gnu_hash(name_.c_str()));
+    const uint64_t start = read_word(buckets, hash % bucket_count);
+    if (start == 0 || start < first_index) return std::nullopt;
+    for (uint64_t index = start; index < start + kMaxChainLength; ++index) {
+      const uint32_t entry = read_word(buckets, bucket_count + index - first_index);
+      if (const auto address = (entry | 1) == (hash | 1) ? match_symbol(index) : std::nullopt) return address;
+      if (entry == 0 || (entry & 1) != 0) break;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<uint64_t> search_system_v_hash() {
+    const uint64_t bucket_count = read_word(system_v_hash_, 0);
+    if (bucket_count == 0) return std::nullopt;
+    uint32_t index = read_word(system_v_hash_, 2 + elf_hash(name_.c_str()) % bucket_count);
+    for (size_t step = 0; index != STN_UNDEF && step < kMaxChainLength; ++step) {
+      if (const auto address = match_symbol(index)) return address;
+      index = read_word(system_v_hash_, 2 + bucket_count + index);
+    }
+    return std::nullopt;
+  }
+
+  Memory& memory_;
+  const LoadedFile& file_;
+  const std::string name_;
+  uint64_t symbols_ = 0;
+  uint64_t strings_ = 0;
+  uint64_t gnu_hash_ = 0;
+  uint64_t system_v_hash_ = 0;
+};
+
+}  // namespace
+
+std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& file, std::string_view name) {
+  return SymbolFinder(memory, file, name).find_address();
+}
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,11 @@
+// Lookup of an exported symbol in a process's memory, through the loader's hash tables.
+#pragma once
+
+#include "provider/unwind/loaded_file.h"
+
+namespace tgfs::unwind {
+
+// Returns the run-time address of the symbol `name` that `file` defines. Reads a few pages, and no file.
+std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& file, std::string_view name);
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,73 @@
+#include "provider/unwind/elf_image.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace tgfs::unwind {
+namespace {
+
+constexpr size_t kMaxSegmentCount = 1024;
+constexpr size_t kMaxNoteBytes = 4096;
+
+std::string read_build_id(Memory& memory, const Elf64_Phdr& segment, uint64_t load_bias) {
+  std::vector<uint8_t> notes(std::min<uint64_t>(segment.p_filesz, kMaxNoteBytes));
+  notes.resize(memory.read_bytes(load_bias + segment.p_vaddr, std::as_writable_bytes(std::span(notes))));
+  const size_t alignment = segment.p_align == 8 ? 8 : 4;
+  const auto align_offset = [&](size_t offset) { return (offset + alignment - 1) / alignment * alignment; };
+  Elf64_Nhdr note{};
+  for (size_t offset = 0; offset + sizeof(note) <= notes.size();) {
+    std::memcpy(&note, &notes[offset], sizeof(note));
+    const size_t name_offset = offset + sizeof(note);
+    const size_t value_offset = align_offset(name_offset + note.n_namesz);
+    if (value_offset + note.n_descsz > notes.size()) break;
+    if (note.n_type == NT_GNU_BUILD_ID && note.n_namesz == sizeof(ELF_NOTE_GNU) &&
+        std::memcmp(&notes[name_offset], ELF_NOTE_GNU, note.n_namesz) == 0) {
+      return fmt::format("{:02x}", fmt::join(std::span(notes).subspan(value_offset, note.n_descsz), ""));
+    }
+    offset = align_offset(value_offset + note.n_descsz);
+  }
+  return {};
+}
+
+}  // namespace
+
+const Elf64_Phdr* ElfImage::find_segment(uint32_t type) const {
+  const auto found = std::ranges::find(segments, type, &Elf64_Phdr::p_type);
+  return found == segments.end() ? nullptr : &*found;
+}
+
+const Elf64_Phdr* ElfImage::find_loaded_segment(uint64_t address) const {
+  const auto found = std::ranges::find_if(segments, [&](const Elf64_Phdr& segment) {
+    return segment.p_type == PT_LOAD && address - segment.p_vaddr < segment.p_memsz;
+  });
+  return found == segments.end() ? nullptr : &*found;
+}
+
+uint64_t ElfImage::get_header_address() const {
+  const Elf64_Phdr* first = find_segment(PT_LOAD);
+  return first->p_vaddr - first->p_offset;
+}
+
+std::optional<ElfImage> read_elf_image(Memory& memory, uint64_t base_address) {
+  const auto header = memory.read_value<Elf64_Ehdr>(base_address);
+  if (!header || std::memcmp(header->e_ident, ELFMAG, SELFMAG) != 0 ||
+      header->e_ident[EI_CLASS] != ELFCLASS64 || header->e_phnum > kMaxSegmentCount) {
+    return std::nullopt;
+  }
+  ElfImage image{*header, std::vector<Elf64_Phdr>(header->e_phnum)};
+  const auto table = std::as_writable_bytes(std::span(image.segments));
+  if (memory.read_bytes(base_address + header->e_phoff, table) != table.size() ||
+      image.find_segment(PT_LOAD) == nullptr) {
+    return std::nullopt;
+  }
+  for (const Elf64_Phdr& segment : image.segments) {
+    if (segment.p_type == PT_NOTE && image.build_id.empty()) {
+      image.build_id = read_build_id(memory, segment, base_address - image.get_header_address());
+    }
+  }
+  return image;
+}
+
+}  // namespace tgfs::unwind

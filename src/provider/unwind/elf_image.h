@@ -1,0 +1,29 @@
+// An ELF object as a process has loaded it, read from the process's memory.
+#pragma once
+
+#include <elf.h>
+
+#include <string>
+#include <vector>
+
+#include "provider/unwind/machine_state.h"
+
+namespace tgfs::unwind {
+
+struct ElfImage {
+  Elf64_Ehdr header{};
+  std::vector<Elf64_Phdr> segments;
+  std::string build_id;  // Hexadecimal. Empty if the object has none.
+
+  // Returns the first segment of `type`, or null.
+  const Elf64_Phdr* find_segment(uint32_t type) const;
+  // Returns the loadable segment that contains the link-time `address`, or null.
+  const Elf64_Phdr* find_loaded_segment(uint64_t address) const;
+  // The link-time address of the ELF header.
+  uint64_t get_header_address() const;
+};
+
+// Returns nothing unless a 64-bit ELF header with a loadable segment is at `base_address`.
+std::optional<ElfImage> read_elf_image(Memory& memory, uint64_t base_address);
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,69 @@
+// Executables and shared libraries in the processes that are unwound.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/common/digest.h"
+#include "base/common/file_descriptor.h"
+#include "provider/unwind/elf_image.h"
+#include "provider/unwind/frame_rules.h"
+
+namespace tgfs::unwind {
+
+// What all processes that have loaded one file share. Thread-safe.
+class CodeFile {
+ public:
+  CodeFile(Digest identity, ElfImage image) : identity_(identity), image_(std::move(image)) {}
+
+  // Equal on every host for one file, and different for different files. A stripped and an
+  // unstripped copy have one build ID, but two identities.
+  const Digest& get_identity() const { return identity_; }
+  const ElfImage& get_image() const { return image_; }
+
+  // Returns null if nothing is cached for the link-time `address`.
+  std::shared_ptr<const FrameRules> find_cached_rules(uint64_t address) const;
+  std::shared_ptr<const FrameRules> cache_rules(uint64_t address, FrameRules rules);
+
+ private:
+  const Digest identity_;
+  const ElfImage image_;
+  mutable std::mutex mutex_;
+  std::unordered_map<uint64_t, std::shared_ptr<const FrameRules>> rules_;
+};
+
+// A file in one process. Immutable. It holds no descriptor, and may outlive the process.
+struct LoadedFile {
+  std::shared_ptr<CodeFile> code;
+  std::string path;           // As the process's `maps` shows it, without ` (deleted)`. `vdso` for the vDSO.
+  uint64_t load_bias = 0;     // A run-time address minus its link-time address.
+  uint64_t base_address = 0;  // The run-time address of the ELF header.
+
+  virtual ~LoadedFile() = default;
+
+  // Returns the last component of `path`.
+  std::string_view get_name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
+
+  // Opens the very file that is mapped, also in a container or under a chroot, never a replacement. Fails for
+  // the vDSO, after the process's exit, and for a deleted library without privileges. May block.
+  virtual Result<FileDescriptor> open_file() const = 0;
+  // Returns the process's memory, or null if the process no longer has this file at `base_address`.
+  virtual std::unique_ptr<Memory> open_memory() const = 0;
+  // Returns a path that resolves to the process's root directory.
+  virtual std::string get_root_path() const = 0;
+};
+using LoadedFilePointer = std::shared_ptr<const LoadedFile>;
+
+// Supplies the call frame information that a process's memory lacks: `.debug_frame`, and `.eh_frame` without
+// `.eh_frame_hdr`. Thread-safe.
+class FileRuleSource {
+ public:
+  virtual ~FileRuleSource() = default;
+
+  // Returns nothing if `file` has no rules for the link-time `address`. The caller caches that answer and the
+  // rules, but not an error, which means that the answer is not available now.
+  virtual Result<std::optional<FrameRules>> find_rules(const LoadedFilePointer& file, uint64_t address) = 0;
+};
+
+}  // namespace tgfs::unwind
