@@ -69,14 +69,20 @@ class ProcessFile : public Entry {
   const FileType& type_;
 };
 
+constexpr std::string_view kChildrenName = "children";
+
 class ProcessDirectory : public Directory {
  public:
-  ProcessDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process)
-      : state_(std::move(state)), process_(std::move(process)) {}
+  // `children/` holds all descendants, so the directories in it have none of their own.
+  ProcessDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process, bool has_children_directory)
+      : state_(std::move(state)),
+        process_(std::move(process)),
+        has_children_directory_(has_children_directory) {}
 
   uint64_t get_ordering_key() const override { return process_->get_key(); }
 
-  Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
+  Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
+    if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
     for (const FileType& type : kFileTypes) {
       if (type.name == name) return std::make_shared<ProcessFile>(state_, process_, type);
     }
@@ -85,21 +91,35 @@ class ProcessDirectory : public Directory {
 
   Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
     std::vector<DirectoryEntry> entries;
-    entries.reserve(kFileTypes.size());
+    entries.reserve(kFileTypes.size() + 1);
+    if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
       entries.push_back({std::string(type.name), type.get_attributes()});
     return entries;
   }
 
  private:
+  Result<EntryPointer> open_children_directory(Blocking blocking) const {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    const auto descendants = state_->scanner.list_descendants(*process_);
+    if (!descendants) return forward_error(descendants);
+    std::vector<NamedEntry> children;
+    for (const ProcessPointer& descendant : *descendants) {
+      children.push_back(
+          {std::to_string(children.size()), std::make_shared<ProcessDirectory>(state_, descendant, false)});
+    }
+    return make_fixed_directory(std::move(children));
+  }
+
   std::shared_ptr<ProviderState> state_;
   ProcessPointer process_;
+  bool has_children_directory_;
 };
 
 }  // namespace
 
 EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process) {
-  return std::make_shared<ProcessDirectory>(std::move(state), std::move(process));
+  return std::make_shared<ProcessDirectory>(std::move(state), std::move(process), true);
 }
 
 }  // namespace tgfs::process

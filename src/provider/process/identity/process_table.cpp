@@ -1,5 +1,7 @@
 #include "provider/process/identity/process_table.h"
 
+#include <algorithm>
+
 #include "provider/process/identity/rank_selection.h"
 
 namespace tgfs::process {
@@ -96,6 +98,20 @@ std::optional<RankIdentity> ProcessScanner::find_rank(pid_t pid, const ProcessSt
     table = scan_processes().value_or(table);
   const ProcessRecord* record = find_unchanged_record(table, pid, stat);
   return record != nullptr && record->is_rank ? record->identity : std::nullopt;
+}
+
+Result<std::vector<ProcessPointer>> ProcessScanner::list_descendants(const Process& process) {
+  const auto table = scan_processes();
+  if (!table) return forward_error(table);
+  std::vector<ProcessPointer> descendants;
+  for (const auto& [pid, record] : **table) {
+    if (std::ranges::count(list_ancestors(**table, pid), process.get_pid()) == 0) continue;
+    const auto descendant = Process::open(pid);
+    if (!descendant && descendant.error().code != ESRCH) return forward_error(descendant);
+    if (descendant) descendants.push_back(*descendant);
+  }
+  std::ranges::sort(descendants, {}, &Process::get_key);
+  return descendants;
 }
 
 }  // namespace tgfs::process

@@ -30,6 +30,8 @@ class ProcessScanner {
   Result<ProcessTablePointer> scan_processes();
   // Returns the identity of the process if it is a rank. Reuses a recent scan that includes the process.
   std::optional<RankIdentity> find_rank(pid_t pid, const ProcessStat& stat);
+  // Returns all descendants of `process` that belong to the current user, in the order of their start.
+  Result<std::vector<ProcessPointer>> list_descendants(const Process& process);
 
  private:
   ProcessTablePointer get_last_table();
