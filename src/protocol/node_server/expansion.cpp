@@ -50,7 +50,9 @@ class PathWalker {
     const auto children = directory.list_children(blocking_);
     if (!children) return ignore_absence(children.error());
     // One node's part of a job does not imply the job's other ranks.
-    add_scope(is_merged_ ? directory.get_job_size().value_or(0) : 0);
+    const auto job = is_merged_ ? directory.describe_job(blocking_) : std::nullopt;
+    if (!job) return ignore_absence(job.error());
+    add_scope(*job ? (*job)->size : 0);
     const std::optional<NameSet>& names = path_.components[depth].names;
     if (!names && expansion_.matches.empty()) expansion_.matches.reserve(children->size());
     for (const DirectoryEntry& child : *children) {

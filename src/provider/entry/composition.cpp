@@ -36,6 +36,9 @@ class SubtreeDirectory final : public Directory {
     return find_target(blocking).and_then(
         [&](const auto& target) { return target->list_children(blocking); });
   }
+  Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
+    return find_target(blocking).and_then([&](const auto& target) { return target->describe_job(blocking); });
+  }
 
  private:
   Result<EntryPointer> find_target(Blocking blocking) const {
@@ -56,8 +59,9 @@ class PrunedDirectory final : public Entry {
 
   Attributes get_attributes() const override { return tree_->get_attributes(); }
   // Pruned ranks are not missing ranks.
-  std::optional<uint32_t> get_job_size() const override {
-    return pattern_.size() == 1 ? std::nullopt : tree_->get_job_size();
+  Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
+    if (pattern_.size() == 1) return std::nullopt;
+    return tree_->describe_job(blocking);
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
@@ -98,10 +102,17 @@ class MergedDirectory final : public Entry {
     return {FileType::kDirectory, std::ranges::any_of(trees_, is_writable)};
   }
 
-  std::optional<uint32_t> get_job_size() const override {
-    std::optional<uint32_t> job_size;
-    for (const EntryPointer& tree : trees_) job_size = std::max(job_size, tree->get_job_size());
-    return job_size;
+  Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
+    std::optional<JobRanks> merged;
+    for (const EntryPointer& tree : trees_) {
+      auto job = tree->describe_job(blocking);
+      if (!job) return job;
+      if (!*job) continue;
+      if (!merged) merged.emplace();
+      merged->size = std::max(merged->size, (*job)->size);
+      std::ranges::move((*job)->absent_ranks, std::back_inserter(merged->absent_ranks));
+    }
+    return merged;
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {

@@ -19,6 +19,21 @@ namespace tgfs {
 // forever.
 enum class Blocking : uint8_t { kForbidden, kAllowed };
 
+// A rank of this node that has no directory.
+struct AbsentRank {
+  // Empty for a process that may be a rank but could not be examined. Results name its cause if the job lacks
+  // a rank or has no known size, and are then partial.
+  std::optional<uint32_t> rank;
+  // Results name it unless another node has the rank. With ENOTUNIQ (several candidates), the rank is absent
+  // even then.
+  Error cause;
+};
+
+struct JobRanks {
+  uint32_t size = 0;  // On all nodes together; 0 if unknown.
+  std::vector<AbsentRank> absent_ranks;
+};
+
 class Entry;
 using EntryPointer = std::shared_ptr<Entry>;
 
@@ -39,8 +54,8 @@ class Entry {
   virtual Result<EntryPointer> prepare_child(std::string_view name, Blocking blocking);
   // Lists numeric names in ascending numeric order.
   virtual Result<std::vector<DirectoryEntry>> list_children(Blocking blocking);
-  // For a job's directory: the job's size on all nodes together, if known.
-  virtual std::optional<uint32_t> get_job_size() const { return std::nullopt; }
+  // Empty unless this is a job's directory, whose children are its ranks.
+  virtual Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) { return std::nullopt; }
 
   virtual Result<Bytes> read(const ByteRange& range, Blocking blocking);
   // An error means that the write had no effect, except EINPROGRESS: it may have had a partial effect.

@@ -84,7 +84,9 @@ class JobDirectory : public ProcfsDirectory {
   JobDirectory(StatePointer state, ProcessTable ranks)
       : ProcfsDirectory(std::move(state)), ranks_(std::make_shared<const ProcessTable>(std::move(ranks))) {}
 
-  std::optional<uint32_t> get_job_size() const override { return ranks_->begin()->second.identity->job_size; }
+  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
+    return JobRanks{ranks_->begin()->second.identity->job_size.value_or(0)};
+  }
 
  private:
   Result<EntryPointer> open_child(std::string_view name) override {

@@ -146,7 +146,9 @@ class ProcessIndex : public Directory {
 class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
  public:
   using ProcessIndex::ProcessIndex;
-  std::optional<uint32_t> get_job_size() const override { return get_job().job->rank_count; }
+  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
+    return JobRanks{get_job().job->rank_count};
+  }
 };
 
 class SimulatedProvider final : public ProcessProvider {

@@ -68,7 +68,9 @@ class Model::JobDirectory final : public Directory {
  public:
   JobDirectory(Model& model, uint32_t node) : model_(model), node_(model.nodes_[node]) {}
 
-  std::optional<uint32_t> get_job_size() const override { return model_.options_.rank_count; }
+  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
+    return JobRanks{model_.options_.rank_count};
+  }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     const auto found = node_.live_processes.find(parse_numeric_name(name).value_or(UINT32_MAX));

@@ -62,7 +62,7 @@ TEST_F(JobTest, ListsRanksInNumericOrder) {
   const Target rank_2 = start_rank(2, "exec \"$PROGRAM\" sleep");
   EXPECT_THAT(list_path("jobs"), testing::Contains(job_name_));
   EXPECT_THAT(list_path("jobs/" + job_name_), testing::ElementsAre("2", "10"));
-  EXPECT_EQ(open_path("jobs/" + job_name_).value()->get_job_size(), 12);
+  EXPECT_EQ(open_path("jobs/" + job_name_).value()->describe_job(Blocking::kAllowed)->value().size, 12);
   EXPECT_THAT(read_path(rank_2.get_path("status")),
               testing::StartsWith("job: " + job_name_ + "\nrank: 2\nnode: test-node\n"));
 }

@@ -35,7 +35,7 @@ TEST(WorkloadTest, PlacesRanks) {
   EXPECT_EQ(read_path(node, "proc/1004/status"), read_path(node, "jobs/b/4/status"));
   EXPECT_EQ(open_path(node, "jobs/a/4/ctl").value()->get_delay(), std::chrono::milliseconds(250));
   EXPECT_EQ(list_path(create_node(2), "jobs/a"), "6/");
-  EXPECT_EQ(open_path(create_node(2), "jobs/c").value()->get_job_size(), 12);
+  EXPECT_EQ(open_path(create_node(2), "jobs/c").value()->describe_job(Blocking::kAllowed)->value().size, 12);
 }
 
 TEST(WorkloadTest, ComputesFieldsWithoutOverflow) {
