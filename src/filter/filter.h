@@ -10,9 +10,11 @@
 #include <string_view>
 #include <vector>
 
+#include <functional>
 #include "base/common/bytes.h"
 #include "base/common/digest.h"
 #include "base/common/error.h"
+#include "base/common/memory_budget.h"
 #include "base/selectors/options.h"
 #include "base/sets/member_table.h"
 
@@ -40,6 +42,25 @@ struct ContentSlot {
   ContentState state = ContentState::kMissing;
 };
 
+// What a transform knows about a content that it gets in parts. The defaults describe a whole content.
+struct TransformProgress {
+  bool is_streaming = false;  // The call may come from any thread, so it must not use a cache.
+  bool is_last = true;        // No part follows. A transform sets it when it needs no further part.
+  uint64_t line_count = 0;    // These three are the transform's own, and carry over to the next part.
+  uint64_t byte_count = 0;
+  uint64_t selected_count = 0;
+};
+
+// Replaces a member's content, or its next part, with other bytes or an error. An empty function does
+// nothing.
+using Transform = std::function<void(Result<Bytes>& part, TransformProgress& progress)>;
+
+// The transforms of a filter, in order. They live as long as the filter.
+struct TransformChain {
+  std::vector<const Transform*> transforms;
+  bool needs_whole_lines = false;  // Every part but the last must end with a newline.
+};
+
 // The front end's side of one read. The defaults suit a filter whose states name no content.
 class Collector {
  public:
@@ -59,9 +80,17 @@ class Collector {
   // Renders the members that `find_members` does not return. For kJson this is the value of "result".
   // Call it once: it may release the contents.
   virtual Result<Chunks> render(Format format) = 0;
+  // As `render`, for a caller whose `memory` counts the contents. A filter whose output grows with them adds
+  // the output to `memory`, subtracts the contents that it releases, and stops with ENOMEM.
+  virtual Result<Chunks> render_within(Format format, MemoryReservation& /*memory*/) {
+    return render(format);
+  }
+  // Returns how many bytes of contents the output has beyond one copy of each.
+  virtual uint64_t count_repeated_bytes() { return 0; }
 };
 
-// Used by one thread. States are opaque bytes; a malformed one gives EBADMSG.
+// `map_members` is for one thread, and the other calls for any. States are opaque bytes; a malformed one
+// gives EBADMSG.
 class Filter {
  public:
   virtual ~Filter() = default;
@@ -71,6 +100,14 @@ class Filter {
   // error fails every member of the node.
   virtual Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
                                           std::vector<RetainedContent>& retained) = 0;
+
+  // `map_members` in two steps, for contents that are read in parts (content_stream.h): the transforms that
+  // it applies to each content, and the rest.
+  virtual void append_transforms(TransformChain& /*chain*/) const {}
+  virtual Result<std::string> map_transformed(NodeId node, std::span<Result<Bytes>> members,
+                                              std::vector<RetainedContent>& retained) {
+    return map_members(node, members, retained);
+  }
 
   // Merges one or more states of disjoint node sets. The overlay sorts them by their lowest node, which a
   // filter may use for speed only. An error fails every member that the states cover.
@@ -82,6 +119,14 @@ class Filter {
   virtual bool supports_format(Format format) const {
     return format == Format::kText || format == Format::kJson;
   }
+
+  // Whether mapping, merging, rendering and `check_options` wait for another process. A daemon then calls
+  // them only from worker threads.
+  virtual bool may_block() const { return false; }
+  // Returns EINVAL if the filter cannot run with its options. Every other call that may block checks this
+  // first.
+  virtual Status check_options() { return {}; }
+  virtual bool has_valid_options() const { return true; }  // `check_options` has succeeded.
 };
 
 }  // namespace tgfs

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include "base/common/lines.h"
 #include "base/common/text.h"
 
@@ -10,6 +11,27 @@ namespace {
 
 constexpr size_t kMinOwnedChunkBytes = size_t{16} << 10;
 constexpr size_t kChunkBytes = size_t{64} << 10;
+// A long text is encoded in slices, so that its encoding is counted as it grows. A multiple of 3, for base64.
+constexpr size_t kSliceBytes = size_t{48} << 10;
+
+// Removes a slice from `text`, without splitting a UTF-8 sequence.
+std::string_view take_slice(std::string_view& text) {
+  constexpr size_t kMaxContinuationBytes = 3;
+  size_t size = std::min(text.size(), kSliceBytes);
+  const size_t max_size = std::min(text.size(), size + kMaxContinuationBytes);
+  while (size < max_size && (text[size] & 0xc0) == 0x80) ++size;
+  const std::string_view slice = text.substr(0, size);
+  text.remove_prefix(size);
+  return slice;
+}
+
+// JSON takes six bytes for most control characters, and base64 four for three.
+bool is_shorter_in_base64(std::string_view content) {
+  constexpr size_t kMinContentBytes = size_t{1} << 20;
+  if (content.size() < kMinContentBytes) return false;
+  const auto is_control = [](uint8_t byte) { return byte < ' ' && byte != '\n' && byte != '\t'; };
+  return std::ranges::count_if(content, is_control) > std::ssize(content) / 8;
+}
 
 }  // namespace
 
@@ -20,33 +42,45 @@ void Output::append_owned(std::string text) {
     return;
   }
   flush_buffer();
-  chunks_.push_back(make_bytes(std::move(text)));
+  add_chunk(std::move(text));
 }
 
 void Output::append_json_string(std::string_view text) {
-  reserve_bytes(text.size());
-  append_quoted_json(buffer_, text);
+  append("\"");
+  while (!text.empty()) {
+    const std::string_view slice = take_slice(text);
+    reserve_bytes(slice.size());
+    append_json_text(buffer_, slice);
+  }
+  append("\"");
 }
 
 void Output::append_escaped(std::string_view text) {
-  reserve_bytes(text.size());
-  append_escaped_text(buffer_, text);
+  while (!text.empty()) {
+    const std::string_view slice = take_slice(text);
+    reserve_bytes(slice.size());
+    append_escaped_text(buffer_, slice);
+  }
 }
 
 void Output::append_json_content(std::string_view content) {
-  if (is_valid_utf8(content)) {
+  if (!is_shorter_in_base64(content) && is_valid_utf8(content)) {
     append(R"("content": )");
     append_json_string(content);
     return;
   }
   append(R"("content_base64": ")");
-  append_owned(absl::Base64Escape({content.data(), content.size()}));
+  for (size_t offset = 0; offset < content.size(); offset += kSliceBytes) {
+    const std::string_view slice = content.substr(offset, kSliceBytes);
+    append_owned(absl::Base64Escape({slice.data(), slice.size()}));
+  }
   append("\"");
 }
 
 void Output::append_indented_lines(std::string_view content) {
-  reserve_bytes(content.size());
+  reserve_bytes(std::min(content.size(), kSliceBytes));
   while (!content.empty()) {
+    reserve_bytes(0);
     append("    ");
     append_escaped(take_line(content));
     append("\n");
@@ -66,6 +100,10 @@ void Output::append_record(Format format,
   append("}");
 }
 
+void Output::release_bytes(uint64_t size) {
+  if (memory_ != nullptr) std::ignore = memory_->resize(memory_->size() - std::min(size, memory_->size()));
+}
+
 Chunks Output::take_chunks() {
   flush_buffer();
   return std::move(chunks_);
@@ -73,7 +111,7 @@ Chunks Output::take_chunks() {
 
 void Output::reserve_bytes(size_t size) {
   size += size / 8 + 256;  // For escape sequences, and the punctuation that follows.
-  if (buffer_.size() + size <= buffer_.capacity()) return;
+  if (buffer_.size() + size <= buffer_.capacity() && buffer_.size() < 2 * kChunkBytes) return;
   if (buffer_.size() >= kChunkBytes / 2) {
     flush_buffer();
     size = std::max(size, kChunkBytes);
@@ -82,7 +120,17 @@ void Output::reserve_bytes(size_t size) {
 }
 
 void Output::flush_buffer() {
-  if (!buffer_.empty()) chunks_.push_back(make_bytes(std::exchange(buffer_, {})));
+  if (!buffer_.empty()) add_chunk(std::exchange(buffer_, {}));
+}
+
+void Output::add_chunk(std::string text) {
+  if (memory_ != nullptr) {
+    if (text.capacity() > text.size() + text.size() / 4 + kMinOwnedChunkBytes) text.shrink_to_fit();
+    if (Status status = memory_->resize(memory_->size() + text.capacity()); !status) {
+      throw OutputRefusal{std::move(status.error())};
+    }
+  }
+  chunks_.push_back(make_bytes(std::move(text)));
 }
 
 std::string format_member_count(uint64_t count) {

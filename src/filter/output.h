@@ -10,8 +10,16 @@
 
 namespace tgfs {
 
+// Thrown by an Output whose reservation cannot grow.
+struct OutputRefusal {
+  Error error;
+};
+
 class Output {
  public:
+  // Each finished chunk is added to `memory`, unless that is null.
+  explicit Output(MemoryReservation* memory = nullptr) : memory_(memory) {}
+
   void append(std::string_view text) { buffer_ += text; }
 
   template <typename... Arguments>
@@ -26,7 +34,8 @@ class Output {
   void append_json_string(std::string_view text);
   // Appends `text` with its control characters escaped.
   void append_escaped(std::string_view text);
-  // Appends the JSON member "content", or "content_base64" if `content` is not UTF-8.
+  // Appends the JSON member "content", or "content_base64" if `content` is not UTF-8, or is large and
+  // consists mostly of control characters.
   void append_json_content(std::string_view content);
   // Appends each line of `content`, indented and escaped.
   void append_indented_lines(std::string_view content);
@@ -48,13 +57,17 @@ class Output {
     append("]");
   }
 
+  // Subtracts `size` bytes that the caller has freed from the reservation.
+  void release_bytes(uint64_t size);
   Chunks take_chunks();
 
  private:
   // Starts a new chunk when that is cheaper than growing the buffer for `size` more bytes.
   void reserve_bytes(size_t size);
   void flush_buffer();
+  void add_chunk(std::string text);
 
+  MemoryReservation* memory_;
   Chunks chunks_;
   std::string buffer_;
 };

@@ -15,9 +15,21 @@ class TransformingFilter final : public Filter {
   Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
                                   std::vector<RetainedContent>& retained) override {
     for (Result<Bytes>& member : members) {
-      if (member) transform_(member);
+      TransformProgress progress;
+      if (member) transform_(member, progress);
     }
     return filter_->map_members(node, members, retained);
+  }
+
+  void append_transforms(TransformChain& chain) const override {
+    chain.transforms.push_back(&transform_);
+    chain.needs_whole_lines = true;
+    filter_->append_transforms(chain);
+  }
+
+  Result<std::string> map_transformed(NodeId node, std::span<Result<Bytes>> members,
+                                      std::vector<RetainedContent>& retained) override {
+    return filter_->map_transformed(node, members, retained);
   }
 
   Result<std::string> merge_states(std::span<const std::string_view> states) override {
@@ -29,26 +41,34 @@ class TransformingFilter final : public Filter {
   }
 
   bool supports_format(Format format) const override { return filter_->supports_format(format); }
+  bool may_block() const override { return filter_->may_block(); }
+  Status check_options() override { return filter_->check_options(); }
+  bool has_valid_options() const override { return filter_->has_valid_options(); }
 
  private:
   Transform transform_;
   std::shared_ptr<Filter> filter_;
 };
 
+std::optional<Range> find_first_line(LinePattern& pattern, std::string_view content,
+                                     const TransformProgress& progress) {
+  return progress.is_streaming ? pattern.find_line(content, 0) : pattern.find_first_line(content);
+}
+
 struct GrepTransform {
   LinePattern pattern;
   bool is_inverted = false;
   bool has_line_numbers = false;
-  uint32_t max_count = 0;
+  uint64_t max_count = 0;
 
-  void operator()(Result<Bytes>& member) {
+  void operator()(Result<Bytes>& member, TransformProgress& progress) {
     const std::string_view content = member->view;
     std::string output;
-    uint32_t selected_count = 0;
-    uint64_t line_number = 0;
+    uint64_t& selected_count = progress.selected_count;
+    uint64_t& line_number = progress.line_count;
     const auto consume_lines = [&](Range range, bool is_selected) {
       std::string_view lines = content.substr(range.begin, range.end - range.begin);
-      if (!is_selected && has_line_numbers && range.end < content.size()) {
+      if (!is_selected && has_line_numbers && (range.end < content.size() || !progress.is_last)) {
         line_number += std::ranges::count(lines, '\n');
       }
       for (; is_selected && !lines.empty() && selected_count < max_count; ++selected_count) {
@@ -57,13 +77,14 @@ struct GrepTransform {
       }
     };
     size_t offset = 0;
-    for (auto line = pattern.find_first_line(content); line && selected_count < max_count;
+    for (auto line = find_first_line(pattern, content, progress); line && selected_count < max_count;
          line = pattern.find_line(content, offset)) {
       consume_lines({offset, line->begin}, is_inverted);
       consume_lines(*line, !is_inverted);
       offset = line->end;
     }
     consume_lines({offset, content.size()}, is_inverted);
+    progress.is_last |= selected_count == max_count;
     member = output.empty() ? Bytes{""} : make_bytes(std::move(output));
   }
 };
@@ -73,8 +94,9 @@ struct GrepTransform {
 Transform create_cut_transform(FilterOptions& options) {
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
-  return [pattern = std::move(*pattern)](Result<Bytes>& member) mutable {
-    if (const auto line = pattern.find_first_line(member->view)) {
+  return [pattern = std::move(*pattern)](Result<Bytes>& member, TransformProgress& progress) mutable {
+    if (const auto line = find_first_line(pattern, member->view, progress)) {
+      progress.is_last = true;
       member->view = member->view.substr(0, line->end);
     }
   };
@@ -88,9 +110,11 @@ Result<std::string_view> get_field(std::string_view content, std::string_view na
 Transform create_field_transform(FilterOptions& options) {
   const auto name = options.get_text("field");
   if (!name) return {};
-  return [name = std::string(*name)](Result<Bytes>& member) {
-    if (const auto value = get_field(member->view, name)) {
-      member->view = *value;
+  return [name = std::string(*name)](Result<Bytes>& member, TransformProgress& progress) {
+    const auto value = get_field(member->view, name);
+    progress.is_last |= value.has_value();
+    if (value || !progress.is_last) {
+      member->view = value.value_or("");
     } else {
       member = forward_error(value);
     }
@@ -100,8 +124,9 @@ Transform create_field_transform(FilterOptions& options) {
 Transform create_grep_transform(FilterOptions& options) {
   auto pattern = options.get_pattern("pattern", options.get_flag("ignore_case"));
   if (!pattern) return {};
+  const uint32_t max_count = options.get_count("max_count", 0, {1, UINT32_MAX});
   return GrepTransform{std::move(*pattern), options.get_flag("invert"), options.get_flag("line_numbers"),
-                       options.get_count("max_count", UINT32_MAX, {1, UINT32_MAX})};
+                       max_count == 0 ? UINT64_MAX : max_count};
 }
 
 std::shared_ptr<Filter> prepend_transform(Transform transform, std::shared_ptr<Filter> filter) {

@@ -1,16 +1,12 @@
 // Rewrites of a member's content that run at the node, before a filter: `cut`, `field` and `pattern`.
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "filter/filter.h"
 #include "filter/filter_options.h"
 
 namespace tgfs {
-
-// Replaces the content that `member` holds with another content or an error. An empty function does nothing.
-using Transform = std::function<void(Result<Bytes>& member)>;
 
 // `cut`: drops the lines after the first one that matches.
 Transform create_cut_transform(FilterOptions& options);

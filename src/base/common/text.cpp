@@ -86,7 +86,8 @@ void append_terminal_character(std::string& output, const Character& character) 
     return;
   }
   for (const char byte : character.bytes) {
-    fmt::format_to(std::back_inserter(output), "\\x{:02x}", static_cast<uint8_t>(byte));
+    constexpr std::string_view kDigits = "0123456789abcdef";
+    output.append({'\\', 'x', kDigits[static_cast<uint8_t>(byte) >> 4], kDigits[byte & 0xf]});
   }
 }
 
@@ -98,17 +99,16 @@ bool is_valid_utf8(std::string_view text) {
   return combined_bits < 0x80 || utf8::is_valid(text.begin(), text.end());
 }
 
-void append_quoted_json(std::string& output, std::string_view text) {
-  output += '"';
+void append_json_text(std::string& output, std::string_view text) {
   scan_text(
       text, [&](std::string_view plain) { output += plain; },
       [&](const Character& character) { append_json_character(output, character); });
-  output += '"';
 }
 
 std::string quote_json(std::string_view text) {
-  std::string output;
-  append_quoted_json(output, text);
+  std::string output = "\"";
+  append_json_text(output, text);
+  output += '"';
   return output;
 }
 

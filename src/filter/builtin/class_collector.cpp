@@ -88,6 +88,15 @@ RangeSet ClassCollector::find_members(ContentState state) {
   return indexes;
 }
 
+Result<Chunks> ClassCollector::render_output(Format format, Output output) {
+  try {
+    render_classes(format, output);
+    return output.take_chunks();
+  } catch (const OutputRefusal& refusal) {
+    return tl::unexpected(refusal.error);
+  }
+}
+
 void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit) {
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
   order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));

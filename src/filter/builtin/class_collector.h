@@ -10,6 +10,7 @@
 #include "filter/builtin/digest_index.h"
 #include "filter/builtin/partition.h"
 #include "filter/filter.h"
+#include "filter/output.h"
 
 namespace tgfs {
 
@@ -28,8 +29,13 @@ class ClassCollector : public Collector {
   std::span<ContentSlot> get_contents() final { return slots_; }
   void reassign_holders(const RangeSet& excluded_nodes) final;
   RangeSet find_members(ContentState state) override;
+  Result<Chunks> render(Format format) final { return render_output(format, Output()); }
+  Result<Chunks> render_within(Format format, MemoryReservation& memory) final {
+    return render_output(format, Output(&memory));
+  }
 
  protected:
+  virtual void render_classes(Format format, Output& output) = 0;
   // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
   // takes its content out of its slot, so that contents are freed while the output grows.
   void take_classes(const std::function<void(ContentClass)>& visit);
@@ -38,6 +44,8 @@ class ClassCollector : public Collector {
   const MemberTable& get_members() const { return members_; }
 
  private:
+  Result<Chunks> render_output(Format format, Output output);
+
   const MemberTable& members_;
   Partition partition_;
   DigestIndex digest_index_;

@@ -30,18 +30,20 @@ class ClassListCollector final : public ClassCollector {
   ClassListCollector(const MemberTable& members, EmptyContent empty_content)
       : ClassCollector(members), empty_content_(empty_content) {}
 
-  Result<Chunks> render(Format format) override {
-    Output output;
+  void render_classes(Format format, Output& output) override {
     if (format == Format::kJson) output.append("[");
     size_t class_count = 0;
     take_classes([&](ContentClass entry) {
       if (entry.content.empty() && empty_content_ == EmptyContent::kHidden) return;
-      if (format != Format::kJson) return append_text_class(output, entry);
-      output.start_json_element(class_count++);
-      append_json_class(output, entry);
+      if (format == Format::kJson) {
+        output.start_json_element(class_count++);
+        append_json_class(output, entry);
+      } else {
+        append_text_class(output, entry);
+      }
+      output.release_bytes(entry.content.size());
     });
     if (format == Format::kJson) output.append("]");
-    return output.take_chunks();
   }
 
  private:

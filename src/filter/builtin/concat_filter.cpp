@@ -10,6 +10,8 @@
 namespace tgfs {
 namespace {
 
+constexpr uint64_t kMemberHeaderBytes = 32;
+
 struct MemberContent {
   std::string name;
   std::string_view content;
@@ -29,8 +31,15 @@ class ConcatCollector final : public ClassCollector {
     return omitted | ClassCollector::find_members(state);
   }
 
-  Result<Chunks> render(Format format) override {
-    Output output;
+  uint64_t count_repeated_bytes() override {
+    uint64_t byte_count = 0;
+    for (const ContentSlot& slot : get_contents()) {
+      byte_count += (slot.member_count - 1) * (slot.size + kMemberHeaderBytes);
+    }
+    return byte_count;
+  }
+
+  void render_classes(Format format, Output& output) override {
     if (format == Format::kJson) {
       output.append_json_array(list_members(), [&](const MemberContent& member) {
         output.append(R"({"member": )");
@@ -47,7 +56,6 @@ class ConcatCollector final : public ClassCollector {
         output.append_indented_lines(member.content);
       }
     }
-    return output.take_chunks();
   }
 
  private:

@@ -20,7 +20,7 @@ namespace tgfs {
 // An optional `void compact_state(State& state)` runs before a state is encoded or rendered. An error of
 // add_member fails that member, and leaves `state` unchanged.
 template <typename Reduction>
-class ReductionFilter final : public Filter {
+class ReductionFilter : public Filter {
  public:
   explicit ReductionFilter(Reduction reduction = {}) : reduction_(std::move(reduction)) {}
 

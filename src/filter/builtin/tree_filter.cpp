@@ -89,10 +89,9 @@ class TreeCollector final : public ClassCollector {
  public:
   using ClassCollector::ClassCollector;
 
-  Result<Chunks> render(Format format) override {
+  void render_classes(Format format, Output& output) override {
     std::vector<ContentClass> classes;
     take_classes([&classes](ContentClass entry) { classes.push_back(std::move(entry)); });
-    Output output;
     switch (format) {
       case Format::kText:
         render_text(output, classes);
@@ -107,7 +106,6 @@ class TreeCollector final : public ClassCollector {
         render_folded(output, classes);
         break;
     }
-    return output.take_chunks();
   }
 };
 
@@ -121,8 +119,10 @@ class TreeFilter final : public ClassStateFilter {
 };
 
 // Makes equal frame sequences equal contents. An empty content becomes one empty frame.
-void terminate_last_line(Result<Bytes>& member) {
-  if (!member->view.ends_with('\n')) member = make_bytes(std::string(member->view) + '\n');
+void terminate_last_line(Result<Bytes>& member, TransformProgress& progress) {
+  progress.byte_count += member->view.size();
+  const bool is_terminated = member->view.empty() ? progress.byte_count > 0 : member->view.ends_with('\n');
+  if (progress.is_last && !is_terminated) member = make_bytes(std::string(member->view) + '\n');
 }
 
 }  // namespace
