@@ -35,6 +35,8 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
                 unwrap_result(context.node, fetch_contents(id, context.argument)));
     return;
   }
+  // Invariant: an operation starts once. A retry or hedge arrives on another link, before or after the
+  // result.
   const auto [position, is_new] = ledger_.try_emplace(id);
   LedgerEntry& entry = position->second;
   if (entry.result) return send_result(link, request.attempt, entry.node, *entry.result);
@@ -105,9 +107,10 @@ void NodeServer::handle_heartbeat(LinkId link, const Heartbeat& /*heartbeat*/) {
 
 void NodeServer::reconcile_session() {
   const SessionState& session = get_session();
-  // A new front end numbers its groups from the start.
-  if (std::exchange(epoch_, session.epoch) != session.epoch) runner_.retain_groups({});
+  // Groups outlive an epoch, which a front end may raise while they are open. A group of an earlier front end
+  // can have the ID of an open one, but is never addressed: only an open, which replaces it, adds a node.
   runner_.retain_groups(session.open_groups);
+  // Invariant: an entry is erased only when its requests are refused, so no repeat finds the ledger empty.
   std::erase_if(ledger_, [&session](const auto& entry) {
     return !session.is_pending(entry.first.first, entry.first.second);
   });

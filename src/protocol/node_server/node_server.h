@@ -43,7 +43,6 @@ class NodeServer final : public ChildDaemon {
   void shut_down(bool should_resume);
 
   std::map<OperationId, LedgerEntry> ledger_;
-  uint64_t epoch_ = 0;  // Of the runner's groups.
   bool has_shut_down_ = false;
   CallScheduler scheduler_;
   OperationRunner runner_;

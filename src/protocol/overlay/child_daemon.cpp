@@ -12,14 +12,24 @@ void ChildDaemon::handle_message(LinkId link, std::string_view bytes) {
   if (!message) {
     reject_link(link, message.error());
   } else if (const auto* reply = std::get_if<JoinReply>(&*message); reply != nullptr && link == join_link_) {
-    close_join_link();
-    record_contact();
-    if (reply->refusal) exit_with_error(*reply->refusal);
-    if (!reply->refusal && config_.on_join) config_.on_join();
+    handle_join_reply(*reply);
   } else if (!handle_child_message(link, *message)) {
     handle_parent_message(link, *message);
   }
   update_wakeup();
+}
+
+void ChildDaemon::handle_join_reply(const JoinReply& reply) {
+  if (reply.offered_generation != 0) {
+    // Invariant: the generation is fixed from the admission on. An offer that answers a delayed Join would
+    // otherwise let this daemon replace its own replacement.
+    if (!has_been_admitted_) generation_ = std::max(generation_, reply.offered_generation);
+    return send_join();
+  }
+  close_join_link();
+  record_contact();
+  if (reply.refusal) return exit_with_error(*reply.refusal);
+  if (config_.on_join) config_.on_join();
 }
 
 void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
@@ -28,6 +38,8 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     auto operation = decode_value<Operation>(request->operation);
     if (!operation) return reject_link(link, operation.error());
     if (session_.update(operation->session)) reconcile_session();
+    // Invariant: a request runs only while its operation is pending in the newest session state. A paused
+    // relay can deliver a write after its caller has the result and a later write has taken effect here.
     const bool is_in_order = session_.is_pending(operation->session.epoch, operation->number);
     if (is_in_order) handle_request(link, *request, *operation);
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
@@ -48,6 +60,8 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
 }
 
 bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
+  // Invariant: an operation reaches one incarnation of a node. A successor at the same address has an empty
+  // ledger, and would apply a retried write again.
   if (incarnation != config_.identity.incarnation) {
     reject_link(link, {ESTALE, "the message is for another incarnation"});
     return false;
@@ -82,6 +96,7 @@ void ChildDaemon::advance_time() {
 void ChildDaemon::update_wakeup() { environment_.set_wakeup(std::min(finish_event(), next_join_time_)); }
 
 void ChildDaemon::record_contact() {
+  has_been_admitted_ = true;
   next_join_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
   join_interval_ = {};
   orphaned_time_ = {};
@@ -102,13 +117,18 @@ void ChildDaemon::try_join() {
   if (join_link_ == kNoLink) {
     join_link_ = environment_.open_link(config_.join_address);
     join_link_age_ = {};
-    send_message(environment_, join_link_, Join{config_.identity});
+    send_join();
   }
   // The longest interval differs between daemons, which spreads their attempts.
   const Duration shortest = timing.rejoin_timeout / 32;
   const Duration longest = shortest * (16 + static_cast<int>(config_.identity.incarnation % 8));
   join_interval_ = std::clamp(2 * join_interval_, shortest, longest);
   next_join_time_ = environment_.get_time() + join_interval_;
+}
+
+void ChildDaemon::send_join() {
+  send_message(environment_, join_link_,
+               Join{config_.identity, generation_, has_been_admitted_, session_.epoch});
 }
 
 void ChildDaemon::close_join_link() {

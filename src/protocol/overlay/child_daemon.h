@@ -42,11 +42,13 @@ class ChildDaemon : public StateMachine {
   const SessionState& get_session() const { return session_; }
 
  private:
+  void handle_join_reply(const JoinReply& reply);
   void handle_parent_message(LinkId link, Message& message);
   // Returns whether the message is for this incarnation; closes the link if not.
   bool accept_parent(LinkId link, uint64_t incarnation);
   void record_contact();
   void try_join();
+  void send_join();
   void close_join_link();
   void exit_with_error(Error error);
 
@@ -57,6 +59,8 @@ class ChildDaemon : public StateMachine {
   Duration orphaned_time_{};  // The sum of the join intervals, which leaves out this daemon's own pauses.
   Duration join_link_age_{};
   LinkId join_link_ = kNoLink;
+  uint64_t generation_ = 0;
+  bool has_been_admitted_ = false;
   std::string join_failure_ = "no answer";
   DaemonConfig config_;
 };

@@ -8,6 +8,9 @@ namespace tgfs {
 
 using namespace std::chrono_literals;
 
+// A joining daemon may have missed the last epochs of its session, whose requests may still be in transit.
+constexpr uint64_t kEpochMargin = 1000;
+
 Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out,
                          Roster roster, RosterWriter save_roster, JoinCheck check_join)
     : environment_(environment),
@@ -16,12 +19,13 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
       roster_(std::move(roster)),
       save_roster_(std::move(save_roster)),
       check_join_(std::move(check_join)),
-      session_{.epoch = epoch},
+      session_{.epoch = std::max(epoch, roster_.get_epoch() + 1)},
       router_(environment, timing, session_,
               [this](GatherId id, PartialResult result, bool is_last) {
                 results_.push_back({id, std::move(result), is_last});
               }),
       route_(seal_route({})) {
+  roster_.set_epoch(session_.epoch);
   timers_.emplace(TimerId{}, [this] { update_plan(); });
 }
 
@@ -29,7 +33,7 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
   received_byte_count_ += bytes.size();
   auto message = decode_value<Message>(bytes);
   if (message && std::holds_alternative<Join>(*message)) {
-    handle_join(link, std::get<Join>(*message).identity);
+    handle_join(link, std::get<Join>(*message));
   } else if (!message || !router_.handle_message(link, *message)) {
     environment_.close_link(link);
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
@@ -51,8 +55,7 @@ void Coordinator::advance_time() {
 }
 
 void Coordinator::deliver_results() {
-  PeerTable& peers = router_.get_peers();
-  if (peers.take_report_flag() && roster_.apply_report(peers.build_report())) schedule_plan();
+  if (router_.get_peers().take_report_flag()) apply_health_report();
   while (!results_.empty()) {
     ResultEvent event = std::move(results_.front());
     results_.pop_front();
@@ -61,17 +64,33 @@ void Coordinator::deliver_results() {
   update_wakeup();
 }
 
+void Coordinator::apply_health_report() {
+  if (roster_.apply_report(router_.get_peers().build_report())) schedule_plan();
+}
+
 void Coordinator::update_wakeup() {
   const TimePoint next_timer = timers_.empty() ? kNever : timers_.begin()->first.first;
   environment_.set_wakeup(results_.empty() ? std::min(next_timer, router_.get_wakeup()) : get_time());
 }
 
-void Coordinator::handle_join(LinkId link, const DaemonIdentity& identity) {
-  Status status = check_join_ ? check_join_(identity) : Status();
+void Coordinator::handle_join(LinkId link, const Join& join) {
+  Status status = check_join_ ? check_join_(join.identity) : Status();
   if (is_exiting_) status = make_error(ESHUTDOWN, "the session has ended");
-  const Result<bool> needs_plan = status.and_then([&] { return roster_.join_daemon(identity); });
-  if (needs_plan.value_or(false)) schedule_plan();
-  send_message(environment_, link, needs_plan ? JoinReply{} : JoinReply{needs_plan.error()});
+  const Result<Admission> admission = status.and_then([&] { return roster_.join_daemon(join); });
+  if (!admission) return send_message(environment_, link, JoinReply{admission.error()});
+  // Invariant: the epoch is above that of every earlier front end of a daemon in the roster. After the loss
+  // of the session directory, the daemon would otherwise answer heartbeats but drop every request as stale.
+  if (admission->is_new && join.epoch >= session_.epoch) {
+    session_.epoch = join.epoch + kEpochMargin;
+    roster_.set_epoch(session_.epoch);
+    save_changed_roster();
+  }
+  if (admission->needs_plan) schedule_plan();
+  send_message(environment_, link, JoinReply{.offered_generation = admission->offered_generation});
+}
+
+void Coordinator::save_changed_roster() {
+  if (roster_.take_change_flag() && save_roster_) save_roster_(roster_.encode_daemons());
 }
 
 // A plan takes time in proportion to the roster, and so does its delay: a launch stays linear.
@@ -84,7 +103,7 @@ void Coordinator::schedule_plan() {
 void Coordinator::update_plan() {
   is_plan_scheduled_ = false;
   if (is_exiting_) return;
-  if (save_roster_) save_roster_(roster_.encode_daemons());
+  save_changed_roster();
   roster_.set_parents(plan_parents(roster_, fan_out_));
   route_ = build_route(roster_);
   router_.get_peers().set_route(route_, {session_.epoch, ++plan_count_});
@@ -101,6 +120,8 @@ void Coordinator::send_exit(bool should_resume) {
   router_.get_peers().send_exit(should_resume);
 }
 
+// Invariant: each change of `session_` increases its version, so daemons agree on the newest state in
+// whatever order its copies arrive.
 uint64_t Coordinator::begin_operation() {
   ++session_.version;
   session_.pending_operations.insert(++operation_count_);
@@ -132,6 +153,8 @@ Deadlines Coordinator::compute_deadlines(Duration timeout) {
 
 GatherId Coordinator::start_exchange(Exchange exchange) {
   const GatherId id = next_id_++;
+  // Invariant: a `skipped` node is sent nothing, so a write is certain to have failed there. An expired
+  // operation has left its group's queue out of order, and must not overtake the running one.
   const bool has_expired = get_time() >= exchange.deadlines.end;
   RangeSet skipped = has_expired ? exchange.targets : exchange.targets & roster_.get_failed_daemons();
   RangeSet targets = exchange.targets - skipped;
@@ -139,6 +162,7 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
     results_.push_back({.id = id, .is_last = true});
   } else {
     const Operation operation{session_, exchange.operation_number, std::move(exchange.body)};
+    // The gather keeps this route, so a retry cannot reach a node server that has replaced the first target.
     router_.start_gather(id, {.operation = encode_value(operation),
                               .route = route_,
                               .targets = std::move(targets),
@@ -158,6 +182,11 @@ void Coordinator::apply_result(ResultEvent event) {
   Coverage& coverage = active->coverage;
   coverage.covered |= event.result.covered;
   coverage.unreachable |= event.result.unreachable;
+  roster_.record_replies(event.result.covered);
+  if (!event.result.unreachable.empty()) {
+    roster_.record_unreachable(event.result.unreachable & roster_.get_nodes());
+    apply_health_report();
+  }
   for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));
   if (event.result.state && active->exchange.on_state) {
     const Status status = active->exchange.on_state(*event.result.state);

@@ -63,6 +63,8 @@ class Coordinator final : public StateMachine {
 
   Deadlines compute_deadlines(Duration timeout);
   GatherId start_exchange(Exchange exchange);
+  // Ends the exchange with the replies that it has. Does nothing if it has ended.
+  void finish_exchange(GatherId id);
   // Drops the exchange without calling it back. Does nothing if it has ended.
   void cancel_exchange(GatherId id);
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
@@ -91,12 +93,13 @@ class Coordinator final : public StateMachine {
     bool is_last = false;
   };
 
-  void handle_join(LinkId link, const DaemonIdentity& identity);
+  void handle_join(LinkId link, const Join& join);
+  void save_changed_roster();
   void schedule_plan();
   void update_plan();
   void apply_result(ResultEvent event);
-  void finish_exchange(GatherId id);
   void deliver_results();
+  void apply_health_report();
   void update_wakeup();
 
   Environment& environment_;

@@ -17,14 +17,19 @@ namespace tgfs {
 // A daemon to the front end.
 struct Join {
   DaemonIdentity identity;
+  uint64_t generation = 0;         // Orders the incarnations of one name. From the last `offered_generation`.
+  bool has_been_admitted = false;  // By this or an earlier front end.
+  uint64_t epoch = 0;              // The newest that the daemon has seen.
 
-  TGFS_FIELDS(identity)
+  TGFS_FIELDS(identity, generation, has_been_admitted, epoch)
 };
 
 struct JoinReply {
   std::optional<Error> refusal;
+  // If not 0, another incarnation has the name, and a Join with this generation replaces it.
+  uint64_t offered_generation = 0;
 
-  TGFS_FIELDS(refusal)
+  TGFS_FIELDS(refusal, offered_generation)
 };
 
 // The route of the receiving relay.

@@ -176,6 +176,7 @@ HealthReport PeerTable::build_report() const {
       report.faults.push_back({id, peer.health, peer.reason});
     } else if (peer.has_answered) {
       report.up.insert(id);
+      // A report for an earlier route may describe daemons that have since moved or been replaced.
       if (peer.report.route_digest != peer.monitored_route->digest) continue;
       report.up |= peer.report.up;
       report.faults.insert(report.faults.end(), peer.report.faults.begin(), peer.report.faults.end());

@@ -3,7 +3,8 @@
 namespace tgfs {
 namespace {
 
-constexpr std::string_view kFormatHeader = "tgfs roster 1\n";
+constexpr std::string_view kFormatName = "tgfs roster ";
+constexpr std::string_view kFormatHeader = "tgfs roster 2\n";
 constexpr std::string_view kJoiningReason = "has not answered its parent yet";
 constexpr size_t kMaxNameBytes = 255;
 
@@ -22,21 +23,28 @@ Status check_identity(const DaemonIdentity& identity) {
 }  // namespace
 
 Status Roster::restore_daemons(std::string_view saved) {
-  if (!saved.starts_with(kFormatHeader)) return make_error(EINVAL, "the saved roster has an unknown format");
-  const auto entries = decode_value<std::vector<RosterEntry>>(saved.substr(kFormatHeader.size()));
-  if (!entries) return make_error(EINVAL, "the saved roster is damaged: {}", entries.error().message);
-  for (const RosterEntry& entry : *entries) {
+  if (!saved.starts_with(kFormatName)) return make_error(EINVAL, "the saved roster has an unknown format");
+  if (!saved.starts_with(kFormatHeader)) return {};
+  const auto decoded =
+      decode_value<std::pair<uint64_t, std::vector<RosterEntry>>>(saved.substr(kFormatHeader.size()));
+  if (!decoded) return make_error(EINVAL, "the saved roster is damaged: {}", decoded.error().message);
+  epoch_ = decoded->first;
+  for (const RosterEntry& entry : decoded->second) {
     if (entry.is_removed) continue;
     if (!entry.has_joined()) {
       expect_node(entry.identity.name);
-    } else if (const auto joined = join_daemon(entry.identity); !joined) {
-      return forward_error(joined);
+    } else if (const auto admission = join_daemon({entry.identity, entry.generation, true}); !admission) {
+      return forward_error(admission);
     }
   }
   return {};
 }
 
-std::string Roster::encode_daemons() const { return std::string(kFormatHeader) + encode_value(entries_); }
+std::string Roster::encode_daemons() const {
+  std::string saved(kFormatHeader);
+  ByteWriter(saved).write(epoch_, entries_);
+  return saved;
+}
 
 NodeId Roster::add_daemon(const std::string& name, Role role) {
   const auto [position, is_new] = ids_by_name_.try_emplace(name, static_cast<NodeId>(entries_.size()));
@@ -47,33 +55,49 @@ NodeId Roster::add_daemon(const std::string& name, Role role) {
 void Roster::expect_node(const std::string& name) {
   if (ids_by_name_.contains(name)) return;
   const NodeId id = add_daemon(name, Role::kNode);
+  has_changed_ = true;
   nodes_.insert(id);
   set_health(id, Health::kDown, "has not joined");
 }
 
-Result<bool> Roster::join_daemon(const DaemonIdentity& identity) {
+Result<Admission> Roster::join_daemon(const Join& join) {
+  const DaemonIdentity& identity = join.identity;
   if (const Status status = check_identity(identity); !status) return forward_error(status);
   const NodeId id = add_daemon(identity.name, identity.role);
   RosterEntry& entry = entries_[id];
   if (entry.identity.role != identity.role) {
     return make_error(EEXIST, "daemon name '{}' is in use with another role", identity.name);
   }
-  if (identity.incarnation == entry.replaced_incarnation && entry.health == Health::kUp) {
-    return make_error(EEXIST, "daemon '{}' was replaced by process {} on {}", identity.name,
-                      entry.identity.pid, entry.identity.host);
+  const bool is_new = identity.incarnation != entry.identity.incarnation;
+  if (is_new && entry.identity.incarnation != 0) {
+    const bool is_later = join.generation > entry.generation;
+    // Invariant: a name never returns to an incarnation that has lost it, whatever the successor's health.
+    // That incarnation lacks the writes that its successors have acknowledged. An admitted daemon is later
+    // than the holder only if the previous front end ended before it saved the replacement.
+    if (join.has_been_admitted && (!is_later || entry.is_first_admission)) {
+      return make_error(EEXIST, "daemon '{}' was replaced by process {} on {}", identity.name,
+                        entry.identity.pid, entry.identity.host);
+    }
+    // Invariant: a replacement was alive after the holder's admission, because only then is its generation
+    // offered. The delayed Join of a dead predecessor would otherwise evict the holder for good.
+    if (!is_later) return Admission{.offered_generation = entry.generation + 1};
   }
-  if (entry.has_joined() && identity.incarnation == entry.identity.incarnation) {
+  if (!is_new && !entry.is_removed) {
     // One join may precede the parent's reconnection after a partition. A second shows a lasting cut.
     const bool has_live_parent = entry.parent != kNoNode && entries_[entry.parent].health == Health::kUp;
-    if (!entry.has_failed() || !has_live_parent || ++entry.rejoin_count < 2) return false;
+    if (!entry.has_failed() || !has_live_parent || ++entry.rejoin_count < 2) return Admission{};
     entry.avoided_parent = entry.parent;
-    return true;
+    return Admission{.needs_plan = true};
   }
-  entry = {.identity = identity, .replaced_incarnation = entry.identity.incarnation, .parent = entry.parent};
+  entry = {.identity = identity,
+           .generation = join.generation,
+           .is_first_admission = !join.has_been_admitted,
+           .parent = entry.parent};
   if (identity.role == Role::kNode) nodes_.insert(id);
   unplanned_daemons_.insert(id);
   set_health(id, std::nullopt, std::string(kJoiningReason));
-  return true;
+  has_changed_ = true;
+  return Admission{.is_new = is_new, .needs_plan = true};
 }
 
 void Roster::set_health(NodeId id, std::optional<Health> health, std::string reason) {
@@ -82,6 +106,7 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
   entry.reason = std::move(reason);
   up_daemons_.erase(id);
   failed_daemons_.erase(id);
+  unreachable_nodes_.erase(id);
   if (entry.has_failed()) failed_daemons_.insert(id);
   if (health != Health::kUp) return;
   up_daemons_.insert(id);
@@ -91,6 +116,7 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
 bool Roster::apply_report(const HealthReport& report) {
   bool has_relay_changed = false;
   const auto apply_health = [&](uint64_t id, Health health, const std::string& reason) {
+    // A report names a daemon by its ID, so until the next plan it describes the previous incarnation.
     if (id >= entries_.size() || entries_[id].health == health || unplanned_daemons_.contains(id)) return;
     has_relay_changed |= entries_[id].identity.role == Role::kRelay;
     set_health(static_cast<NodeId>(id), health, reason);
@@ -100,6 +126,11 @@ bool Roster::apply_report(const HealthReport& report) {
     apply_health(fault.daemon, fault.health == Health::kSuspect ? Health::kSuspect : Health::kDown,
                  fault.reason);
   }
+  // The parents of these nodes have failed too, as on one hung machine. Each new parent presumes its children
+  // up, so operations would otherwise wait for them once for each level.
+  (unreachable_nodes_ - report.up).for_each([&](uint64_t id) {
+    apply_health(id, Health::kSuspect, "no answer to an operation, or from its parent");
+  });
   return has_relay_changed;
 }
 
@@ -117,7 +148,13 @@ Status Roster::remove_daemons(const NameSet& names) {
   }
   ids.for_each([this](uint64_t id) { entries_[id].is_removed = true; });
   nodes_ -= ids;
+  has_changed_ = true;
   return {};
+}
+
+void Roster::set_epoch(uint64_t epoch) {
+  epoch_ = epoch;
+  has_changed_ = true;
 }
 
 void Roster::set_parents(std::span<const NodeId> parents) {

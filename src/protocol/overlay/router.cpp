@@ -84,13 +84,15 @@ void Router::handle_reply(LinkId link, Reply& reply) {
   if (position == gathers_.end() || reply.attempt.index >= position->second.attempts.size()) return;
   Gather& gather = position->second;
   Attempt& attempt = gather.attempts[reply.attempt.index];
+  // A reply counts only on the link of its attempt: attempt IDs restart with each incarnation of a parent.
   if (attempt.link != link) return;
   const RangeSet unreachable = std::exchange(reply.result.unreachable, {});
   attempt.silence = {};
   attempt.awaited -= reply.result.covered;
   attempt.awaited -= unreachable;
 
-  // A merged state cannot be split, so one that overlaps an accepted state is discarded whole.
+  // Invariant: each target is delivered once. A hedged or retried attempt and the original can both cover a
+  // node. A merged state cannot be split, so one that overlaps an accepted state is discarded whole.
   const bool has_overlap = !gather.pending.includes(reply.result.covered);
   if (has_overlap) {
     ++counters_.discarded_reply_count;
@@ -103,6 +105,8 @@ void Router::handle_reply(LinkId link, Reply& reply) {
 
 void Router::deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates) {
   gather.pending -= result.covered;
+  // Invariant: a node is unreachable only once every attempt has given it up. A relay that is itself cut off
+  // gives up healthy children, whose replies to a hedged attempt may still arrive.
   result.unreachable = candidates & gather.pending;
   for (const Attempt& attempt : gather.attempts) {
     if (result.unreachable.empty()) break;

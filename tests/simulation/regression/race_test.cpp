@@ -1,4 +1,5 @@
 #include "race_fixture.h"
+#include "simulator/fault_injector.h"
 #include "simulator/random_run.h"
 
 namespace tgfs::simulation {
@@ -148,6 +149,26 @@ TEST_F(RaceTest, HungNodeIsAwaitedOnceAndCountsAgainAfterRecovery) {
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }
 
+TEST_F(RaceTest, MachineThatHangsWithItsRelaysIsAwaitedOnce) {
+  Group& group = open_group();
+  for (const Duration idle_time : {0s, 1s, 2s, 4s}) {
+    for (const HostIndex host : {kNode0, kLeafRelay, kUpperRelay}) pause_daemon(host);
+    scheduler_.run_for(idle_time);
+    int slow_read_count = 0;
+    for (const TimePoint end_time = scheduler_.get_time() + 15s; scheduler_.get_time() < end_time;) {
+      const Operation& read = recorder_.read_group(group);
+      ASSERT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+      slow_read_count += get_latency(read) > 1s ? 1 : 0;
+      scheduler_.run_for(20ms);
+    }
+    EXPECT_EQ(slow_read_count, 1) << to_seconds(idle_time);
+    for (const HostIndex host : {kNode0, kLeafRelay, kUpperRelay}) resume_daemon(host);
+    cluster_.wait_until_healthy(3s);
+    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+    scheduler_.run_for(20s);
+  }
+}
+
 TEST_F(RaceTest, ShortTimeoutLeavesAMarginForSchedulingDelays) {
   Group& group = open_group({.timeout = 200ms});
   pause_daemon(kNode0);
@@ -253,6 +274,60 @@ TEST_F(RaceTest, NodesRefuseAWriteOfAnEarlierFrontEnd) {
   network_.unblock_route(kLeafRelay, kNode0);
   scheduler_.run_for(1s);
   EXPECT_EQ(get_process(0).writes, applied_writes);
+}
+
+// Names and epochs.
+
+TEST_F(RaceTest, ReplacedNodeServerNeverTakesItsNameBack) {
+  std::vector<DaemonProcess*> predecessors;
+  for (int count = 0; count < 2; ++count) {
+    predecessors.push_back(&cluster_.get_daemon(kNode0));
+    predecessors.back()->pause();
+    cluster_.replace_daemon(kNode0);
+    scheduler_.run_for(1s);
+  }
+  restart_daemon(kFrontEndHost);
+  Group& group = open_group();
+  pause_daemon(kNode0);
+  scheduler_.run_for(5s);
+  for (DaemonProcess* predecessor : predecessors) predecessor->resume();
+  scheduler_.run_for(1min);
+  for (const DaemonProcess* predecessor : predecessors) EXPECT_FALSE(predecessor->is_alive());
+  resume_daemon(kNode0);
+  cluster_.wait_until_healthy(kRejoinTime);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "ok=0-15");
+}
+
+TEST_F(RaceTest, DelayedJoinOfADeadNodeServerReplacesNoOther) {
+  Group& group = open_group();
+  pause_daemon(kFrontEndHost);
+  cluster_.replace_daemon(kNode0);
+  scheduler_.run_for(50ms);
+  cluster_.crash_daemon(kNode0, /*should_notify_peers=*/false);
+  resume_daemon(kFrontEndHost);
+  scheduler_.run_for(1min);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "ok=0-15");
+}
+
+TEST_F(RaceTest, FrontEndWithoutItsSessionDirectoryServesTheOldDaemons) {
+  for (int count = 0; count < 20; ++count) open_group();
+  cluster_.delete_session_directory();
+  // The second restart has the new directory, whose epoch file is below the daemons' epoch.
+  for (int count = 0; count < 2; ++count) {
+    restart_daemon(kFrontEndHost);
+    cluster_.wait_until_healthy(1min);
+    EXPECT_EQ(get_outcomes(recorder_.write_group(open_group())), "ok=0-15");
+  }
+}
+
+TEST_F(RaceTest, ChangeOfHealthDoesNotSaveTheRoster) {
+  const uint64_t save_count = cluster_.get_roster_save_count();
+  pause_daemon(kLeafRelay);
+  scheduler_.run_for(5s);
+  ASSERT_NE(cluster_.get_parent_host(kNode0), kLeafRelay);
+  resume_daemon(kLeafRelay);
+  cluster_.wait_until_healthy(3s);
+  EXPECT_EQ(cluster_.get_roster_save_count(), save_count);
 }
 
 // Contents.

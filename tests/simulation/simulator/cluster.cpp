@@ -36,8 +36,11 @@ void Cluster::launch() {
 }
 
 void Cluster::start_daemon(HostIndex host) {
+  if (hosts_[host].process == nullptr || !get_daemon(host).is_alive()) replace_daemon(host);
+}
+
+void Cluster::replace_daemon(HostIndex host) {
   Host& record = hosts_[host];
-  if (record.process != nullptr && record.process->is_alive()) return;
   record.process = &processes_.emplace_back(scheduler_, network_, host);
   record.address = allocate_address(host);
   scheduler_.print_trace("host {} starts {} at {}", host, record.name, record.address);
@@ -51,6 +54,11 @@ void Cluster::start_daemon(HostIndex host) {
                                 .incarnation = uint64_t{scheduler_.draw_below(UINT32_MAX)} << 32 | pid,
                                 .preferred_parent = record.preferred_parent};
   record.process->start(create_state_machine(host, {.identity = identity, .join_address = kFrontEndAddress}));
+}
+
+void Cluster::delete_session_directory() {
+  saved_roster_.clear();
+  saved_epoch_ = 0;
 }
 
 void Cluster::crash_daemon(HostIndex host, bool should_notify_peers) {
@@ -113,10 +121,14 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
     return create_node_server(environment, std::move(config),
                               {model_.create_root(host - get_node_host(0)), [] {}});
   }
-  FrontEndConfig front_end_config{.epoch = ++epoch_,
+  ++epoch_;
+  FrontEndConfig front_end_config{.epoch = ++saved_epoch_,
                                   .fan_out = options_.fan_out,
                                   .saved_roster = saved_roster_,
-                                  .save_roster = [this](std::string_view roster) { saved_roster_ = roster; }};
+                                  .save_roster = [this](std::string_view roster) {
+                                    saved_roster_ = roster;
+                                    ++roster_save_count_;
+                                  }};
   for (uint32_t node = 0; node < options_.model.node_count; ++node)
     front_end_config.expected_nodes.push_back(get_node_name(node));
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();

@@ -33,6 +33,10 @@ class Cluster {
   // Starts a new incarnation, unless the daemon is alive. It may get the address of any daemon that has
   // ended.
   void start_daemon(HostIndex host);
+  // Starts a new incarnation, and leaves the previous one running.
+  void replace_daemon(HostIndex host);
+  // The next front end starts without the saved roster and epoch.
+  void delete_session_directory();
   void crash_daemon(HostIndex host, bool should_notify_peers = true);
   // Reports a violation unless the topology shows exactly the live daemons as up within `timeout`.
   void wait_until_healthy(Duration timeout);
@@ -46,7 +50,9 @@ class Cluster {
   DaemonProcess& get_daemon(HostIndex host) { return *hosts_[host].process; }
   // Valid while the front end is alive.
   FrontEnd& get_front_end() { return *front_end_; }
+  // Counts the starts of the front end.
   uint64_t get_epoch() const { return epoch_; }
+  uint64_t get_roster_save_count() const { return roster_save_count_; }
   const ClusterOptions& get_options() const { return options_; }
   Network& get_network() { return network_; }
   Model& get_model() { return model_; }
@@ -73,6 +79,8 @@ class Cluster {
   std::unordered_map<std::string, HostIndex> hosts_by_name_;
   std::vector<std::string> free_addresses_;
   std::string saved_roster_;
+  uint64_t roster_save_count_ = 0;
+  uint64_t saved_epoch_ = 0;
   uint64_t epoch_ = 0;
   FrontEnd* front_end_ = nullptr;
   std::deque<DaemonProcess> processes_;

@@ -20,10 +20,12 @@ FaultInjector::FaultInjector(Scheduler& scheduler, Cluster& cluster, History& hi
   }
   offer_daemon_faults(40, Role::kNode);
   if (cluster.get_options().relay_count > 0) offer_fault(50, [this] { delay_requests(); });
+  offer_fault(20, [this] { hang_machine(); });
   offer_fault(50, [this] { slow_down_process(); });
   offer_fault(50, [this] { replace_process(); });
   if (scheduler.draw_percent(40)) return;
   offer_daemon_faults(30, Role::kFrontEnd);
+  offer_fault(20, [this] { reboot_front_end_host(); });
   offer_fault(50, [this] { partition_network(); });
   offer_fault(50, [this] { enable_message_faults(); });
 }
@@ -68,6 +70,22 @@ void FaultInjector::crash_half_of_relays() {
   for (HostIndex host = 1; host < cluster_.get_node_host(0); ++host) {
     if (scheduler_.draw_percent(50)) crash_daemon(host);
   }
+}
+
+// Pauses a node server and every relay above it.
+void FaultInjector::hang_machine() {
+  if (!cluster_.get_daemon(kFrontEndHost).is_alive()) return;
+  for (HostIndex host = draw_host(Role::kNode); host != kFrontEndHost && host != kAnyHost;
+       host = cluster_.get_parent_host(host)) {
+    pause_daemon(host);
+  }
+}
+
+// The daemons join again level by level, because a relay contacts its children until it has lost its parent.
+void FaultInjector::reboot_front_end_host() {
+  crash_daemon(kFrontEndHost);
+  cluster_.delete_session_directory();
+  record_impairment(kFrontEndHost, kMaxFaultDuration + kRejoinTime * cluster_.get_options().relay_count);
 }
 
 // Holds a relay's requests to a node, and then fails the relay, so that later requests overtake them.

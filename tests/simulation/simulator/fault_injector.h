@@ -24,6 +24,8 @@ class FaultInjector {
   void pause_daemon(HostIndex host);
   void isolate_host(HostIndex host);
   void crash_half_of_relays();
+  void hang_machine();
+  void reboot_front_end_host();
   void delay_requests();
   void partition_network();
   void enable_message_faults();
