@@ -71,17 +71,21 @@ Result<ExitStatus> write_path(client::Session& session, const Arguments& argumen
     return make_error(EFBIG, "a write to a group takes at most {} bytes; use `tgfs cp` for more",
                       kMaxWriteBytes);
   }
+  const bool is_staged = !arguments.should_append && data->size() > kMaxWriteBytes;
+  const int mode_flag = is_staged ? kStagedWritesFlag : O_TRUNC;
   Result<client::File> file =
-      session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : O_TRUNC));
+      session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : mode_flag));
   if (!file) return forward_error(file);
   if (is_group) return write_to_group(*file, *data);
   uint64_t offset = 0;
   do {
     if (const Status status = file->write(*data, offset); !status) return forward_error(status);
     offset += data->size();
-    data = arguments.words.empty() ? read_standard_input(kBlockBytes) : "";
+    data = arguments.words.empty() ? read_standard_input(kMaxWriteBytes) : "";
     if (!data) return forward_error(data);
   } while (!data->empty());
+  if (const Status status = is_staged ? file->write("", offset) : Status(); !status)
+    return forward_error(status);
   return file->close().map([] { return ExitStatus::kComplete; });
 }
 

@@ -1,9 +1,12 @@
 #include "tgfsd/joining_daemon.h"
 
+#include "provider/exports/temporary_name.h"
 #include "tgfsd/runtime.h"
 
 namespace tgfs {
 namespace {
+
+constexpr Duration kCleanupTimeout = std::chrono::seconds(1);
 
 // Runs a state machine, and reports the daemon's readiness once the front end has accepted its join.
 class JoiningDaemon {
@@ -52,6 +55,7 @@ class JoiningDaemon {
   }
 
   [[noreturn]] void exit_process(const Status& status) {
+    remove_temporary_files(kCleanupTimeout);
     if (on_readiness_) {
       on_readiness_(status ? make_error(ECANCELED, "stopped before it reached the front end")
                            : forward_error(status));

@@ -63,13 +63,54 @@ def test_reading_a_report_does_not_move_the_next_write(cluster, read_copies):
 
 def test_oversized_group_write_leaves_the_files_unchanged(cluster, read_copies):
     cluster.run("write", GROUP_PATH, "old")
-    with raises_errno(errno.EFBIG):
-        (cluster.mount / GROUP_PATH).write_bytes(bytes(3 << 20))
     assert "at most 524288 bytes" in cluster.run("write", GROUP_PATH, stdin="x" * 524289, check=False).stderr
     with tgfs.Session(cluster.session_directory) as session, raises_errno(errno.EFBIG):
         session.write(GROUP_PATH, bytes(65 << 20))
     cluster.run("write", "--append", GROUP_PATH, stdin="new")
     assert read_copies() == {b"old\nnew"}
+
+
+def test_large_group_write_through_the_mount_is_whole(cluster, read_copies):
+    content = random.Random(1).randbytes(3 << 20)
+    (cluster.mount / GROUP_PATH).write_bytes(content)
+    assert read_copies() == {content}
+
+
+@pytest.mark.parametrize("path", [SINGLE_PATH, GROUP_PATH])
+def test_flags_take_effect_at_the_open_and_keep_the_inode(cluster, tmp_path, path):
+    local_path = tmp_path / "sim1/file"
+    with (cluster.mount / path).open("x"):
+        assert local_path.exists()
+        with pytest.raises(FileExistsError):
+            (cluster.mount / path).open("x")
+    with local_path.open("ab", buffering=0) as job_log:
+        job_log.write(b"old content\n")
+        with (cluster.mount / path).open("wb", buffering=0) as file:
+            assert local_path.read_bytes() == b""
+            file.write(b"tool\n")
+        job_log.write(b"job\n")
+    assert local_path.read_bytes() == b"tool\njob\n"
+    subprocess.run(
+        ["sh", "-c", '{ echo out; echo error >&2; } > "$0" 2>> "$0"', cluster.mount / path], check=True
+    )
+    assert local_path.read_bytes() == b"out\nerror\n"
+    os.truncate(cluster.mount / path, 3)
+    assert local_path.read_bytes() == b"out"
+
+
+def test_read_only_open_creates_a_lock_file(cluster, tmp_path):
+    os.close(os.open(cluster.mount / SINGLE_PATH, os.O_RDONLY | os.O_CREAT))
+    assert (tmp_path / "sim1/file").exists()
+
+
+def test_redirection_fills_the_live_members_when_one_fails(cluster, tmp_path):
+    (tmp_path / "sim0/file").write_text("old content")
+    os.mkfifo(tmp_path / "sim2/file")
+    with (cluster.mount / GROUP_PATH).open("wb", buffering=0) as file, raises_errno(errno.EIO):
+        file.write(b"new")
+    assert [(tmp_path / node / "file").read_text() for node in NODES[:2]] == ["new", "new"]
+    with raises_errno(errno.EIO):
+        (cluster.mount / GROUP_PATH).open("wb").close()
 
 
 def test_large_files(cluster, tmp_path, read_copies):

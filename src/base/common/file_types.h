@@ -44,7 +44,22 @@ struct ByteRange {
   TGFS_FIELDS(offset, length, is_tail)
 };
 
-enum class WriteMode : uint8_t { kAtOffset, kAppend, kReplace };
+// A flag of `open` for a single real file: writes at consecutive offsets collect a new content, and an empty
+// write after them installs it atomically. A close before that leaves the file unchanged.
+inline constexpr int kStagedWritesFlag = 1 << 30;
+
+enum class WriteMode : uint8_t {
+  kAtOffset,
+  kAppend,
+  kReplace,  // As kStage, and then installs the new content atomically.
+  kStage,    // Adds to a new content, which starts at offset 0 and is not yet visible.
+  // These have no data. Only a real file sees them.
+  kOpen,             // Creates a missing file.
+  kOpenExclusively,  // As kOpen, but fails with EEXIST if the name exists.
+  kResize,           // Sets the size to `offset`.
+};
+
+constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kOpen; }
 
 // A control file ignores `mode` and `offset`.
 struct WriteRequest {
@@ -52,8 +67,9 @@ struct WriteRequest {
   WriteMode mode = WriteMode::kReplace;
   uint64_t offset = 0;
   uint32_t creation_permissions = kDefaultPermissions;  // Of a new file, before the node server's umask.
+  bool should_truncate = false;  // First empties a real file in place, unless this open has already done so.
 
-  TGFS_FIELDS(data, mode, offset, creation_permissions)
+  TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate)
 };
 
 enum class OpenMode : uint8_t {

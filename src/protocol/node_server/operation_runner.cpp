@@ -36,7 +36,9 @@ class MemberCalls final : public CallBatch {
       file = owner.get();
     }
     if (const auto* range = std::get_if<ByteRange>(&access_)) return file->read(*range, blocking);
-    return file->write(std::get<WriteRequest>(access_), blocking).map([] { return Bytes{}; });
+    const auto& request = std::get<WriteRequest>(access_);
+    if (!has_data(request.mode) && !file->get_size()) return Bytes{};
+    return file->write(request, blocking).map([] { return Bytes{}; });
   }
 
  private:

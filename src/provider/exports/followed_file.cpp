@@ -2,6 +2,7 @@
 // A read may be repeated by the overlay and its reply may be lost, so a read alone never consumes a line.
 // docs/files.md describes the protocol.
 #include <algorithm>
+#include <deque>
 #include <optional>
 
 #include "base/common/lines.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr uint64_t kMaxBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kScanBlockBytes = 8192;
 constexpr uint64_t kFingerprintBytes = 128;
+// Each takes a descriptor.
+constexpr size_t kMaxSuccessorCount = 1024;
 
 struct Cursor {
   InodePointer inode;  // Null until the file exists.
@@ -88,24 +91,28 @@ class FollowedFile final : public ExportedEntry {
   Attributes get_attributes() const override { return kWritableFileAttributes; }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
-    if (pending_) return pending_->content;
     if (!cursor_) {
       Result<Cursor> start = find_start(get_lookup().target->inode, range, blocking);
       if (!start) return forward_error(start);
       cursor_ = std::move(*start);
     }
+    const Status pinned = pin_successor(blocking);
+    if (pending_ && (pinned || pinned.error().code != EWOULDBLOCK)) return pending_->content;
+    if (!pinned) return forward_error(pinned);
     const Result<Batch> batch = read_next_batch(blocking);
     if (!batch) return forward_error(batch);
     Bytes content = make_bytes(fmt::format("{}{}\n{}", round_, batch->has_more ? " more" : "", batch->text));
     if (batch->has_lines()) {
       pending_ = {round_, content, batch->end};
     } else {
-      cursor_ = batch->end;
+      move_cursor(batch->end);
     }
     return content;
   }
 
-  Status write(const WriteRequest& request, Blocking /*blocking*/) override {
+  Status write(const WriteRequest& request, Blocking blocking) override {
+    // An empty write is the poll of a reader that cannot take more lines yet.
+    if (request.data.empty()) return cursor_ ? pin_successor(blocking) : Status();
     std::optional<uint32_t> next_round;
     bool is_acknowledged = false;
     Status status = for_each_field(request.data, '\n', [&](std::string_view line) -> Status {
@@ -126,7 +133,7 @@ class FollowedFile final : public ExportedEntry {
     if (next_round <= round_)
       return make_error(EINVAL, "the next round must exceed {}, got {}", round_, next_round.value_or(0));
     round_ = *next_round;
-    if (is_acknowledged) cursor_ = std::exchange(pending_, std::nullopt)->end;
+    if (is_acknowledged) move_cursor(std::exchange(pending_, std::nullopt)->end);
     return {};
   }
 
@@ -137,15 +144,37 @@ class FollowedFile final : public ExportedEntry {
     Cursor end;
   };
 
-  // Returns the file that has taken over the name, or null. A writer keeps appending to a rotated file until
-  // it reopens the name, so an empty file is not yet a successor.
-  Result<InodePointer> find_successor(Blocking blocking) const {
+  // Pins the file that has the name now, so that it is read in its turn even if it loses the name before
+  // then.
+  Status pin_successor(Blocking blocking) {
     const Result<LocationPointer> location =
         resolve_child(get_lookup().directory, get_lookup().name, blocking);
     if (!location) return forward_error(location);
     const InodePointer& inode = (*location)->inode;
-    if (!inode || !cursor_->inode) return inode;
-    return inode->is_same_file(*cursor_->inode) || inode->get_status().st_size == 0 ? nullptr : inode;
+    if (!inode || successors_.size() == kMaxSuccessorCount) return {};
+    const auto is_known = [&](const InodePointer& other) { return other && other->is_same_file(*inode); };
+    if (!is_known(cursor_->inode) && std::ranges::none_of(successors_, is_known))
+      successors_.push_back(inode);
+    return {};
+  }
+
+  void move_cursor(Cursor cursor) {
+    const auto position = std::ranges::find(successors_, cursor.inode);
+    if (position != successors_.end()) successors_.erase(successors_.begin(), position + 1);
+    cursor_ = std::move(cursor);
+  }
+
+  // Returns the file to read after the cursor's, or null. A writer keeps appending to a rotated file until it
+  // reopens the name, so an empty file is not yet a successor.
+  Result<InodePointer> find_successor(Blocking blocking) const {
+    for (const InodePointer& inode : successors_) {
+      if (!cursor_->inode) return inode;
+      if (!S_ISREG(inode->get_status().st_mode)) continue;
+      const Result<FileReader> reader = FileReader::open_inode(*inode, blocking);
+      if (!reader) return forward_error(reader);
+      if (reader->get_size() > 0) return inode;
+    }
+    return nullptr;
   }
 
   Result<Batch> read_next_batch(Blocking blocking) const {
@@ -155,7 +184,12 @@ class FollowedFile final : public ExportedEntry {
     if (!cursor_->inode && !*successor) return make_not_found_error(get_lookup().name);
     Result<Batch> batch = cursor_->inode ? read_batch(*cursor_, blocking) : Batch();
     if (!batch || !*successor) return batch;
-    if (batch->text.empty()) return read_batch({*successor}, blocking);
+    if (batch->text.empty()) {
+      return read_batch({*successor}, blocking).map([&](Batch first) {
+        first.has_more |= *successor != successors_.back();
+        return first;
+      });
+    }
     if (!batch->has_lines()) *batch = {batch->text + '\n', {*successor}};
     batch->has_more = true;
     return batch;
@@ -164,6 +198,7 @@ class FollowedFile final : public ExportedEntry {
   uint32_t round_ = 0;
   std::optional<Cursor> cursor_;  // Set by the first read.
   std::optional<PendingBatch> pending_;
+  std::deque<InodePointer> successors_;  // The files that have had the name after the cursor's, in order.
 };
 
 }  // namespace

@@ -48,50 +48,80 @@ class RegularFile final : public ExportedEntry {
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (!get_lookup().is_writable) return make_read_only_error();
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    if (request.mode == WriteMode::kReplace) return replace_content(request);
-    if (Status status = inode_ ? Status() : create_file(request.creation_permissions); !status) return status;
-    const bool is_append = request.mode == WriteMode::kAppend;
-    Result<FileDescriptor> file = inode_->open_file(O_WRONLY | (is_append ? O_APPEND : 0), blocking);
-    if (!file) return forward_error(file);
-    if (Status status = write_at_offset(file->get(), request.data, is_append ? 0 : request.offset); !status)
+    if (request.mode == WriteMode::kStage || request.mode == WriteMode::kReplace) {
+      Status status = replace_content(request);
+      if (!status || request.mode == WriteMode::kReplace) staged_.reset();
       return status;
+    }
+    return write_in_place(request);
+  }
+
+ private:
+  // Keeps the inode, because a job may be appending to it.
+  Status write_in_place(const WriteRequest& request) {
+    const bool is_exclusive = request.mode == WriteMode::kOpenExclusively;
+    if (!inode_ || is_exclusive) {
+      if (Status status = create_file(request.creation_permissions, is_exclusive); !status) return status;
+    }
+    // The front end repeats the request until every member has confirmed it. A second truncation would remove
+    // what was written since the first.
+    const bool should_truncate = request.should_truncate && !is_truncated_;
+    const bool is_append = request.mode == WriteMode::kAppend;
+    Result<FileDescriptor> file = inode_->open_file(
+        O_WRONLY | (is_append ? O_APPEND : 0) | (should_truncate ? O_TRUNC : 0), Blocking::kAllowed);
+    if (!file) return forward_error(file);
+    is_truncated_ |= should_truncate;
+    if (request.mode == WriteMode::kResize && ftruncate(file->get(), static_cast<off_t>(request.offset)) != 0)
+      return make_system_error("ftruncate");
+    if (Status status = write_at_offset(file->get(), request.data, is_append ? 0 : request.offset); !status)
+      return should_truncate ? make_error(EINPROGRESS, "{}, after the truncation", status.error().message)
+                             : status;
     // A network file system reports a failed write at the close.
     if (close(file->release()) != 0)
       return make_error(EINPROGRESS, "{}", make_system_error("close").value().message);
     return {};
   }
 
- private:
   Status pin_inode(Result<InodePointer> inode) {
     if (!inode) return forward_error(inode);
     inode_ = std::move(*inode);
     return {};
   }
 
-  Status create_file(mode_t permissions) {
+  Status create_file(mode_t permissions, bool is_exclusive) {
     const Location& target = *get_lookup().target;
-    const int directory = target.parent->inode->get_descriptor();
+    // O_EXCL follows no symbolic link.
+    const int directory = (is_exclusive ? get_lookup().directory : target.parent)->inode->get_descriptor();
+    const std::string& name = is_exclusive ? get_lookup().name : target.name;
     const FileDescriptor file(
-        openat(directory, target.name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions));
-    if (!file && errno != EEXIST) return make_system_error("create");
-    return pin_inode(Inode::pin_path(directory, target.name, O_NOFOLLOW, Blocking::kAllowed));
-  }
-
-  // Keeps the inode, because a job may be appending to it. A truncation is atomic without a rename.
-  Status truncate_file(mode_t permissions) {
-    return create_file(permissions)
-        .and_then([this] { return inode_->open_file(O_WRONLY | O_TRUNC, Blocking::kAllowed); })
-        .map([](const FileDescriptor& /*file*/) {});
+        openat(directory, name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions));
+    if (!file && (errno != EEXIST || is_exclusive)) return make_system_error("create");
+    return pin_inode(Inode::pin_path(directory, name, O_NOFOLLOW, Blocking::kAllowed));
   }
 
   Status replace_content(const WriteRequest& request) {
-    if (request.data.empty()) return truncate_file(request.creation_permissions);
-    const auto staged = StagedFile::create_for(get_lookup().target, request.creation_permissions);
-    if (!staged) return forward_error(staged);
-    if (Status status = (*staged)->append_data(request.data); !status) return status;
-    return pin_inode((*staged)->install_file());
+    if (request.offset == 0 && request.data.empty()) {  // A truncation is atomic without a rename.
+      inode_.reset();
+      is_truncated_ = false;
+      return write_in_place(
+          {"", WriteMode::kOpen, 0, request.creation_permissions, /*should_truncate=*/true});
+    }
+    if (request.offset == 0) {
+      auto staged = StagedFile::create_for(get_lookup().target, request.creation_permissions);
+      if (!staged) return forward_error(staged);
+      staged_ = std::move(*staged);
+    }
+    if (!staged_ || staged_->get_size() != request.offset)
+      return make_error(EIO, "the part of the new content before offset {} is missing", request.offset);
+    Status status = staged_->append_data(request.data);
+    if (!status || request.mode == WriteMode::kStage) return status;
+    status = pin_inode(staged_->install_file());
+    is_truncated_ |= status.has_value();
+    return status;
   }
 
+  std::unique_ptr<StagedFile> staged_;
+  bool is_truncated_ = false;  // Or replaced.
   // Changes only when a write through this entry creates or replaces the file.
   InodePointer inode_ = get_lookup().target->inode;
 };

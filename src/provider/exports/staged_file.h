@@ -6,35 +6,43 @@
 #include <string_view>
 
 #include "provider/exports/location.h"
+#include "provider/exports/temporary_name.h"
 
 namespace tgfs {
 
 // Writes all of `data`. Returns EINPROGRESS if only a part was written.
 Status write_at_offset(int descriptor, std::string_view data, uint64_t offset);
 
-// The next content of a file, in a temporary file beside it. The destructor removes that file unless it was
-// installed, and does not block.
+// The next content of a file, in a temporary file beside it. Where the file system has O_TMPFILE, that file
+// has no name until it is complete, so even a crash leaves nothing behind. The destructor discards the
+// content unless it was installed, and does not block.
 class StagedFile {
  public:
-  // The file gets the permissions and, if allowed, the owner of `target`; or `mode` and the umask if it is
-  // new.
+  // The file gets the access rights of `target`; or `mode` and the umask if `target` is new.
   static Result<std::unique_ptr<StagedFile>> create_for(LocationPointer target, mode_t mode);
 
-  StagedFile(LocationPointer target, std::string name, FileDescriptor file);
   StagedFile(const StagedFile&) = delete;
   StagedFile& operator=(const StagedFile&) = delete;
   ~StagedFile();
 
+  uint64_t get_size() const { return size_; }
+  // After an error, the file must be discarded.
   Status append_data(std::string_view data);
   // Flushes the content to storage and renames it to the target. After an error, the target is unchanged.
   Result<InodePointer> install_file();
 
  private:
+  explicit StagedFile(LocationPointer target) : target_(std::move(target)) {}
+
   int get_directory_descriptor() const { return target_->parent->inode->get_descriptor(); }
+  Status open_temporary_file(mode_t mode);
+  Status reserve_name();
+  Status copy_target_access() const;
 
   const LocationPointer target_;
-  const std::string name_;
-  FileDescriptor file_;  // Closed once installed.
+  std::shared_ptr<TemporaryName> name_;  // Null while the file has no name.
+  FileDescriptor file_;                  // Closed once installed.
+  uint64_t size_ = 0;
 };
 
 }  // namespace tgfs

@@ -48,11 +48,12 @@ class UploadedFile final : public ExportedEntry {
   Status add_part(const WriteRequest& request) {
     if (request.mode == WriteMode::kAppend)
       return make_error(EINVAL, "an upload cannot be opened with O_APPEND");
-    const uint64_t offset = request.mode == WriteMode::kReplace ? 0 : request.offset;
+    const uint64_t offset = request.offset;
     if (offset != next_offset_) {
       return make_error(EIO, "a part of the upload is missing: expected offset {}, got {}", next_offset_,
                         offset);
     }
+    if (offset != 0 && request.data.empty()) return {};
     next_offset_ += request.data.size();
     std::string_view data = request.data;
     if (Status status = offset == 0 ? start_upload(data) : Status(); !status) return status;

@@ -1,4 +1,5 @@
 // `tgfs tail`: the last lines of a file on every node, through the acknowledged batches of `follow/`.
+#include <future>
 #include <list>
 #include <map>
 #include <set>
@@ -64,13 +65,16 @@ class Follower {
 
   bool has_nodes() const { return released_nodes_.size() < member_count_; }
 
-  Status print_new_lines(const GroupReport& report) {
+  Result<std::string> format_new_lines(const GroupReport& report) {
     std::vector<ContentClass> batches = report.get_classes();
     for (ContentClass& batch : batches) {
-      if (Status status = accept_batch(batch); !status) return status;
+      if (Status status = accept_batch(batch); !status) return forward_error(status);
     }
-    return fold_lines(batches).and_then(write_output);
+    return fold_lines(batches);
   }
+
+  // Makes each node pin the file that has the name now. A node that fails is reported by the next read.
+  void poll_rotations() { std::ignore = file_.write_and_read_report(""); }
 
   // A node that misses the acknowledgement returns its batch again, and is acknowledged again.
   Status acknowledge_batches() {
@@ -168,6 +172,15 @@ Status reopen_restarted_nodes(client::Session& session, const std::string& path,
   return follower.release_nodes(nodes);
 }
 
+// A slow consumer blocks the output. The polls go on meanwhile, or a rotation could pass unseen.
+Status print_while_polling(const std::string& lines, std::list<Follower>& followers, Duration interval) {
+  if (lines.empty()) return {};
+  std::future<Status> output = std::async(std::launch::async, [&] { return write_output(lines); });
+  while (output.wait_for(interval) != std::future_status::ready)
+    std::ranges::for_each(followers, &Follower::poll_rotations);
+  return output.get();
+}
+
 Result<ExitStatus> run_tail(client::Session& session, const TailArguments& arguments) {
   const Result<std::string> path = build_export_path(arguments.selection, "follow", arguments.file,
                                                      fmt::format(":tail={}", arguments.line_count));
@@ -183,7 +196,10 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
     for (Follower& follower : followers) {
       Result<GroupReport> report = follower.read_batches();
       if (!report) return forward_error(report);
-      Status status = follower.print_new_lines(*report);
+      Status status = follower.format_new_lines(*report).and_then([&](const std::string& lines) {
+        return arguments.should_follow ? print_while_polling(lines, followers, arguments.interval)
+                                       : write_output(lines);
+      });
       if (status && std::exchange(is_first_read, false))
         status = add_unmatched_nodes(session, *path, *report);
       if (!status) return forward_error(status);

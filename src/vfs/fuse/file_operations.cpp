@@ -27,14 +27,23 @@ void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
   state.inodes.forget_lookups(id, 1);
 }
 
-void start_open(fuse_req_t request, const std::string& path, int flags,
+void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t permissions,
                 std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
   state.listed_lookup = {};
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
-  state.file_system.open_file(path, flags,
-                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, std::move(reply)),
+  const auto apply_flags = [request, flags, permissions,
+                            reply = std::move(reply)](const OpenFilePointer& file) {
+    file->apply_open_flags(
+        flags, permissions,
+        make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));
+  };
+  // Only a descriptor for writing creates a file, as `flock` expects of O_RDONLY | O_CREAT. The kernel
+  // enforces the caller's access mode.
+  const int access_flag = (flags & O_CREAT) != 0 && !is_opened_for_writing(flags) ? O_RDWR : 0;
+  state.file_system.open_file(path, (flags & ~O_EXCL) | access_flag,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags),
                               lookup_duration);
 }
 
@@ -46,23 +55,22 @@ void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
     const fuse_file_info opened = add_file(state, id, flags, std::move(file));
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, id, opened.fh);
   };
-  start_open(request, state.inodes.get_inode(id).path, flags, reply);
+  start_open(request, state.inodes.get_inode(id).path, flags, kDefaultPermissions, reply);
 }
 
 void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
-  const int flags = info->flags & ~O_EXCL;  // The kernel's lookup has just checked it.
-  const auto reply = [&state, request, path, flags, mode](OpenFilePointer file) {
-    // The kernel has applied the caller's umask. A node server opens the file again for each write.
-    file->set_creation_permissions((mode & ACCESSPERMS) | S_IWUSR);
+  const int flags = info->flags;
+  const auto reply = [&state, request, path, flags](OpenFilePointer file) {
     const fuse_entry_param entry = add_entry(state, path, {{FileType::kFile, true}, 0});
     const fuse_file_info opened = add_file(state, entry.ino, flags, std::move(file));
     if (fuse_reply_create(request, &entry, &opened) == 0) return;
     remove_file(state, entry.ino, opened.fh);
     state.inodes.forget_lookups(entry.ino, 1);
   };
-  start_open(request, path, flags, reply);
+  // The kernel has applied the caller's umask. A node server opens the file again for each write.
+  start_open(request, path, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
 void reply_chunks(fuse_req_t request, const Chunks& chunks) {
@@ -117,31 +125,24 @@ void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
 // close has returned already, so only `results/` reports a failure here.
 void release_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
   MountState& state = get_state(request);
-  const std::string& path = state.inodes.get_inode(id).path;
-  const bool is_first = state.deferred_lookups.try_emplace(path).second;
-  state.files.at(info->fh).file->finish([weak_state = state.weak_from_this(), path, is_first](const Status&) {
-    if (!is_first || weak_state.expired()) return;
-    const auto lookups = weak_state.lock()->deferred_lookups.extract(path);
-    for (const auto& look_up : lookups.mapped()) look_up();
-  });
+  state.files.at(info->fh).file->finish([](const Status&) {});
   remove_file(state, id, info->fh);
   fuse_reply_err(request, 0);
 }
 
-// Supports truncation to size 0, and ignores times.
+// Supports the size, and ignores times.
 void set_attributes(fuse_req_t request, fuse_ino_t id, struct stat* attributes, int fields,
                     fuse_file_info* info) {
   MountState& state = get_state(request);
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
-  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0 ||
-      (has_size && attributes->st_size != 0)) {
+  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0) {
     fuse_reply_err(request, EOPNOTSUPP);
     return;
   }
   if (!has_size) return reply_attributes(request, id);
-  const auto truncate = [request, id](const OpenFilePointer& file) {
-    file->truncate(make_callback<void>(request, OnInterrupt::kContinue,
-                                       [request, id] { reply_attributes(request, id); }));
+  const auto truncate = [request, id, size = attributes->st_size](const OpenFilePointer& file) {
+    file->truncate(size, make_callback<void>(request, OnInterrupt::kContinue,
+                                             [request, id] { reply_attributes(request, id); }));
   };
   if (info != nullptr) return truncate(state.files.at(info->fh).file);
   state.file_system.open_file(state.inodes.get_inode(id).path, O_WRONLY,

@@ -41,11 +41,6 @@ void record_listed_lookup(fuse_req_t request, fuse_ino_t parent, const std::stri
 void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = state.inodes.get_child_path(parent, name);
-  if (const auto found = state.deferred_lookups.find(path); found != state.deferred_lookups.end()) {
-    found->second.emplace_back(
-        [request, parent, copy = std::string(name)] { look_up_entry(request, parent, copy.c_str()); });
-    return;
-  }
   if (const auto attributes = state.file_system.predict_attributes(path))
     return reply_entry(request, path, {*attributes});
   if (const ListedLookup& listed = state.listed_lookup; listed.thread == fuse_req_ctx(request)->pid &&

@@ -43,8 +43,6 @@ struct MountState : std::enable_shared_from_this<MountState> {
   absl::flat_hash_map<uint64_t, FileHandle> files;
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;
-  // The lookups that await the work of a file's last close, such as the truncation in `: > FILE`, by path.
-  absl::flat_hash_map<std::string, std::vector<std::function<void()>>> deferred_lookups;
 };
 
 inline MountState& get_state(fuse_req_t request) {

@@ -124,8 +124,9 @@ void GroupsSubtree::open_file(const Path& path, int flags, Callback<OpenFilePoin
   }
   if (target->member_path.components.size() < 2) return on_done(make_path_error(EISDIR, path));
   resolve_file_traits(service_, target->get_source_path(), flags, path.get_selector_count() > 0,
-                      [target, on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) {
+                      [target, on_done = std::move(on_done)](Result<MemberFileTraits> traits) {
                         if (!traits) return on_done(forward_error(traits));
+                        traits->has_pinned_files = false;
                         Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
                         if (!subgroup) return on_done(forward_error(subgroup));
                         on_done(create_member_file(std::move(*subgroup), *traits));

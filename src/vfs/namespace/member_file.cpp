@@ -11,14 +11,14 @@ class MemberFile final : public GeneratedFile {
   MemberFile(ScopedGroup group, const MemberFileTraits& traits)
       : group_(std::move(group)),
         traits_(traits),
-        should_replace_(has_real_file_flag(O_TRUNC)),
+        is_truncation_pending_(has_real_file_flag(O_TRUNC)),
         needs_write_at_close_(has_real_file_flag(O_TRUNC | O_CREAT)) {}
 
   void read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) override {
     if (size == 0) return on_done(Chunks{});
     if (report_cursor_) return on_done(read_report(size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
-    if (should_replace_) return on_done(Chunks{});
+    if (is_truncation_pending_) return on_done(Chunks{});
     if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
     read_range(
         {offset, read_ahead_.get_fetch_size(size)},
@@ -29,36 +29,32 @@ class MemberFile final : public GeneratedFile {
   }
 
   void write(uint64_t offset, std::string_view data, Callback<void> on_done) override {
-    if (!is_opened_for_writing(traits_.flags)) return OpenFile::write(offset, data, std::move(on_done));
-    // A refused write must not leave the files truncated.
-    needs_write_at_close_ = false;
-    if (failure_ && !report_->has_been_read) {
-      return on_done(make_error(failure_->code,
-                                "write refused until the report of the failed write is read from results/{}",
-                                report_->operation));
-    }
-    is_complete_ = true;
-    if (data.size() > kMaxWriteBytes && !is_single_real_file()) {
-      return on_done(
-          make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, data.size()));
-    }
-    write_parts(offset, make_bytes(std::string(data)), std::move(on_done));
+    if (const Status status = prepare_write(data.size()); !status) return on_done(status);
+    const WriteMode mode = choose_write_mode(offset, data.size());
+    const bool is_first_append = mode == WriteMode::kReplace && has_real_file_flag(O_APPEND);
+    write_parts(mode, is_first_append ? 0 : offset, make_bytes(std::string(data)), std::move(on_done));
   }
 
-  void set_creation_permissions(uint32_t permissions) override { creation_permissions_ = permissions; }
+  void apply_open_flags(int flags, uint32_t permissions, Callback<void> on_done) override {
+    is_in_place_ = true;
+    creation_permissions_ = permissions;
+    if (!std::exchange(needs_write_at_close_, false)) return on_done({});
+    const bool is_exclusive = (flags & O_EXCL) != 0;
+    group_.get_service().write_group(
+        group_.get_handle(), make_request(is_exclusive ? WriteMode::kOpenExclusively : WriteMode::kOpen, 0),
+        [this, self = shared_from_this(), is_exclusive, on_done = std::move(on_done)](Result<Report> report) {
+          if (!report) return on_done(forward_error(report));
+          on_done(record_open_report(std::move(*report), is_exclusive));
+        });
+  }
 
-  void truncate(Callback<void> on_done) override {
+  void truncate(uint64_t size, Callback<void> on_done) override {
     if (!may_be_real()) return on_done({});
-    should_replace_ = true;
-    write(0, {}, std::move(on_done));
+    if (const Status status = prepare_write(0); !status) return on_done(status);
+    write_parts(WriteMode::kResize, size, {}, std::move(on_done));
   }
 
-  // A shell closes a duplicate of a redirection's descriptor before the first write, so O_TRUNC and O_APPEND
-  // await the last close.
-  void flush(Callback<void> on_done) override {
-    if (has_real_file_flag(O_TRUNC | O_APPEND)) return on_done({});
-    finish(std::move(on_done));
-  }
+  void flush(Callback<void> on_done) override { on_done(open_status_); }
 
   void finish(Callback<void> on_done) override {
     if (!needs_write_at_close_) return on_done({});
@@ -100,26 +96,71 @@ class MemberFile final : public GeneratedFile {
     return slice;
   }
 
-  // Sends `data` in one operation, except to a single real file, which takes any size, and when a pending
-  // O_TRUNC must precede a write at a later offset.
-  void write_parts(uint64_t offset, Bytes data, Callback<void> on_done) {
-    const bool is_append = has_real_file_flag(O_APPEND);
-    const bool is_truncation_only = should_replace_ && offset != 0 && !is_append;
-    WriteRequest request{std::string(data.view.substr(0, is_truncation_only ? 0 : kMaxWriteBytes))};
-    request.creation_permissions = creation_permissions_;
-    if (!should_replace_) {
-      request.mode = is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
-      request.offset = offset;
+  Status prepare_write(size_t size) {
+    if (!is_opened_for_writing(traits_.flags)) return make_error(EBADF, "the file is not open for writing");
+    // A refused write must not leave the files truncated.
+    needs_write_at_close_ = false;
+    if (failure_ && !report_->has_been_read) {
+      return make_error(failure_->code,
+                        "write refused until the report of the failed write is read from results/{}",
+                        report_->operation);
     }
-    offset += request.data.size();
-    data.view.remove_prefix(request.data.size());
+    is_complete_ = true;
+    // Files that the open has already truncated take any size, because a refusal would leave them empty.
+    if (size > kMaxWriteBytes && !is_single_real_file() && !(is_in_place_ && may_be_real()))
+      return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, size);
+    if (has_real_file_flag(kStagedWritesFlag) && !traits_.has_pinned_files) {
+      return make_error(EFBIG,
+                        "through a named group, a replacement takes at most {} bytes; use nodes/NODE/files",
+                        kMaxWriteBytes);
+    }
+    open_status_ = {};
+    return {};
+  }
+
+  WriteMode choose_write_mode(uint64_t offset, size_t size) const {
+    if (has_real_file_flag(kStagedWritesFlag)) return size == 0 ? WriteMode::kReplace : WriteMode::kStage;
+    const bool is_append = has_real_file_flag(O_APPEND);
+    const bool is_start = is_append ? !report_ : offset == 0;
+    const bool can_stage = size <= kMaxWriteBytes || traits_.has_pinned_files;
+    if (is_truncation_pending_ && !is_in_place_ && is_start && can_stage) return WriteMode::kReplace;
+    return is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
+  }
+
+  WriteRequest make_request(WriteMode mode, uint64_t offset, std::string_view data = {}) const {
+    // Only a node that has pinned the file knows whether it has truncated it. Otherwise a repetition would
+    // remove the earlier writes from the members that applied them.
+    const bool should_truncate = is_truncation_pending_ && (traits_.has_pinned_files || !report_);
+    return {std::string(data), mode, offset, creation_permissions_, should_truncate};
+  }
+
+  // Sends `data` in operations of at most kMaxWriteBytes. A replacement takes effect with the last of them.
+  void write_parts(WriteMode mode, uint64_t offset, Bytes data, Callback<void> on_done) {
+    const std::string_view part = data.view.substr(0, kMaxWriteBytes);
+    data.view.remove_prefix(part.size());
+    const bool is_staged_part = mode == WriteMode::kReplace && !data.view.empty();
+    const WriteMode part_mode = is_staged_part ? WriteMode::kStage : mode;
     group_.get_service().write_group(
-        group_.get_handle(), std::move(request),
-        [this, self = shared_from_this(), offset, data, on_done = std::move(on_done)](Result<Report> report) {
+        group_.get_handle(), make_request(part_mode, offset, part),
+        [this, self = shared_from_this(), mode, part_mode, end = offset + part.size(), data,
+         on_done = std::move(on_done)](Result<Report> report) {
           const Status status = report ? record_report(std::move(*report)) : forward_error(report);
+          if (status && part_mode != WriteMode::kStage) is_truncation_pending_ = false;
           if (!status || data.view.empty()) return on_done(status);
-          write_parts(offset, data, on_done);
+          write_parts(mode, end, data, on_done);
         });
+  }
+
+  // The open of a group succeeds although some members failed: the others are empty by now, and only the
+  // caller's writes can fill them. The first write, or else the close, reports the failure.
+  Status record_open_report(Report report, bool is_exclusive) {
+    if (!report.member_error) is_truncation_pending_ = false;
+    if (!report.member_error && (report.is_complete || !traits_.is_group)) return {};
+    group_.get_results().add_report(report.operation, std::move(report.chunks));
+    const int code = report.member_error ? report.member_error->code : EIO;
+    if (code == EEXIST || (!traits_.is_group && code != EINTR)) return tl::unexpected(*report.member_error);
+    open_status_ = make_error(EIO, "not every member was opened; see results/{}", report.operation);
+    return is_exclusive || !traits_.is_group ? open_status_ : Status();
   }
 
   Status record_report(Report report) {
@@ -131,10 +172,7 @@ class MemberFile final : public GeneratedFile {
       clear_content();
     }
     failure_ = std::move(report.member_error);
-    if (!failure_) {
-      should_replace_ = false;
-      return {};
-    }
+    if (!failure_) return {};
     if (traits_.is_group || failure_->code == EINTR) {
       failure_ = Error{EIO, fmt::format("not every member applied the write ({}); see results/{}",
                                         failure_->message, report.operation)};
@@ -145,8 +183,10 @@ class MemberFile final : public GeneratedFile {
   ScopedGroup group_;
   MemberFileTraits traits_;
   ReadAhead read_ahead_;
-  bool should_replace_;        // O_TRUNC is deferred, so that the first write replaces each file atomically.
-  bool needs_write_at_close_;  // O_TRUNC or O_CREAT, and no write yet.
+  bool is_truncation_pending_;  // O_TRUNC, until every member has confirmed it.
+  bool needs_write_at_close_;   // O_TRUNC or O_CREAT, which nothing has applied yet.
+  bool is_in_place_ = false;    // Otherwise O_TRUNC makes the first write replace each file atomically.
+  Status open_status_;          // A failure of apply_open_flags that no write has followed.
   bool is_complete_ = true;
   uint32_t creation_permissions_ = kDefaultPermissions;
   std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.

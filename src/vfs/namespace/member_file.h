@@ -10,6 +10,7 @@ struct MemberFileTraits {
   int flags = 0;          // Those of open(2).
   bool is_group = false;  // Reads return a rendered result instead of the only member's bytes.
   PathKind kind = PathKind::kUnknown;
+  bool has_pinned_files = true;  // False in a named group, whose nodes look the file up for each operation.
 };
 
 // Returns the traits of the file at the distributed path `path`. Only for a single file of a view does it ask

@@ -19,10 +19,13 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void write(uint64_t /*offset*/, std::string_view /*data*/, Callback<void> on_done) {
     on_done(make_error(EBADF, "the file is not open for writing"));
   }
-  // Applies to the real files that a later write creates.
-  virtual void set_creation_permissions(uint32_t /*permissions*/) {}
-  // Empties a real file.
-  virtual void truncate(Callback<void> on_done) { on_done({}); }
+  // Gives real files the semantics of local ones: `flags` (O_CREAT, O_EXCL, O_TRUNC) take effect now, and
+  // every write is in place. Without this call, they await the first write. A new file gets `permissions`.
+  virtual void apply_open_flags(int /*flags*/, uint32_t /*permissions*/, Callback<void> on_done) {
+    on_done({});
+  }
+  // Sets the size of a real file.
+  virtual void truncate(uint64_t /*size*/, Callback<void> on_done) { on_done({}); }
   // Called at each close of a descriptor, whose duplicates may still be open.
   virtual void flush(Callback<void> on_done) { on_done({}); }
   // Called after the last close. Includes the work of `flush`.

@@ -1,6 +1,5 @@
 import collections
 import contextlib
-import os
 import random
 import subprocess
 
@@ -145,14 +144,20 @@ def test_cp_never_installs_a_damaged_file(cluster, directories, tmp_path):
     (tmp_path / "data").write_bytes(content)
     directories.write_files("data", "old")
     node, relay = cluster.get_topology()["sim0"], cluster.get_ancestor_relays("sim7")[0]
+
+    def has_temporary_file():
+        """It has no name, and is the only file that the node server keeps open for writing."""
+        command = ["find", f"/proc/{node.pid}/fd", "-lname", f"{directories.paths[0]}/*", "-perm", "-u=w"]
+        return bool(subprocess.run(command, capture_output=True, check=False).stdout)
+
     with run_in_background(cluster, "cp", "--timeout=5s", tmp_path / "data", "rw/") as (process, _):
-        while os.listdir(directories.paths[0]) == ["data"]:
+        while not has_temporary_file():
             assert process.poll() is None
         cluster.pause_daemons(node)
         cluster.kill_daemons(relay)
         assert process.wait(timeout=120) == 3
     cluster.resume_daemons()
-    wait_until(lambda: os.listdir(directories.paths[0]) == ["data"], "the removal of the temporary file")
+    wait_until(lambda: not has_temporary_file(), "the removal of the temporary file")
     assert directories.read_files("data") == [b"old"] + [content] * 7
 
 

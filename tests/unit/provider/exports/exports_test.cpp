@@ -109,6 +109,36 @@ TEST_F(ExportsTest, ReplacementIsAtomicAndKeepsModeAndLink) {
   EXPECT_EQ(open_path(node_, "files/ro/file").value()->get_ordering_key(), writer->get_ordering_key());
 }
 
+TEST_F(ExportsTest, StagedPartsAreInstalledTogetherOrNotAtAll) {
+  write_file("file", "old");
+  const EntryPointer file = open_path(node_, "files/rw/file").value();
+  EXPECT_EQ(write_path(file, "", {"ab", WriteMode::kStage, 0}), "ok");
+  EXPECT_EQ(write_path(file, "", {"ef", WriteMode::kReplace, 4}), "EIO");
+  EXPECT_EQ(write_path(file, "", {"ab", WriteMode::kStage, 0}), "ok");
+  EXPECT_EQ(read_path(node_, "files/ro/file"), "old");
+  EXPECT_EQ(write_path(file, "", {"cd", WriteMode::kReplace, 2}), "ok");
+  EXPECT_EQ(read_path(node_, "files/ro/file"), "abcd");
+  wait_for_listing("file sub/");
+}
+
+TEST_F(ExportsTest, RepeatedTruncationKeepsWhatWasWrittenSince) {
+  write_file("file", "old");
+  const EntryPointer file = open_path(node_, "files/rw/file").value();
+  EXPECT_EQ(write_path(file, "", {.mode = WriteMode::kOpen, .should_truncate = true}), "ok");
+  append_to_file("file", "job ");
+  EXPECT_EQ(write_path(file, "", {.data = "tool", .mode = WriteMode::kAppend, .should_truncate = true}),
+            "ok");
+  EXPECT_EQ(read_path(node_, "files/ro/file"), "job tool");
+}
+
+TEST_F(ExportsTest, ExclusiveCreationFailsIfTheNameAppearsAfterTheLookup) {
+  const EntryPointer file = open_path(node_, "files/rw/lock", /*should_create=*/true).value();
+  write_file("lock", "");
+  EXPECT_EQ(write_path(file, "", {.mode = WriteMode::kOpenExclusively}), "EEXIST");
+  fs::create_symlink("missing", directory_ / "link");
+  EXPECT_EQ(write_path(node_, "files/rw/link", {.mode = WriteMode::kOpenExclusively}), "EEXIST");
+}
+
 TEST_F(ExportsTest, UploadInstallsAtTheLastByte) {
   const EntryPointer upload = open_path(node_, "upload/rw/file", /*should_create=*/true).value();
   EXPECT_EQ(write_path(upload, "", {"4 700\nab", WriteMode::kAtOffset, 0}), "ok");

@@ -62,6 +62,25 @@ TEST_F(FollowTest, FinishesARotatedFileBeforeItsSuccessor) {
   EXPECT_EQ(consume_batch(), "");
 }
 
+TEST_F(FollowTest, KeepsEachFileThatHadTheNameDuringABacklog) {
+  write_file("log", "first\n");
+  open_log();
+  EXPECT_EQ(read_path(log_, ""), "0\nfirst\n");
+  const auto rotate_log = [&](const std::string& content) {
+    std::filesystem::remove(directory_ / "log");
+    write_file("log", content);
+  };
+  rotate_log("second\n");
+  EXPECT_EQ(read_path(log_, ""), "0\nfirst\n");
+  for (const char* content : {"", "third\n"}) {
+    rotate_log(content);
+    EXPECT_EQ(write_path(log_, "", {""}), "ok");
+  }
+  rotate_log("fourth\n");
+  for (const char* expected : {"first\n", "second\n", "third\n", "fourth\n", ""})
+    EXPECT_EQ(consume_batch(), expected);
+}
+
 TEST_F(FollowTest, DetectsTruncationAfterTheFileHasGrownAgain) {
   write_file("log", "old\n");
   open_log();

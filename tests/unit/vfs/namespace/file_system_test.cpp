@@ -89,14 +89,15 @@ TEST_F(FileSystemTest, TruncationJoinsTheFirstWrite) {
   write_file(file, "ab");
   write_file(file, "c", 2);
   file->finish([](const Status&) {});
-  EXPECT_THAT(service_.writes, ElementsAre(FieldsAre("ab", WriteMode::kReplace, 0, kDefaultPermissions),
-                                           FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions)));
+  EXPECT_THAT(service_.writes,
+              ElementsAre(FieldsAre("ab", WriteMode::kReplace, 0, kDefaultPermissions, true),
+                          FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions, false)));
 }
 
 TEST_F(FileSystemTest, TruncationPrecedesAWriteAtALaterOffset) {
   write_file(open_file(kExportedGroup, O_WRONLY | O_TRUNC), "c", 2);
-  EXPECT_THAT(service_.writes, ElementsAre(FieldsAre("", WriteMode::kReplace, 0, kDefaultPermissions),
-                                           FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions)));
+  EXPECT_THAT(service_.writes,
+              ElementsAre(FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions, true)));
 }
 
 TEST_F(FileSystemTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {

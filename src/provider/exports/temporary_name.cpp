@@ -1,0 +1,79 @@
+#include "provider/exports/temporary_name.h"
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+namespace tgfs {
+namespace {
+
+constexpr auto kRetryInterval = std::chrono::milliseconds(10);
+
+struct Registry {
+  std::mutex mutex;
+  std::condition_variable has_changed;
+  std::map<std::string, InodePointer> directories_by_name;
+  bool is_closed = false;
+};
+
+// Never destroyed, because detached threads use it.
+Registry& get_registry() {
+  static Registry& registry = *new Registry;
+  return registry;
+}
+
+void release_name(const std::string& name) {
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  registry.directories_by_name.erase(name);
+  registry.has_changed.notify_all();
+}
+
+// A reserved name may have no file yet: a worker thread is then about to create it, or to release the name.
+void remove_file_at_exit(const std::string& name, const Inode& directory, TimePoint deadline) {
+  Registry& registry = get_registry();
+  while (unlinkat(directory.get_descriptor(), name.c_str(), 0) != 0 && errno == ENOENT &&
+         Clock::now() < deadline) {
+    std::unique_lock lock(registry.mutex);
+    if (registry.has_changed.wait_for(lock, kRetryInterval,
+                                      [&] { return !registry.directories_by_name.contains(name); }))
+      return;
+  }
+  release_name(name);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TemporaryName>> TemporaryName::reserve_in(InodePointer directory) {
+  uint64_t random_number = 0;  // Nodes on different hosts may share the directory.
+  if (getentropy(&random_number, sizeof random_number) != 0) return make_system_error("getentropy");
+  std::string text = fmt::format(".tgfs-{:016x}", random_number);
+  Registry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  if (registry.is_closed) return make_error(ESHUTDOWN, "the session is ending");
+  registry.directories_by_name[text] = directory;
+  return std::unique_ptr<TemporaryName>(new TemporaryName(std::move(directory), std::move(text)));
+}
+
+TemporaryName::TemporaryName(InodePointer directory, std::string text)
+    : directory_(std::move(directory)), text_(std::move(text)) {}
+
+TemporaryName::~TemporaryName() {
+  unlinkat(directory_->get_descriptor(), text_.c_str(), 0);
+  release_name(text_);
+}
+
+void remove_temporary_files(Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  Registry& registry = get_registry();
+  std::unique_lock lock(registry.mutex);
+  registry.is_closed = true;
+  const auto entries = registry.directories_by_name;
+  lock.unlock();
+  for (const auto& entry : entries)
+    run_detached([entry, deadline] { remove_file_at_exit(entry.first, *entry.second, deadline); });
+  lock.lock();
+  registry.has_changed.wait_until(lock, deadline, [&] { return registry.directories_by_name.empty(); });
+}
+
+}  // namespace tgfs

@@ -1,0 +1,35 @@
+// The names `.tgfs-RANDOM` of temporary files, which the process removes before it exits.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/common/time.h"
+#include "provider/exports/inode.h"
+
+namespace tgfs {
+
+// Reserve the name before the file gets it. The destructor removes the file, if it still has the name, and
+// may block.
+class TemporaryName {
+ public:
+  static Result<std::unique_ptr<TemporaryName>> reserve_in(InodePointer directory);
+
+  TemporaryName(const TemporaryName&) = delete;
+  TemporaryName& operator=(const TemporaryName&) = delete;
+  ~TemporaryName();
+
+  const char* get_text() const { return text_.c_str(); }
+
+ private:
+  TemporaryName(InodePointer directory, std::string text);
+
+  const InodePointer directory_;
+  const std::string text_;
+};
+
+// Removes the files of all reserved names, and refuses further reservations. Waits at most `timeout` for a
+// hung file system.
+void remove_temporary_files(Duration timeout);
+
+}  // namespace tgfs
