@@ -20,15 +20,15 @@ Handshake::Handshake(EventLoop& loop, TlsNegotiation negotiation, Duration timeo
 void Handshake::continue_handshake() {
   const auto state = negotiation_.continue_handshake();
   if (!state) return finish_handshake(forward_error(state));
-  if (*state == HandshakeState::kComplete) return finish_handshake({});
-  watch_->set_interest(*state == HandshakeState::kNeedsRead, *state == HandshakeState::kNeedsWrite);
+  if (*state == TlsState::kComplete) return finish_handshake({});
+  watch_->set_interest(*state == TlsState::kNeedsRead, *state == TlsState::kNeedsWrite);
   if (on_valid_hello_ && negotiation_.has_valid_hello()) std::exchange(on_valid_hello_, nullptr)();
 }
 
 void Handshake::finish_handshake(const Status& status) {
   watch_.reset();
   timer_.reset();
-  std::exchange(on_done_, nullptr)(status.and_then([this] { return negotiation_.take_stream(); }));
+  std::exchange(on_done_, nullptr)(status.map([this] { return negotiation_.take_stream(); }));
 }
 
 }  // namespace tgfs

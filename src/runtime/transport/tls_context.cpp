@@ -50,22 +50,6 @@ int select_protocol(SSL* connection, const unsigned char** selected, unsigned ch
   return SSL_TLSEXT_ERR_OK;
 }
 
-// The key log callback is OpenSSL's only interface to the secrets. `text` is "LABEL CLIENT_RANDOM SECRET".
-void record_traffic_secret(const SSL* connection, const char* text) {
-  const std::string_view line = text;
-  const bool is_server_secret = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (!is_server_secret && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  TrafficSecret secret{};
-  size_t size = 0;
-  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, text + line.rfind(' ') + 1, '\0') != 1 ||
-      size != secret.size()) {
-    return;
-  }
-  auto& secrets = *static_cast<TrafficSecrets*>(SSL_get_app_data(connection));
-  const bool is_own_secret = is_server_secret == (SSL_is_server(connection) == 1);
-  (is_own_secret ? secrets.writing : secrets.reading) = secret;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const SessionKey& key,
@@ -97,7 +81,8 @@ bool TlsContext::configure_context() {
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_options(context_, SSL_OP_IGNORE_UNEXPECTED_EOF);  // A peer that exits is no protocol error.
-  SSL_CTX_set_keylog_callback(context_, record_traffic_secret);
+  // No SSL_MODE_RELEASE_BUFFERS: it costs a node server 7% of its CPU time (journal/daemon-cost.md).
+  SSL_CTX_set_mode(context_, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   return SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1 &&
          SSL_CTX_set_ciphersuites(context_, kCipherSuiteName) == 1 &&
          SSL_CTX_set1_groups_list(context_, "X25519") == 1 &&

@@ -4,23 +4,15 @@
 #include <openssl/types.h>
 
 #include <memory>
-#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "runtime/session/session_key.h"
-#include "runtime/transport/record_cipher.h"
 
 namespace tgfs {
 
 // Negotiated by ALPN. The wire format may change in any release, so only equal releases connect.
 inline constexpr std::string_view kProtocolName = "tgfs/" TGFS_VERSION;
-
-// The application data of each SSL object, which its handshake fills.
-struct TrafficSecrets {
-  std::optional<TrafficSecret> reading;
-  std::optional<TrafficSecret> writing;
-};
 
 // A forked child may use its parent's context.
 class TlsContext {

@@ -5,12 +5,12 @@
 #include <memory>
 
 #include "runtime/transport/tls_context.h"
+#include "runtime/transport/tls_error.h"
 #include "runtime/transport/tls_stream.h"
 
 namespace tgfs {
 
 enum class TlsSide : uint8_t { kClient, kServer };
-enum class HandshakeState : uint8_t { kNeedsRead, kNeedsWrite, kComplete };
 
 // The process must ignore SIGPIPE.
 class TlsNegotiation {
@@ -21,19 +21,15 @@ class TlsNegotiation {
   int get_descriptor() const { return socket_.get(); }
 
   // Fails with EKEYREJECTED if the peer has another key, and EPROTONOSUPPORT if it has another protocol name.
-  Result<HandshakeState> continue_handshake();
+  Result<TlsState> continue_handshake();
   // Whether the peer's first message was made with the session key. It could still be a replay.
   bool has_valid_hello() const;
   // The last call, after kComplete.
-  Result<TlsStream> take_stream();
+  TlsStream take_stream();
 
  private:
-  // Classifies the failure of SSL_do_handshake.
-  Result<HandshakeState> get_retry_condition(int return_value) const;
-
   FileDescriptor socket_;
-  std::unique_ptr<TrafficSecrets> secrets_ = std::make_unique<TrafficSecrets>();
-  std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  SslPointer connection_;
 };
 
 // Runs a handshake within this process. OpenSSL builds its algorithm tables during the first one, so

@@ -1,47 +1,46 @@
 #include "runtime/transport/tls_stream.h"
 
-#include <sys/socket.h>
+#include <openssl/ssl.h>
 
-#include <algorithm>
+#include "runtime/transport/tls_error.h"
 
 namespace tgfs {
+namespace {
+
+// One call with read-ahead returns one record, and buffers little more than one further record's bytes. Those
+// may end in a third record that is only begun.
+constexpr size_t kMinReadAheadSpace = 4 * kMaxPlaintextBytes;
+
+}  // namespace
+
+TlsStream::TlsStream(FileDescriptor socket, SslPointer connection)
+    : socket_(std::move(socket)), connection_(std::move(connection)) {}
 
 Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
-  const size_t prefix_size = received_record_prefix_.copy(buffer.data(), buffer.size());
-  const ssize_t size = recv(socket_.get(), &buffer[prefix_size], buffer.size() - prefix_size, 0);
-  if (size > 0) return decrypt_records(std::span(buffer).first(prefix_size + size));
-  if (size == 0) return make_error(ECONNRESET, "connection closed by the peer");
-  if (errno != EAGAIN) return make_system_error("connection failed");
-  return std::string_view();
-}
-
-Result<std::string_view> TlsStream::decrypt_records(std::span<char> input) {
-  char* const plaintext_begin = input.data();
-  char* plaintext_end = plaintext_begin;
-  while (input.size() >= kRecordHeaderBytes) {
-    const size_t record_size = decode_record_size(input);
-    if (record_size > kMaxRecordBytes)
-      return make_error(EPROTO, "a TLS record has {} bytes, more than {}", record_size, kMaxRecordBytes);
-    if (record_size > input.size()) break;
-    const auto plaintext = read_cipher_.decrypt_record(input.first(record_size));
-    if (!plaintext) return plaintext;
-    plaintext_end = std::copy(plaintext->begin(), plaintext->end(), plaintext_end);
-    input = input.subspan(record_size);
+  SSL* const connection = connection_.get();
+  size_t size = 0;
+  for (bool has_more = true; has_more;) {
+    // Read-ahead takes a short record with one system call. It ends in time for `buffer` to take all that
+    // libssl holds, because the event loop watches only the socket.
+    const bool has_space = buffer.size() - size >= kMinReadAheadSpace;
+    SSL_set_read_ahead(connection, has_space ? 1 : 0);
+    size_t record_size = 0;
+    if (SSL_read_ex(connection, &buffer[size], buffer.size() - size, &record_size) != 1) {
+      const Result<TlsState> state = classify_tls_failure(connection, 0);
+      // A closed socket stays readable, so the next call reports it.
+      if (!state && (size == 0 || state.error().code == EPROTO)) return forward_error(state);
+      break;
+    }
+    size += record_size;
+    has_more = SSL_has_pending(connection) == 1 || (has_space && record_size == kMaxPlaintextBytes);
   }
-  received_record_prefix_.assign(input.data(), input.size());
-  return std::string_view(plaintext_begin, plaintext_end);
+  return std::string_view(buffer.data(), size);
 }
 
 Result<size_t> TlsStream::write(std::string_view data) {
-  data = data.substr(0, kMaxPlaintextBytes);
-  std::array<char, kMaxRecordBytes> buffer;
-  const auto record = unsent_record_suffix_.empty() ? write_cipher_.encrypt_record(data, buffer)
-                                                    : std::string_view(unsent_record_suffix_);
-  if (!record) return forward_error(record);
-  const ssize_t size = send(socket_.get(), record->data(), record->size(), MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) return make_system_error("connection failed");
-  unsent_record_suffix_ = record->substr(std::max<ssize_t>(size, 0));
-  return unsent_record_suffix_.empty() ? data.size() : 0;
+  size_t size = 0;
+  if (SSL_write_ex(connection_.get(), data.data(), data.size(), &size) == 1) return size;
+  return classify_tls_failure(connection_.get(), 0).map([](TlsState) { return size_t{0}; });
 }
 
 }  // namespace tgfs
