@@ -1,0 +1,1 @@
+tgfs_add_module(python tgfs_unwind)

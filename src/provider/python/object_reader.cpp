@@ -1,0 +1,119 @@
+#include "provider/python/object_reader.h"
+
+#include <utf8.h>
+
+#include <cstring>
+
+namespace tgfs::python {
+namespace {
+
+// Py_TPFLAGS_HEAPTYPE and Py_TPFLAGS_UNICODE_SUBCLASS, which belong to the stable ABI.
+constexpr uint64_t kHeapTypeFlag = 1 << 9;
+constexpr uint64_t kStringSubclassFlag = 1 << 28;
+constexpr size_t kMaxTypeNameLength = 128;
+
+void append_code_point(std::string& text, uint32_t code_point) {
+  // Python stores each undecodable byte of a file name as one of these surrogates.
+  if (code_point >= 0xdc80 && code_point <= 0xdcff) return text.push_back(static_cast<char>(code_point));
+  const bool is_valid = code_point <= 0x10ffff && (code_point < 0xd800 || code_point > 0xdfff);
+  utf8::unchecked::append(is_valid ? code_point : 0xfffd, std::back_inserter(text));
+}
+
+}  // namespace
+
+const ObjectReader::Page* ObjectReader::find_page(uint64_t page_address) {
+  if (const auto known = pages_.find(page_address); known != pages_.end()) return known->second.get();
+  if (pages_.size() >= kMaxPageCount) return nullptr;
+  auto page = std::make_unique_for_overwrite<Page>();
+  if (memory_.read_bytes(page_address, *page) != kPageBytes) page.reset();
+  return (pages_[page_address] = std::move(page)).get();
+}
+
+bool ObjectReader::copy_bytes(uint64_t address, std::span<std::byte> buffer) {
+  copied_byte_count_ += buffer.size();
+  while (!buffer.empty()) {
+    const size_t offset = address % kPageBytes;
+    const Page* page = copied_byte_count_ <= kMaxCopiedBytes ? find_page(address - offset) : nullptr;
+    if (!page) {
+      set_failed();
+      return false;
+    }
+    const size_t size = std::min(buffer.size(), kPageBytes - offset);
+    std::memcpy(buffer.data(), page->data() + offset, size);
+    buffer = buffer.subspan(size);
+    address += size;
+  }
+  return true;
+}
+
+std::string ObjectReader::read_block(uint64_t address, uint64_t size) {
+  if (copied_byte_count_ > kMaxCopiedBytes || size > kMaxCopiedBytes - copied_byte_count_) {
+    set_failed();
+    return {};
+  }
+  std::string block(size, '\0');
+  return copy_bytes(address, std::as_writable_bytes(std::span(block))) ? block : std::string();
+}
+
+std::string ObjectReader::read_c_string(uint64_t address) {
+  std::string text;
+  while (text.size() < kMaxTypeNameLength) {
+    const auto character = read_value<char>(address + text.size());
+    if (character == '\0') break;
+    text.push_back(character);
+  }
+  return text;
+}
+
+const TypeInfo& ObjectReader::read_type(uint64_t object) {
+  const Layout& layout = get_layout();
+  const uint64_t type = read_word(object + layout.object_type);
+  const auto [entry, is_new] = types_.try_emplace(type);
+  if (is_new) {
+    const uint64_t flags = read_word(type + layout.type_flags);
+    entry->second = {read_c_string(read_word(type + layout.type_name)), (flags & kHeapTypeFlag) == 0,
+                     (flags & kStringSubclassFlag) != 0};
+  }
+  if (entry->second.name.empty()) set_failed();
+  return entry->second;
+}
+
+std::string ObjectReader::read_string(uint64_t object, size_t max_length) {
+  const Layout& layout = get_layout();
+  const auto state = read_value<uint32_t>(object + layout.string_state);
+  const size_t character_size = state >> layout.string_kind_shift & 7;
+  if (!read_type(object).is_string || !std::has_single_bit(character_size)) {
+    set_failed();
+    return {};
+  }
+  const bool is_ascii = (state & layout.string_ascii_mask) != 0;
+  const uint64_t data = (state & layout.string_compact_mask) == 0
+                            ? read_word(object + layout.string_data_pointer)
+                            : object + (is_ascii ? layout.string_ascii_data : layout.string_compact_data);
+  const uint64_t length = read_word(object + layout.string_length);
+  std::string characters = read_block(data, std::min<uint64_t>(length, max_length) * character_size);
+  std::string text;
+  if (is_ascii) {
+    text = std::move(characters);
+  } else {
+    for (size_t offset = 0; offset < characters.size(); offset += character_size) {
+      uint32_t code_point = 0;
+      std::memcpy(&code_point, &characters[offset], character_size);
+      append_code_point(text, code_point);
+    }
+  }
+  if (length > max_length) text += "...";
+  return text;
+}
+
+std::string ObjectReader::read_bytes_object(uint64_t object) {
+  return read_block(object + get_layout().bytes_data, read_word(object + get_layout().object_length));
+}
+
+std::vector<uint64_t> ObjectReader::read_tuple(uint64_t object, size_t max_count) {
+  std::vector<uint64_t> items(std::min<uint64_t>(read_word(object + get_layout().object_length), max_count));
+  if (!copy_bytes(object + get_layout().tuple_items, std::as_writable_bytes(std::span(items)))) items.clear();
+  return items;
+}
+
+}  // namespace tgfs::python

@@ -1,0 +1,70 @@
+// Bounded reads of Python objects from the memory of another process.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "provider/python/layout.h"
+
+namespace tgfs::python {
+
+struct TypeInfo {
+  std::string name;
+  bool is_static = false;  // Defined in C, so that a class of the program cannot pass for `int`.
+  bool is_string = false;  // `str` or a subclass.
+
+  bool is_builtin(std::string_view builtin_name) const { return is_static && name == builtin_name; }
+};
+
+// Keeps each page that it reads, so it must not outlive the snapshot that it serves. The memory is untrusted.
+// A failed read returns zero or empty text and sets a flag, so callers check once after a series of reads.
+class ObjectReader {
+ public:
+  static constexpr size_t kPageBytes = 4096;
+  static constexpr size_t kMaxPageCount = 4096;
+  // The limit on the bytes that all calls copy out of the pages.
+  static constexpr size_t kMaxCopiedBytes = size_t{16} << 20;
+
+  ObjectReader(const Interpreter& interpreter, unwind::Memory& memory)
+      : interpreter_(interpreter), memory_(memory) {}
+
+  const Layout& get_layout() const { return interpreter_.layout; }
+  unsigned get_minor_version() const { return interpreter_.version.minor; }
+
+  bool has_failed() const { return has_failed_; }
+  // Returns whether a read has failed, and clears the flag.
+  bool take_failure() { return std::exchange(has_failed_, false); }
+  void set_failed() { has_failed_ = true; }
+
+  template <typename Value>
+  Value read_value(uint64_t address) {
+    Value value{};
+    return copy_bytes(address, std::as_writable_bytes(std::span(&value, 1))) ? value : Value{};
+  }
+  uint64_t read_word(uint64_t address) { return read_value<uint64_t>(address); }
+
+  const TypeInfo& read_type(uint64_t object);
+  // Returns a `str` as UTF-8. A longer one ends with `...` after `max_length` characters.
+  std::string read_string(uint64_t object, size_t max_length);
+  // Returns the contents of a `bytes` object.
+  std::string read_bytes_object(uint64_t object);
+  // Returns the first `max_count` items of a tuple.
+  std::vector<uint64_t> read_tuple(uint64_t object, size_t max_count);
+
+ private:
+  using Page = std::array<std::byte, kPageBytes>;
+
+  bool copy_bytes(uint64_t address, std::span<std::byte> buffer);
+  const Page* find_page(uint64_t page_address);
+  std::string read_block(uint64_t address, uint64_t size);
+  std::string read_c_string(uint64_t address);
+
+  const Interpreter& interpreter_;
+  unwind::Memory& memory_;
+  std::unordered_map<uint64_t, std::unique_ptr<Page>> pages_;  // Null for an unreadable page.
+  std::unordered_map<uint64_t, TypeInfo> types_;
+  size_t copied_byte_count_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace tgfs::python
