@@ -1,0 +1,138 @@
+#include "provider/process/capture/python_capture.h"
+
+#include <algorithm>
+
+#include "provider/python/interleaving.h"
+
+namespace tgfs::process {
+namespace {
+
+constexpr int kMaxAttemptCount = 4;
+
+// Returns the thread's ID in each PID namespace from that of /proc down to its own.
+std::vector<pid_t> read_namespace_ids(const Process& process, pid_t thread_id) {
+  const std::string status = process.read_thread_file(thread_id, "status").value_or("");
+  std::vector<pid_t> ids;
+  for (const std::string_view field : split_fields(find_field(status, "NSpid").value_or(""), '\t'))
+    ids.push_back(parse_number<pid_t>(field).value_or(0));
+  return ids;
+}
+
+// Orders the frames of a thread that has entered several interpreters. The native stack grows down.
+void append_stack(python::Stack& stack, python::Stack&& other) {
+  if (other.frames.empty()) return;
+  if (stack.frames.empty()) {
+    stack = std::move(other);
+    return;
+  }
+  stack.is_complete &= other.is_complete;
+  std::move(other.frames.begin(), other.frames.end(), std::back_inserter(stack.frames));
+  std::stable_sort(stack.frames.begin(), stack.frames.end(), [](const auto& left, const auto& right) {
+    return left.native_stack_address > right.native_stack_address;
+  });
+}
+
+}  // namespace
+
+PythonCapture::PythonCapture(const Process& process, AddressSpace& address_space,
+                             python::InstallationFinder& finder)
+    : process_(process), address_space_(address_space) {
+  // The executable has the lowest address. It comes first, because a statically linked interpreter is the one
+  // that runs even if an extension module has also loaded libpython.
+  bool is_first = true;
+  for (const auto& file : address_space.list_files([&](std::string_view path) {
+         return (path.starts_with('/') && std::exchange(is_first, false)) || python::is_interpreter_path(path);
+       })) {
+    installation_ = finder.find_installation(address_space.get_memory(), file);
+    if (installation_) break;
+  }
+}
+
+const python::Interpreter* PythonCapture::find_interpreter() const {
+  return installation_ && installation_->interpreter ? &*installation_->interpreter : nullptr;
+}
+
+pid_t PythonCapture::get_namespace_thread_id(pid_t thread_id) {
+  if (is_in_other_namespace_ == false) return thread_id;
+  const std::vector<pid_t> ids = read_namespace_ids(process_, thread_id);
+  if (ids.empty()) return thread_id;
+  is_in_other_namespace_ = ids.size() > 1;
+  return ids.back();
+}
+
+void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
+  const python::Interpreter* interpreter = find_interpreter();
+  if (!interpreter) return;
+  unwind::Memory& memory = address_space_.get_memory();
+  if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
+  const pid_t namespace_id = get_namespace_thread_id(thread_id);
+  python::ObjectReader reader(*interpreter, memory);
+  auto& stack = stacks_[thread_id];
+  stack.emplace();
+  for (const python::ThreadState& state : *thread_states_) {
+    // The list is older than the snapshot: another thread may have taken over the address since.
+    if (state.thread_id != namespace_id ||
+        python::read_thread_id(*interpreter, memory, state.address) != namespace_id) {
+      continue;
+    }
+    auto frames = python::read_frames(reader, state.address);
+    if (!frames) return stack.reset();
+    append_stack(*stack, std::move(*frames));
+  }
+  if (hook) hook(thread_id, reader, *stack);
+}
+
+const python::Stack* PythonCapture::find_frames(pid_t thread_id) const {
+  const auto entry = stacks_.find(thread_id);
+  return entry != stacks_.end() && entry->second && !entry->second->frames.empty() ? &*entry->second : nullptr;
+}
+
+bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
+  return find_interpreter() && !find_frames(thread.snapshot.thread_id) &&
+         std::ranges::any_of(thread.stack.frames, [&](const unwind::Frame& frame) {
+           return python::is_evaluation_frame(frame, *installation_);
+         });
+}
+
+void PythonCapture::insert_frames(CapturedThread& thread) const {
+  if (!installation_) return;
+  if (const python::Stack* frames = find_frames(thread.snapshot.thread_id))
+    return python::interleave_frames(thread.stack, *frames, *installation_);
+  auto& frames = thread.stack.frames;
+  const auto position = std::ranges::find_if(
+      frames, [&](const unwind::Frame& frame) { return python::is_evaluation_frame(frame, *installation_); });
+  if (position == frames.end()) return;
+  const std::string reason =
+      find_interpreter() ? "the thread's state is not consistent" : installation_->interpreter.error().message;
+  frames.insert(position, {.text = fmt::format("[no Python frames: {}]", reason)});
+}
+
+Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelection selection,
+                                                                   const FramesHook& frames_hook,
+                                                                   const SnapshotHook& snapshot_hook) {
+  const SnapshotHook hook = [&](const ThreadSnapshot& snapshot) {
+    record_frames(snapshot.thread_id, frames_hook);
+    if (snapshot_hook) snapshot_hook(snapshot);
+  };
+  const auto needs_retry = [&](const CapturedThread& thread) { return is_inconsistent(thread); };
+  for (int attempt = 1;; ++attempt) {
+    auto threads = process::capture_threads(process_, address_space_, selection, hook);
+    if (!threads || attempt == kMaxAttemptCount || std::ranges::none_of(*threads, needs_retry)) return threads;
+    thread_states_.reset();
+  }
+}
+
+std::optional<python::Gil> PythonCapture::read_gil() {
+  const python::Interpreter* interpreter = find_interpreter();
+  auto gil = interpreter ? python::read_gil(*interpreter, address_space_.get_memory()) : std::nullopt;
+  if (!gil || !gil->holder_id) return gil;
+  const pid_t namespace_id = *std::exchange(gil->holder_id, std::nullopt);
+  for (const pid_t thread_id : process_.list_threads().value_or(std::vector<pid_t>())) {
+    if (get_namespace_thread_id(thread_id) != namespace_id) continue;
+    gil->holder_id = thread_id;
+    break;
+  }
+  return gil;
+}
+
+}  // namespace tgfs::process

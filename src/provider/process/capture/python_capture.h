@@ -1,0 +1,52 @@
+// The Python side of the capture of one process.
+#pragma once
+
+#include "provider/process/capture/thread_capture.h"
+#include "provider/python/discovery.h"
+#include "provider/python/frames.h"
+#include "provider/python/runtime.h"
+
+namespace tgfs::process {
+
+// Serves one read. Every function does nothing in a process without a supported interpreter. Thread IDs are
+// those of /proc, also for a process in another PID namespace.
+class PythonCapture {
+ public:
+  // Runs during a thread's snapshot, to read more of its frames, such as their variables.
+  using FramesHook = std::function<void(pid_t thread_id, python::ObjectReader&, const python::Stack&)>;
+
+  PythonCapture(const Process& process, AddressSpace& address_space, python::InstallationFinder& finder);
+
+  const std::optional<python::Installation>& get_installation() const { return installation_; }
+  // Returns null without a supported interpreter.
+  const python::Interpreter* find_interpreter() const;
+
+  // For a SnapshotHook.
+  void record_frames(pid_t thread_id, const FramesHook& hook = {});
+  // Returns the frames of the thread's last snapshot, or null if it has none.
+  const python::Stack* find_frames(pid_t thread_id) const;
+  // Whether the snapshot of `thread` caught the interpreter in the middle of a change.
+  bool is_inconsistent(const CapturedThread& thread) const;
+  // Replaces the interpreter's frames in `thread.stack`, or adds a frame that says why that is not possible.
+  void insert_frames(CapturedThread& thread) const;
+
+  // Calls capture_threads with record_frames, and again while a snapshot is inconsistent. The stacks are
+  // native.
+  Result<std::vector<CapturedThread>> capture_threads(ThreadSelection selection,
+                                                      const FramesHook& frames_hook = {},
+                                                      const SnapshotHook& snapshot_hook = {});
+
+  std::optional<python::Gil> read_gil();
+
+ private:
+  pid_t get_namespace_thread_id(pid_t thread_id);
+
+  const Process& process_;
+  AddressSpace& address_space_;
+  std::optional<python::Installation> installation_;
+  std::optional<std::vector<python::ThreadState>> thread_states_;
+  std::optional<bool> is_in_other_namespace_;
+  std::unordered_map<pid_t, std::optional<python::Stack>> stacks_;  // Empty for inconsistent frames.
+};
+
+}  // namespace tgfs::process

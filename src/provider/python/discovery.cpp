@@ -1,0 +1,79 @@
+#include "provider/python/discovery.h"
+
+#include "provider/unwind/dynamic_symbols.h"
+
+namespace tgfs::python {
+namespace {
+
+// Tells a missing symbol from a failed read, whose result must not be cached.
+class CheckedMemory : public unwind::Memory {
+ public:
+  explicit CheckedMemory(unwind::Memory& source) : source_(source) {}
+
+  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override {
+    const size_t size = source_.read_bytes(address, buffer);
+    has_failed_ |= size == 0 && !buffer.empty();
+    return size;
+  }
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  unwind::Memory& source_;
+  bool has_failed_ = false;
+};
+
+// Py_Version is new in 3.11. An older version is known by the newest function of the stable ABI that it
+// exports, which a renamed file cannot falsify.
+uint32_t read_version_code(unwind::Memory& memory, const unwind::LoadedFile& file) {
+  if (const auto address = unwind::find_dynamic_symbol(memory, file, "Py_Version"))
+    return memory.read_value<uint32_t>(*address).value_or(0);
+  if (unwind::find_dynamic_symbol(memory, file, "Py_NewRef")) return 0x030a0000;
+  return unwind::find_dynamic_symbol(memory, file, "PyCMethod_New") ? 0x03090000 : 0;
+}
+
+std::optional<Installation> examine_file(unwind::Memory& memory, const unwind::LoadedFile& file) {
+  auto evaluation_function = unwind::find_dynamic_symbol(memory, file, "_PyEval_EvalFrameDefault");
+  // Versions before 3.6, which are recognized only to say that they are too old.
+  if (!evaluation_function) evaluation_function = unwind::find_dynamic_symbol(memory, file, "PyEval_EvalFrameEx");
+  if (!evaluation_function) return std::nullopt;
+  const auto runtime = unwind::find_dynamic_symbol(memory, file, "_PyRuntime");
+  const uint32_t version_code = read_version_code(memory, file);
+  Installation installation{.interpreter = load_interpreter(memory, runtime.value_or(0), version_code),
+                            .evaluation_function = *evaluation_function - file.load_bias};
+  if (!runtime && version_code != 0) {
+    installation.interpreter = make_error(ENOTSUP, "the interpreter does not export _PyRuntime");
+  }
+  if (installation.interpreter) installation.interpreter->runtime_address -= file.load_bias;
+  return installation;
+}
+
+}  // namespace
+
+bool is_interpreter_path(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.starts_with("python") || name.starts_with("libpython");
+}
+
+std::optional<Installation> InstallationFinder::find_installation(unwind::Memory& memory,
+                                                                  const unwind::LoadedFilePointer& file) {
+  std::optional<Installation> installation;
+  std::unique_lock lock(mutex_);
+  if (const auto known = installations_.find(file->code->get_identity()); known != installations_.end()) {
+    installation = known->second;
+  } else {
+    lock.unlock();  // A read of the memory may block.
+    CheckedMemory checked_memory(memory);
+    installation = examine_file(checked_memory, *file);
+    if (checked_memory.has_failed()) return std::nullopt;
+    lock.lock();
+    if (installations_.size() >= kMaxFileCount) installations_.clear();
+    installations_.emplace(file->code->get_identity(), installation);
+  }
+  if (!installation) return std::nullopt;
+  installation->file = file;
+  installation->is_embedded = !is_interpreter_path(file->path);
+  if (installation->interpreter) installation->interpreter->runtime_address += file->load_bias;
+  return installation;
+}
+
+}  // namespace tgfs::python

@@ -1,0 +1,38 @@
+// Recognition of CPython in an executable or a shared library.
+#pragma once
+
+#include "provider/python/layout.h"
+#include "provider/unwind/stack.h"
+
+namespace tgfs::python {
+
+// The file of a process that contains the interpreter.
+struct Installation {
+  unwind::LoadedFilePointer file;
+  Result<Interpreter> interpreter;   // The error says why the Python frames cannot be read.
+  uint64_t evaluation_function = 0;  // The link-time address of _PyEval_EvalFrameDefault.
+  bool is_embedded = false;          // `file` is an application that links the interpreter statically.
+
+  bool contains_frame(const unwind::Frame& frame) const {
+    return frame.file && frame.file->base_address == file->base_address;
+  }
+};
+
+// Whether `path` names CPython's own executable or library.
+bool is_interpreter_path(std::string_view path);
+
+// Remembers what each file contains, by its identity. Thread-safe.
+class InstallationFinder {
+ public:
+  // Returns nothing if `file` has no interpreter, or if `memory` is unreadable.
+  std::optional<Installation> find_installation(unwind::Memory& memory, const unwind::LoadedFilePointer& file);
+
+ private:
+  static constexpr size_t kMaxFileCount = 1024;
+
+  std::mutex mutex_;
+  // With link-time addresses and no `file`.
+  std::unordered_map<Digest, std::optional<Installation>, DigestHash> installations_;
+};
+
+}  // namespace tgfs::python
