@@ -56,20 +56,13 @@ bool is_interpreter_path(std::string_view path) {
 
 std::optional<Installation> InstallationFinder::find_installation(unwind::Memory& memory,
                                                                   const unwind::LoadedFilePointer& file) {
-  std::optional<Installation> installation;
-  std::unique_lock lock(mutex_);
-  if (const auto known = installations_.find(file->code->get_identity()); known != installations_.end()) {
-    installation = known->second;
-  } else {
-    lock.unlock();  // A read of the memory may block.
+  const auto cached = installations_.find_or_create(file->code->get_identity(), [&] {
     CheckedMemory checked_memory(memory);
-    installation = examine_file(checked_memory, *file);
-    if (checked_memory.has_failed()) return std::nullopt;
-    lock.lock();
-    if (installations_.size() >= kMaxFileCount) installations_.clear();
-    installations_.emplace(file->code->get_identity(), installation);
-  }
-  if (!installation) return std::nullopt;
+    auto result = std::make_shared<const std::optional<Installation>>(examine_file(checked_memory, *file));
+    return checked_memory.has_failed() ? nullptr : result;
+  });
+  if (!cached || !*cached) return std::nullopt;
+  std::optional<Installation> installation = *cached;
   installation->file = file;
   installation->is_embedded = !is_interpreter_path(file->path);
   if (installation->interpreter) installation->interpreter->runtime_address += file->load_bias;

@@ -1,6 +1,7 @@
 // Recognition of CPython in an executable or a shared library.
 #pragma once
 
+#include "base/common/lru_cache.h"
 #include "provider/python/layout.h"
 #include "provider/unwind/stack.h"
 
@@ -28,11 +29,8 @@ class InstallationFinder {
   std::optional<Installation> find_installation(unwind::Memory& memory, const unwind::LoadedFilePointer& file);
 
  private:
-  static constexpr size_t kMaxFileCount = 1024;
-
-  std::mutex mutex_;
   // With link-time addresses and no `file`.
-  std::unordered_map<Digest, std::optional<Installation>, DigestHash> installations_;
+  LruCache<Digest, const std::optional<Installation>> installations_{1024};
 };
 
 }  // namespace tgfs::python

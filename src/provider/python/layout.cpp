@@ -1,7 +1,5 @@
 #include "provider/python/layout.h"
 
-#include <algorithm>
-
 namespace tgfs::python {
 namespace {
 
@@ -16,14 +14,10 @@ struct DebugOffsetsHeader {
 };
 
 const LayoutRow* find_row(const Version& version) {
-  const LayoutRow* result = nullptr;
   for (const LayoutRow& row : get_layout_table()) {
-    if (row.minor_version == version.minor && row.is_free_threaded == version.is_free_threaded &&
-        (!result || row.first_micro_version <= version.micro)) {
-      result = &row;
-    }
+    if (row.minor_version == version.minor && row.is_free_threaded == version.is_free_threaded) return &row;
   }
-  return result;
+  return nullptr;
 }
 
 bool apply_debug_offsets(unwind::Memory& memory, const LayoutRow& row, Interpreter& interpreter) {

@@ -52,13 +52,12 @@ struct DebugOffset {
 
 struct LayoutRow {
   unsigned minor_version;
-  unsigned first_micro_version;
   bool is_free_threaded;
   Layout constants;
   std::vector<DebugOffset> debug_offsets;
 };
 
-// The rows of one minor version are in ascending order.
+// In ascending order of the minor version.
 const std::vector<LayoutRow>& get_layout_table();
 
 // A running interpreter whose layout is known.

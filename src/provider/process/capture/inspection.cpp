@@ -1,5 +1,7 @@
 #include "provider/process/capture/inspection.h"
 
+#include "provider/process/capture/python_capture.h"
+
 namespace tgfs::process {
 namespace {
 
@@ -37,8 +39,10 @@ Result<std::string> read_stacks(const Process& process, ModuleCache& modules, Th
                                 unwind::FrameStyle style) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
-  const auto threads = capture_threads(process, *address_space, selection);
+  PythonCapture python_capture(process, *address_space, modules.python_installations);
+  auto threads = python_capture.capture_threads(selection);
   if (!threads) return forward_error(threads);
+  for (CapturedThread& thread : *threads) python_capture.insert_frames(thread);
   if (selection == ThreadSelection::kMain)
     return modules.symbolizer.format_stack(threads->front().stack, style);
   std::string text;

@@ -14,7 +14,7 @@ std::vector<pid_t> read_namespace_ids(const Process& process, pid_t thread_id) {
   const std::string status = process.read_thread_file(thread_id, "status").value_or("");
   std::vector<pid_t> ids;
   for (const std::string_view field : split_fields(find_field(status, "NSpid").value_or(""), '\t'))
-    ids.push_back(parse_number<pid_t>(field).value_or(0));
+    ids.push_back(parse_unsigned<pid_t>(field).value_or(0));
   return ids;
 }
 

@@ -1,0 +1,92 @@
+"""The Python frames equal those that each interpreter reports itself."""
+
+import json
+import re
+import signal
+
+import psutil
+
+from tgfs_testing import wait_until
+from tgfs_testing.processes import run_target
+
+SAMPLE_COUNT = 2000
+
+
+def get_python_frames(stack):
+    return [line.strip() for line in stack.splitlines() if re.search(r" at \S+\.py(:\d+)?$", line)]
+
+
+def split_threads(thread_stacks):
+    return re.split(r"(?m)^thread \d+\n", thread_stacks)[1:]
+
+
+def parse_busy_frames(stack):
+    """Return the unqualified name and the line of each frame. A frame without a line has 0."""
+    frames = re.findall(r"(?m)^(?:\S+\.)?(\S+) at busy\.py(?::(\d+))?$", stack)
+    return [(name, int(line or 0)) for name, line in frames]
+
+
+def test_sleeping_threads(python_program, read_process_file, targets):
+    with run_target(python_program, targets / "sleeping.py") as process:
+        expected = json.loads(process.stdout.readline())
+        wait_until(lambda: process.num_threads() == len(expected), "the exit of the printing thread")
+        thread_ids = sorted(map(int, expected), key=lambda thread_id: (thread_id != process.pid, thread_id))
+        for _ in range(SAMPLE_COUNT // 100):
+            stacks = split_threads(read_process_file(process.pid, "thread_stacks_source"))
+            assert list(map(get_python_frames, stacks)) == [expected[str(key)] for key in thread_ids]
+        for _ in range(SAMPLE_COUNT // 2):
+            stack = read_process_file(process.pid, "stack_source")
+            assert get_python_frames(stack) == expected[str(process.pid)]
+
+        stacks = read_process_file(process.pid, "thread_stacks")
+        assert "_PyEval_EvalFrameDefault" not in stacks
+        assert re.search(r"(?s)run_callback\n.*ffi_call.*qsort.*ffi.*\n  compare_items\n  block\n", stacks)
+        assert re.search(r"\n  <module>\n  main\n  block\n", stacks)
+
+
+def test_running_thread(python_program, read_process_file, targets):
+    with run_target(python_program, targets / "busy.py") as process:
+        traced_stacks = [list(map(tuple, stack)) for stack in json.loads(process.stdout.readline())]
+        # Tracing has no event for some instructions, so the innermost frame may be at any line of its function.
+        expected = {(*stack[:-1], stack[-1][0]) for stack in traced_stacks}
+        wait_until(lambda: len(parse_busy_frames(read_process_file(process.pid, "stack_source"))) > 2)
+        samples = set()
+        for _ in range(SAMPLE_COUNT):
+            stack = read_process_file(process.pid, "stack_source")
+            frames = parse_busy_frames(stack)
+            assert len(frames) >= 2, stack
+            assert len(frames) == 2 or (*frames[:-1], frames[-1][0]) in expected, stack
+            samples.add(tuple(frames))
+        assert len(samples) > 10
+
+
+def read_faulthandler_frames(process):
+    """Return nothing if faulthandler crashed or printed an invalid frame: it does not check what it reads."""
+    frames = []
+    for line in map(bytes.decode, iter(process.stdout.readline, b"")):
+        if match := re.match(r'  File ".*busy\.py", line (\S+) in (\S+)', line):
+            frames.insert(0, (match[2], int(match[1]) if match[1].isdigit() else 0))
+            if match[2] == "<module>":
+                return frames
+    return None
+
+
+def test_stopped_thread(python_program, read_process_file, targets):
+    """faulthandler runs in a signal handler, so it sees the instruction at which the process was stopped."""
+    differences, sample_count = [], 0
+    while sample_count < SAMPLE_COUNT // 2:
+        with run_target(python_program, targets / "busy.py") as process:
+            process.stdout.readline()
+            while sample_count < SAMPLE_COUNT // 2:
+                process.suspend()
+                while process.status() != psutil.STATUS_STOPPED:
+                    pass
+                stack = read_process_file(process.pid, "stack_source")
+                process.send_signal(signal.SIGUSR1)
+                process.resume()
+                if not (expected := read_faulthandler_frames(process)):
+                    break
+                sample_count += 1
+                if parse_busy_frames(stack) != expected:
+                    differences.append((parse_busy_frames(stack), expected))
+    assert not differences
