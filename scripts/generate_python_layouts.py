@@ -10,6 +10,7 @@ import itertools
 import subprocess
 import tempfile
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,6 +39,7 @@ FIELDS: dict[str, dict[int, str | None]] = {
     "thread_native_id": {11: "PyThreadState.native_thread_id", 13: "@thread_state.native_thread_id"},
     "thread_frame": {9: "PyThreadState.frame", 11: None, 13: "@thread_state.current_frame"},
     "thread_cframe": {10: "PyThreadState.cframe", 13: None},
+    "thread_root_cframe": {10: "PyThreadState.root_cframe", 13: None},
     "cframe_frame": {11: "_PyCFrame.current_frame", 13: None},
     "cframe_previous": {10: "CFrame.previous", 11: "_PyCFrame.previous", 13: None},
     "frame_previous": {9: "Frame.f_back", 11: "Frame.previous", 13: "@interpreter_frame.previous"},
@@ -220,7 +222,9 @@ def format_table(rows: list[Row]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("include_directories", nargs="+", type=Path, help="directories that hold Python.h")
-    print(format_table([probe_installation(path) for path in parser.parse_args().include_directories]), end="")
+    with ThreadPoolExecutor() as executor:
+        rows = list(executor.map(probe_installation, parser.parse_args().include_directories))
+    print(format_table(rows), end="")
 
 
 if __name__ == "__main__":

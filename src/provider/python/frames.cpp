@@ -41,6 +41,8 @@ class FrameWalker {
       } else if (auto frame = read_frame(address, is_generator)) {
         stack.frames.push_back(std::move(*frame));
       }
+      // A generator that yields drops the link to its caller while it is still the current frame.
+      if (previous == 0 && minor_version_ >= 12 && !is_entry_frame) reader_.set_failed();
       if (cframes.size() >= 2) {
         if (previous == reader_.read_word(cframes[1] + layout_.cframe_frame)) {
           set_native_stack_address(cframes[0]);
@@ -132,6 +134,7 @@ std::vector<uint64_t> read_cframes(ObjectReader& reader, uint64_t thread_state) 
        address != 0 && cframes.size() <= 2 * kMaxFrameCount;
        address = reader.read_word(address + layout.cframe_previous)) {
     cframes.push_back(address);
+    if (address == thread_state + layout.thread_root_cframe) break;  // 3.10 leaves its `previous` undefined.
   }
   return cframes;
 }

@@ -24,7 +24,8 @@ struct Layout {
   uint64_t runtime_interpreters = 0, runtime_gil = 0;
   uint64_t interpreter_next = 0, interpreter_threads = 0, interpreter_gil = 0, interpreter_modules = 0;
   uint64_t gil_holder = 0, gil_locked = 0, gil_condition = 0;
-  uint64_t thread_next = 0, thread_pthread = 0, thread_native_id = 0, thread_frame = 0, thread_cframe = 0;
+  uint64_t thread_next = 0, thread_pthread = 0, thread_native_id = 0, thread_frame = 0, thread_cframe = 0,
+           thread_root_cframe = 0;
   uint64_t cframe_frame = 0, cframe_previous = 0;
   uint64_t frame_previous = 0, frame_code = 0, frame_instruction = 0, frame_is_entry = 0, frame_owner = 0,
            frame_bytecode_index = 0, frame_globals = 0, frame_locals = 0, frame_size = 0,

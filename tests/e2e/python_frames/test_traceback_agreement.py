@@ -1,8 +1,10 @@
 """The Python frames equal those that each interpreter reports itself."""
 
+import itertools
 import json
 import re
 import signal
+import time
 
 import psutil
 
@@ -61,32 +63,42 @@ def test_running_thread(python_program, read_process_file, targets):
 
 
 def read_faulthandler_frames(process):
-    """Return nothing if faulthandler crashed or printed an invalid frame: it does not check what it reads."""
+    """Return None if faulthandler crashed: it does not check what it reads."""
     frames = []
-    for line in map(bytes.decode, iter(process.stdout.readline, b"")):
-        if match := re.match(r'  File ".*busy\.py", line (\S+) in (\S+)', line):
-            frames.insert(0, (match[2], int(match[1]) if match[1].isdigit() else 0))
-            if match[2] == "<module>":
-                return frames
+    for line in iter(process.stdout.readline, b""):
+        if line == b"end\n":
+            return frames
+        if match := re.match(rb'  File ".*busy\.py", line (\S+) in (\S+)', line):
+            frames.insert(0, (match[2].decode(), int(match[1]) if match[1].isdigit() else 0))
     return None
 
 
+def collect_stopped_samples(process, read_process_file):
+    """Yield the stack from tgfs and the frames from faulthandler, whose signal handler sees the same instant."""
+    while True:
+        process.suspend()
+        while process.status() != psutil.STATUS_STOPPED:
+            pass
+        stack = read_process_file(process.pid, "stack_source")
+        process.send_signal(signal.SIGUSR1)
+        process.resume()
+        if (expected := read_faulthandler_frames(process)) is None:
+            return
+        if expected[:1] and expected[0][0] == "<module>":  # Otherwise faulthandler met a broken link.
+            yield stack, expected
+        time.sleep(0.0002)  # Spreads the samples beyond the signal handler.
+
+
 def test_stopped_thread(python_program, read_process_file, targets):
-    """faulthandler runs in a signal handler, so it sees the instruction at which the process was stopped."""
-    differences, sample_count = [], 0
-    while sample_count < SAMPLE_COUNT // 2:
+    samples = []
+    while len(samples) < SAMPLE_COUNT // 2:
         with run_target(python_program, targets / "busy.py") as process:
             process.stdout.readline()
-            while sample_count < SAMPLE_COUNT // 2:
-                process.suspend()
-                while process.status() != psutil.STATUS_STOPPED:
-                    pass
-                stack = read_process_file(process.pid, "stack_source")
-                process.send_signal(signal.SIGUSR1)
-                process.resume()
-                if not (expected := read_faulthandler_frames(process)):
-                    break
-                sample_count += 1
-                if parse_busy_frames(stack) != expected:
-                    differences.append((parse_busy_frames(stack), expected))
-    assert not differences
+            samples += itertools.islice(collect_stopped_samples(process, read_process_file), SAMPLE_COUNT // 2)
+    source_lines = ["def", *(targets / "busy.py").read_text().splitlines()]
+    consistent_samples = [(stack, expected) for stack, expected in samples if "[no Python frames" not in stack]
+    assert len(consistent_samples) > 0.98 * len(samples)
+    for stack, expected in consistent_samples:
+        # Unlike `traceback`, faulthandler shows a frame that has not run its first instruction.
+        is_starting = source_lines[expected[-1][1]].lstrip().startswith("def")
+        assert parse_busy_frames(stack) in ([expected, expected[:-1]] if is_starting else [expected])

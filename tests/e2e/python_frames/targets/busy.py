@@ -5,6 +5,7 @@ First prints as JSON each stack that the interpreter's tracing shows in an itera
 
 import faulthandler
 import json
+import os
 import signal
 import sys
 import traceback
@@ -76,6 +77,7 @@ def main():
 
 
 stacks = set()
-faulthandler.register(signal.SIGUSR1, sys.stdout, all_threads=False)
+signal.signal(signal.SIGUSR1, lambda *arguments: os.write(1, b"end\n"))
+faulthandler.register(signal.SIGUSR1, sys.stdout, all_threads=False, chain=True)
 print("started", flush=True)
 main()
