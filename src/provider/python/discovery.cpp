@@ -34,7 +34,8 @@ uint32_t read_version_code(unwind::Memory& memory, const unwind::LoadedFile& fil
 std::optional<Installation> examine_file(unwind::Memory& memory, const unwind::LoadedFile& file) {
   auto evaluation_function = unwind::find_dynamic_symbol(memory, file, "_PyEval_EvalFrameDefault");
   // Versions before 3.6, which are recognized only to say that they are too old.
-  if (!evaluation_function) evaluation_function = unwind::find_dynamic_symbol(memory, file, "PyEval_EvalFrameEx");
+  if (!evaluation_function)
+    evaluation_function = unwind::find_dynamic_symbol(memory, file, "PyEval_EvalFrameEx");
   if (!evaluation_function) return std::nullopt;
   const auto runtime = unwind::find_dynamic_symbol(memory, file, "_PyRuntime");
   const uint32_t version_code = read_version_code(memory, file);

@@ -26,7 +26,8 @@ bool is_interpreter_path(std::string_view path);
 class InstallationFinder {
  public:
   // Returns nothing if `file` has no interpreter, or if `memory` is unreadable.
-  std::optional<Installation> find_installation(unwind::Memory& memory, const unwind::LoadedFilePointer& file);
+  std::optional<Installation> find_installation(unwind::Memory& memory,
+                                                const unwind::LoadedFilePointer& file);
 
  private:
   // With link-time addresses and no `file`.

@@ -32,7 +32,8 @@ class FrameWalker {
       stack.is_complete = stack.frames.size() < kMaxFrameCount && visited.size() <= 3 * kMaxFrameCount;
       if (!stack.is_complete) break;
       const uint64_t previous = reader_.read_word(address + layout_.frame_previous);
-      const uint8_t owner = minor_version_ >= 11 ? reader_.read_value<uint8_t>(address + layout_.frame_owner) : 0;
+      const uint8_t owner =
+          minor_version_ >= 11 ? reader_.read_value<uint8_t>(address + layout_.frame_owner) : 0;
       // From 3.12 on, each native evaluation frame holds one entry frame, which has no code of the program.
       const bool is_entry_frame = minor_version_ >= 12 && owner >= layout_.first_entry_owner;
       const bool is_generator = minor_version_ >= 11 && owner == layout_.generator_owner;

@@ -46,10 +46,10 @@ pid_t read_thread_id(const Interpreter& interpreter, unwind::Memory& memory, uin
   const Version& version = interpreter.version;
   // `native_thread_id` is new in 3.11, whose first releases keep the parent's value after a fork.
   const bool has_native_id = version.minor > 11 || version.micro > 2U;
-  const uint64_t address =
-      has_native_id ? thread_state + interpreter.layout.thread_native_id
-                    : read_pointer(memory, thread_state + interpreter.layout.thread_pthread) +
-                          process::kPthreadThreadIdOffset;
+  const uint64_t address = has_native_id
+                               ? thread_state + interpreter.layout.thread_native_id
+                               : read_pointer(memory, thread_state + interpreter.layout.thread_pthread) +
+                                     process::kPthreadThreadIdOffset;
   return memory.read_value<pid_t>(address).value_or(0);
 }
 

@@ -53,7 +53,8 @@ std::string format_object(ObjectReader& reader, uint64_t object) {
   // These hold their value directly after the object header.
   if (type.name == "float" || type.name == "numpy.float64")
     return format_float(reader.read_value<double>(object + layout.float_value));
-  if (type.name == "numpy.int64") return fmt::to_string(reader.read_value<int64_t>(object + layout.float_value));
+  if (type.name == "numpy.int64")
+    return fmt::to_string(reader.read_value<int64_t>(object + layout.float_value));
 
   const auto length_offset = find_length_offset(layout, type.name);
   if (!length_offset) return fmt::format("<{}>", type.name);

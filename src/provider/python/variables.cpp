@@ -85,8 +85,8 @@ std::vector<Variable> read_local_variables(ObjectReader& reader, const Frame& fr
   std::vector<Variable> variables;
   if (reader.take_failure()) return variables;
   for (size_t index = 0; index < slots.size(); ++index) {
-    uint64_t value =
-        remove_reference_tag(reader.read_word(frame.address + layout.frame_locals + index * sizeof(uint64_t)));
+    uint64_t value = remove_reference_tag(
+        reader.read_word(frame.address + layout.frame_locals + index * sizeof(uint64_t)));
     // An inlined comprehension can put a plain value into the slot of a cell.
     if (value != 0 && slots[index].is_cell && reader.read_type(value).is_builtin("cell"))
       value = reader.read_word(value + layout.cell_value);

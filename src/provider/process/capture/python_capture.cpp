@@ -41,7 +41,8 @@ PythonCapture::PythonCapture(const Process& process, AddressSpace& address_space
   // that runs even if an extension module has also loaded libpython.
   bool is_first = true;
   for (const auto& file : address_space.list_files([&](std::string_view path) {
-         return (path.starts_with('/') && std::exchange(is_first, false)) || python::is_interpreter_path(path);
+         return (path.starts_with('/') && std::exchange(is_first, false)) ||
+                python::is_interpreter_path(path);
        })) {
     installation_ = finder.find_installation(address_space.get_memory(), file);
     if (installation_) break;
@@ -84,11 +85,16 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
 
 const python::Stack* PythonCapture::find_frames(pid_t thread_id) const {
   const auto entry = stacks_.find(thread_id);
-  return entry != stacks_.end() && entry->second && !entry->second->frames.empty() ? &*entry->second : nullptr;
+  return entry != stacks_.end() && entry->second && !entry->second->frames.empty() ? &*entry->second
+                                                                                   : nullptr;
 }
 
 bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
-  return find_interpreter() && !find_frames(thread.snapshot.thread_id) &&
+  const auto entry = stacks_.find(thread.snapshot.thread_id);
+  if (entry == stacks_.end()) return false;
+  if (!entry->second) return true;
+  // The thread may have created its thread state after the list was read.
+  return entry->second->frames.empty() &&
          std::ranges::any_of(thread.stack.frames, [&](const unwind::Frame& frame) {
            return python::is_evaluation_frame(frame, *installation_);
          });
@@ -101,9 +107,9 @@ void PythonCapture::insert_frames(CapturedThread& thread) const {
   auto& frames = thread.stack.frames;
   const auto position = std::ranges::find_if(
       frames, [&](const unwind::Frame& frame) { return python::is_evaluation_frame(frame, *installation_); });
-  if (position == frames.end()) return;
-  const std::string reason =
-      find_interpreter() ? "the thread's state is not consistent" : installation_->interpreter.error().message;
+  if (position == frames.end() && !is_inconsistent(thread)) return;
+  const std::string reason = find_interpreter() ? "the thread's state is not consistent"
+                                                : installation_->interpreter.error().message;
   frames.insert(position, {.text = fmt::format("[no Python frames: {}]", reason)});
 }
 
@@ -117,7 +123,8 @@ Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelecti
   const auto needs_retry = [&](const CapturedThread& thread) { return is_inconsistent(thread); };
   for (int attempt = 1;; ++attempt) {
     auto threads = process::capture_threads(process_, address_space_, selection, hook);
-    if (!threads || attempt == kMaxAttemptCount || std::ranges::none_of(*threads, needs_retry)) return threads;
+    if (!threads || attempt == kMaxAttemptCount || std::ranges::none_of(*threads, needs_retry))
+      return threads;
     thread_states_.reset();
   }
 }
