@@ -92,13 +92,13 @@ class ScaleRun {
   void read_group(bool is_complete = true) {
     const auto report =
         run_operation<Report>(std::bind_front(&GroupService::read_group, &get_service(), handle_));
-    scheduler_.check(report.is_complete == is_complete, "a read has the wrong status");
+    scheduler_.check(report.is_complete() == is_complete, "a read has the wrong status");
   }
 
   void write_group() {
     const auto report = run_operation<Report>(
         std::bind_front(&GroupService::write_group, &get_service(), handle_, WriteRequest{"mark 0"}));
-    scheduler_.check(report.is_complete, "the write is partial");
+    scheduler_.check(report.is_complete(), "the write is partial");
   }
 
   Scheduler scheduler_;

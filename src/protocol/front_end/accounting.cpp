@@ -16,7 +16,8 @@ Accounting::Accounting(const Membership& membership, const Roster& roster, const
   if (absent.empty()) return;
   const Error timeout_error{ETIMEDOUT,
                             fmt::format("no reply within the timeout of {}", format_duration(timeout))};
-  // A write is `failed` on an absent node only if it was never sent there.
+  // Invariant: a write is `failed` on an absent node only if it was never sent there. A node that is down now
+  // may have applied it first, and one that is silent may still receive it.
   if (is_write) exclude_failed_nodes(coverage.skipped, Outcome::kFailed, Outcome::kFailed, timeout_error);
   const Outcome down_outcome = is_write ? Outcome::kUnknown : Outcome::kFailed;
   const Outcome other_outcome = is_write ? Outcome::kUnknown : Outcome::kTimedOut;
@@ -73,8 +74,6 @@ void Accounting::exclude_members(const RangeSet& indexes, Outcome outcome, Error
                      std::move(error)});
 }
 
-bool Accounting::is_complete() const {
-  return errors_.empty() && membership_.missing_nodes.count == 0 && membership_.missing_members.count == 0;
-}
+bool Accounting::is_complete() const { return errors_.empty() && membership_.undecided.empty(); }
 
 }  // namespace tgfs

@@ -23,8 +23,11 @@ Result<std::shared_ptr<const Membership>> select_subgroup(const std::shared_ptr<
   if (component.is_selector && !component.names) return parent;
   const auto names = component.names ? *component.names : NameSet::parse(fold_names({&component.text, 1}));
   if (!names) return forward_error(names);
-  auto selected = std::make_shared<const Membership>(select_members(*parent, *names));
-  if (selected->nodes.empty()) return make_error(ENOENT, "the group has no member in '{}'", component.text);
+  auto selected = std::make_shared<Membership>(select_members(*parent, *names));
+  if (selected->nodes.empty())
+    return make_no_match_error(fmt::format("the group has no member in '{}'", component.text),
+                               selected->undecided);
+  if (!component.is_selector) selected->undecided = {};  // The open has decided this one member.
   return selected;
 }
 
@@ -93,10 +96,8 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
   }
   auto membership = select_subgroup(handle->membership, path.components.front());
   if (!membership) return forward_error(membership);
-  const uint64_t member_count = (*membership)->table.names.size();
-  const Status status = check_quorum(path.options.quorum, member_count,
-                                     {member_count, (*membership)->missing_members.count, "members"});
-  if (!status) return forward_error(status);
+  if (const Status status = check_quorum(path.options.quorum, **membership); !status)
+    return forward_error(status);
   handle->membership = std::move(*membership);
   handle->path.options = path.options;
   return add_handle(std::move(*handle));

@@ -9,6 +9,7 @@
 
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
+#include "base/common/undecided.h"
 #include "base/selectors/path.h"
 #include "filter/filter.h"
 
@@ -22,19 +23,30 @@ using Callback = std::function<void(Result<Value>)>;
 // The rendered result of a read, or the report of a write.
 struct Report {
   uint64_t operation = 0;
-  bool is_complete = false;           // Every member is `ok` and nothing is missing.
   std::optional<Error> member_error;  // The first member's error, if any member is not `ok`.
   Chunks chunks;
+  Undecided undecided;  // By the open.
+
+  bool is_complete() const { return !member_error && undecided.empty(); }
 };
 
 struct FileStatus {
   Attributes attributes;
   std::optional<uint64_t> size;  // Only for one real file.
+  // Not empty for a file of a merged tree that a missing node may have too. The attributes are then those of
+  // its directory of nodes.
+  Undecided undecided;
 };
+
+// Returns the error for the use of such a `path` as one file.
+inline tl::unexpected<Error> make_shared_file_error(const Path& path, const Undecided& undecided) {
+  return make_error(EHOSTUNREACH, "a node without an answer may have '{0}' too, so use '{0}/@all'; {1}",
+                    format_components(path), format_undecided(undecided));
+}
 
 struct Listing {
   std::vector<DirectoryEntry> entries;  // Real names: a leading `@` is not escaped.
-  std::string missing_nodes;            // The folded names of the nodes that did not answer.
+  Undecided undecided;
 };
 
 // Single-threaded. Each callback runs exactly once, within the path's `timeout`, possibly before the call
@@ -43,6 +55,7 @@ class GroupService {
  public:
   virtual ~GroupService() = default;
 
+  // Without a match, these three calls give ENOENT only if every node that can have one has answered.
   // For a path with selectors, returns the attributes of any one match. Bad options give EINVAL.
   virtual void stat_path(const Path& path, Callback<FileStatus> on_done) = 0;
   // For a path with selectors, returns the union over all matches.

@@ -1,5 +1,7 @@
 #include "protocol/front_end/open_operation.h"
 
+#include "protocol/front_end/membership_builder.h"
+#include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
 
@@ -13,51 +15,45 @@ struct OpenContext {
   MembershipBuilder builder;
 };
 
-tl::unexpected<Error> explain_empty_group(const OpenContext& context, const Membership& membership) {
-  if (!membership.errors.empty()) return tl::unexpected(membership.errors.front().error);
+tl::unexpected<Error> explain_empty_group(const OpenContext& context, const Undecided& undecided) {
   const std::string path = format_components(context.path);
-  const FoldedSet& missing = membership.missing_nodes;
-  if (context.builder.get_excluded_count() > 0 && missing.count == 0) {
-    return make_error(ENOENT, "no match of '{}' satisfies where={}", path, context.path.options.where);
-  }
-  if (missing.count == 0) return make_error(ENOENT, "nothing matches '{}'", path);
-  const bool may_exist = missing.count == context.targets.size() || context.builder.has_job_size();
-  return make_error(may_exist ? EHOSTUNREACH : ENOENT,
-                    "nothing matches '{}' on the nodes that answered; missing nodes: {}", path,
-                    missing.names);
+  const std::string& where = context.path.options.where;
+  return make_no_match_error(context.builder.has_excluded_match()
+                                 ? fmt::format("no match of '{}' satisfies where={}", path, where)
+                                 : fmt::format("nothing matches '{}'", path),
+                             undecided);
 }
 
-Share compute_share(const OpenContext& context, const Membership& membership) {
-  if (context.builder.has_job_size()) {
-    return {membership.table.names.size() + context.builder.get_excluded_count(),
-            membership.missing_members.count, "ranks"};
+// A single file has no report that could name what is undecided, so its open decides or fails.
+Status decide_single_file(const OpenContext& context, const Roster& roster, Membership& membership) {
+  if (membership.nodes.size() > 1) {
+    return make_error(EISDIR, "several nodes have '{}', so it is a directory of {}",
+                      format_components(context.path), roster.format_names(membership.nodes));
   }
-  return {context.targets.size() - membership.missing_nodes.count, membership.missing_nodes.count, "nodes"};
+  if (!context.builder.is_exclusive() && !membership.undecided.empty())
+    return make_shared_file_error(context.path, membership.undecided);
+  membership.undecided = {};
+  return {};
 }
 
 Result<Membership> finish_open(OpenContext& context, const Roster& roster, const Coverage& coverage) {
-  auto membership = context.builder.build_membership(context.path, roster);
+  auto membership = context.builder.build_membership(context.path, roster, context.targets.size(),
+                                                     find_missing_nodes(roster, context.targets, coverage));
   if (!membership) return membership;
-  RangeSet missing_nodes = context.targets - coverage.covered;
-  for (const Failure& failure : coverage.failures) {
-    const RangeSet nodes = failure.nodes & context.targets;
-    missing_nodes |= nodes;
-    membership->errors.push_back({.nodes = roster.format_names(nodes), .error = failure.error});
+  if (membership->nodes.empty()) {
+    if (auto refusal = find_refusal(roster, context.targets, coverage)) return tl::unexpected(*refusal);
+    return explain_empty_group(context, membership->undecided);
   }
-  membership->missing_nodes = {missing_nodes.size(), roster.format_names(missing_nodes)};
-
-  if (membership->nodes.empty()) return explain_empty_group(context, *membership);
-  if (context.path.get_selector_count() == 0 && membership->nodes.size() > 1) {
-    return make_error(EISDIR, "several nodes have '{}', so it is a directory of {}",
-                      format_components(context.path), roster.format_names(membership->nodes));
+  if (context.path.get_selector_count() == 0) {
+    if (const Status status = decide_single_file(context, roster, *membership); !status)
+      return forward_error(status);
   }
   if ((context.mode == OpenMode::kWrite || context.mode == OpenMode::kCreate) &&
       !context.builder.has_writable_member()) {
     return make_error(EACCES, "'{}' is not writable", format_components(context.path));
   }
-  const Status status = check_quorum(context.path.options.quorum, membership->table.names.size(),
-                                     compute_share(context, *membership));
-  if (!status) return forward_error(status);
+  if (const Status status = check_quorum(context.path.options.quorum, *membership); !status)
+    return forward_error(status);
   return membership;
 }
 
@@ -89,19 +85,6 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 
 }  // namespace
 
-Status check_quorum(const Quorum& quorum, uint64_t member_count, const Share& share) {
-  if (!quorum.percent) {
-    if (member_count >= quorum.member_count) return {};
-    return make_error(EHOSTUNREACH, "quorum={} is not met: the open reached {} members", quorum.member_count,
-                      member_count);
-  }
-  const uint64_t total_count = share.reached_count + share.missing_count;
-  if (100.0 * static_cast<double>(share.reached_count) / static_cast<double>(total_count) >= *quorum.percent)
-    return {};
-  return make_error(EHOSTUNREACH, "quorum={}% is not met: the open reached {} of {} {}", *quorum.percent,
-                    share.reached_count, total_count, share.unit);
-}
-
 void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callback<OpenedGroup> on_done) {
   const auto context =
       std::make_shared<OpenContext>(OpenContext{path, mode, select_targets(coordinator.get_roster(), path)});
@@ -109,6 +92,8 @@ void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callb
   coordinator.add_group(number);
   auto report_group = [&coordinator, context, number,
                        on_done = std::move(on_done)](const Coverage& coverage) {
+    // Invariant: the membership is built once, from the replies so far. A node that answers later holds its
+    // matches until the close, but is no target of the group's operations.
     coordinator.end_operation(number);
     auto membership = finish_open(*context, coordinator.get_roster(), coverage);
     if (membership) return on_done(OpenedGroup{number, std::move(*membership)});

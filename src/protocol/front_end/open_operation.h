@@ -12,16 +12,6 @@ struct OpenedGroup {
   Membership membership;
 };
 
-// What a percentage quorum is measured on: a job's ranks, or else the nodes.
-struct Share {
-  uint64_t reached_count = 0;
-  uint64_t missing_count = 0;
-  std::string_view unit;
-};
-
-// Returns EHOSTUNREACH if `quorum` is not met.
-Status check_quorum(const Quorum& quorum, uint64_t member_count, const Share& share);
-
 void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callback<OpenedGroup> on_done);
 
 }  // namespace tgfs

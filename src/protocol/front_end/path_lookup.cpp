@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
 #include "protocol/overlay/layout.h"
@@ -23,12 +24,14 @@ bool is_conclusive(const Path& path, std::span<const ListingEntry> entries) {
   return path.get_selector_count() > 0 || has_directory(entries);
 }
 
-FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entries) {
+FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entries,
+                            const Undecided& undecided) {
   if (has_directory(entries))
     return {entries.size() == 1 ? entries.front().attributes : kDirectoryAttributes};
   if (path.get_selector_count() > 0)
     return {std::ranges::max(entries, {}, &ListingEntry::attributes).attributes};
   if (entries.size() > 1 || entries.front().node_count > 1) return {kDirectoryAttributes};
+  if (!entries.front().is_exclusive && !undecided.empty()) return {kDirectoryAttributes, {}, undecided};
   return {entries.front().attributes, entries.front().size};
 }
 
@@ -40,7 +43,8 @@ bool is_roster_directory(const Path& path, const RangeSet& targets) {
                                        has_literal_component(path, 0, kViewsDirectory)));
 }
 
-std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<ListingEntry> entries) {
+std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<ListingEntry> entries,
+                                           bool is_partial) {
   std::ranges::stable_sort(
       entries, {}, [](const ListingEntry& entry) { return std::tie(entry.names.prefix, entry.names.first); });
   std::vector<NameRun> runs;
@@ -52,8 +56,9 @@ std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<Listing
   std::unordered_map<std::string, size_t> duplicate_indexes;
   uint64_t index = 0;
   for (const ListingEntry& entry : entries) {
-    const Attributes attributes =
-        can_conflict && entry.node_count > 1 ? kDirectoryAttributes : entry.attributes;
+    const bool may_be_shared = entry.node_count > 1 || (is_partial && !entry.is_exclusive &&
+                                                        entry.attributes.type == FileType::kFile);
+    const Attributes attributes = can_conflict && may_be_shared ? kDirectoryAttributes : entry.attributes;
     for (uint32_t offset = 0; offset < entry.names.count; ++offset) {
       std::string name = get_name(entry.names, offset);
       if (duplicates.contains(index++) && !duplicate_indexes.try_emplace(name, listing.size()).second) {
@@ -77,24 +82,21 @@ struct PathLookup::Query {
   GatherId exchange = 0;
   std::vector<std::string> states;
   Coordinator::TimerId conflict_timer;
+  bool is_decided = false;  // No further answer could change the result.
 
   Result<std::vector<ListingEntry>> merge_states() const {
     return merge_listings(std::vector<std::string_view>(states.begin(), states.end()));
   }
 
   Result<Answer> build_answer(const Roster& roster, const Coverage& coverage) const {
-    RangeSet missing_nodes = targets - coverage.covered;
-    for (const Failure& failure : coverage.failures) missing_nodes |= failure.nodes & targets;
+    const Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
     if (!states.empty()) {
       return merge_states().map([&](std::vector<ListingEntry>&& entries) {
-        return Answer{std::move(entries), missing_nodes};
+        return Answer{std::move(entries), undecided};
       });
     }
-    if (!coverage.failures.empty()) return tl::unexpected(coverage.failures.front().error);
-    if (missing_nodes.empty()) return make_error(ENOENT, "nothing matches '{}'", format_components(path));
-    return make_error(coverage.covered.empty() ? EHOSTUNREACH : ENOENT,
-                      "nothing matches '{}' on the nodes that answered; missing nodes: {}",
-                      format_components(path), roster.format_names(missing_nodes));
+    if (auto refusal = find_refusal(roster, targets, coverage)) return tl::unexpected(*refusal);
+    return make_no_match_error(fmt::format("nothing matches '{}'", format_components(path)), undecided);
   }
 };
 
@@ -103,12 +105,11 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
   const auto query =
       std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation()});
   const auto finish_query = [this, query](const Coverage& coverage) {
-    coordinator_.cancel_exchange(query->exchange);
     coordinator_.cancel_timer(query->conflict_timer);
     coordinator_.end_operation(query->number);
     query->on_done(query->build_answer(coordinator_.get_roster(), coverage));
   };
-  auto add_state = [this, query, is_listing, deadlines, finish_query](std::string_view state) -> Status {
+  auto add_state = [this, query, is_listing, deadlines](std::string_view state) -> Status {
     if (is_listing) {
       query->states.emplace_back(state);
       return {};
@@ -117,11 +118,13 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
     if (!entries || entries->empty()) return make_error(EBADMSG, "malformed answer to a stat");
     query->states.emplace_back(state);
     if (is_conclusive(query->path, *entries)) {
-      finish_query({});
+      query->is_decided = true;
+      coordinator_.finish_exchange(query->exchange);
     } else if (query->states.size() == 1) {
       // A hung node that might have the file too must leave time for the open that follows a stat.
-      query->conflict_timer = coordinator_.start_timer(coordinator_.get_time() + deadlines.timeout / 4,
-                                                       [finish_query] { finish_query({}); });
+      query->conflict_timer =
+          coordinator_.start_timer(coordinator_.get_time() + deadlines.timeout / 4,
+                                   [this, query] { coordinator_.finish_exchange(query->exchange); });
     }
     return {};
   };
@@ -144,7 +147,7 @@ void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
     if (!answer) return on_done(forward_error(answer));
     if (hints_.size() >= kMaxHintCount) hints_.clear();
     hints_[key] = answer->entries.front().node;
-    on_done(combine_statuses(path, answer->entries));
+    on_done(combine_statuses(path, answer->entries, answer->undecided));
   };
   const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
   const RangeSet live_targets = targets - roster.get_failed_daemons();
@@ -173,10 +176,10 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   const RangeSet targets = select_targets(roster, path);
   if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
   query_nodes(path, true, targets, coordinator_.compute_deadlines(path.options.timeout),
-              [&roster, path, on_done = std::move(on_done)](Result<Answer> answer) {
+              [path, on_done = std::move(on_done)](Result<Answer> answer) {
                 if (!answer) return on_done(forward_error(answer));
-                on_done(Listing{expand_entries(path, std::move(answer->entries)),
-                                roster.format_names(answer->missing_nodes)});
+                on_done(Listing{expand_entries(path, std::move(answer->entries), !answer->undecided.empty()),
+                                answer->undecided});
               });
 }
 

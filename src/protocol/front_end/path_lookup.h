@@ -20,7 +20,7 @@ class PathLookup {
  private:
   struct Answer {
     std::vector<ListingEntry> entries;
-    RangeSet missing_nodes;
+    Undecided undecided;
   };
 
   struct Query;

@@ -10,7 +10,7 @@ constexpr std::array<std::string_view, kOutcomeCount> kOutcomeNames{"ok", "faile
 
 std::vector<ErrorRecord> list_errors(const Accounting& accounting) {
   std::vector<ErrorRecord> errors = accounting.get_errors();
-  const std::vector<ErrorRecord>& open_errors = accounting.get_membership().errors;
+  const std::vector<ErrorRecord>& open_errors = accounting.get_membership().undecided.causes;
   errors.insert(errors.end(), open_errors.begin(), open_errors.end());
   return errors;
 }
@@ -43,8 +43,8 @@ std::string render_json_header(uint64_t operation, const Accounting& accounting)
   "missing_nodes": "{}",
   "missing_members": "{}")",
                      operation, get_status_name(accounting), membership.table.names.size(),
-                     fmt::join(outcomes, ", "), fmt::join(errors, ",\n    "), membership.missing_nodes.names,
-                     membership.missing_members.names);
+                     fmt::join(outcomes, ", "), fmt::join(errors, ",\n    "),
+                     membership.undecided.missing_nodes.names, membership.undecided.missing_members.names);
 }
 
 // Each line starts with `prefix`, which makes it a comment in the dot and folded formats.
@@ -63,13 +63,9 @@ std::string render_text_header(const Accounting& accounting, std::string_view pr
     const RangeSet& members = accounting.get_members(static_cast<Outcome>(index));
     add_set(kOutcomeNames.at(index), {members.size(), membership.table.names.format_names(members)});
   }
-  add_set("missing_nodes", membership.missing_nodes);
-  add_set("missing_members", membership.missing_members);
-  for (const ErrorRecord& record : list_errors(accounting)) {
-    lines.push_back(fmt::format("{}: {}{}{}: {}", get_error_name(record.error.code), record.members,
-                                record.members.empty() ? "" : " on ", record.nodes,
-                                escape_control_characters(record.error.message)));
-  }
+  add_set("missing_nodes", membership.undecided.missing_nodes);
+  add_set("missing_members", membership.undecided.missing_members);
+  for (const ErrorRecord& record : list_errors(accounting)) lines.push_back(format_error_record(record));
   std::string header;
   for (const std::string& line : lines) header += fmt::format("{}{}{}\n", prefix, line, suffix);
   return header;
@@ -93,7 +89,7 @@ std::string render_header(uint64_t operation, const Accounting& accounting, Form
 
 Report render_report(uint64_t operation, const Accounting& accounting, Format format,
                      std::optional<FilterOutput> output) {
-  Report report{.operation = operation, .is_complete = accounting.is_complete()};
+  Report report{.operation = operation, .undecided = accounting.get_membership().undecided};
   if (!accounting.get_errors().empty()) report.member_error = accounting.get_errors().front().error;
   std::string header = render_header(operation, accounting, format);
   if (output && format == Format::kJson) {

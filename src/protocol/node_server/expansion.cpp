@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "protocol/overlay/layout.h"
+#include "provider/entry/basic_entries.h"
 
 namespace tgfs {
 namespace {
@@ -18,6 +19,15 @@ bool is_file(const Entry& entry) { return entry.get_attributes().type == FileTyp
 Status ignore_absence(const Error& error) {
   if (error.code == ENOENT || error.code == ENOTDIR || error.code == ESRCH) return {};
   return tl::unexpected(error);
+}
+
+// Ranks count from 0, so without a size the highest rank implies the lower ones.
+uint32_t estimate_job_size(const JobRanks& job, std::span<const DirectoryEntry> ranks) {
+  if (job.size > 0) return job.size;
+  uint32_t highest_rank = ranks.empty() ? 0 : parse_numeric_name(ranks.back().name).value_or(0);
+  for (const AbsentRank& absent : job.absent_ranks)
+    highest_rank = std::max(highest_rank, absent.rank.value_or(0));
+  return std::min(highest_rank, UINT32_MAX - 1) + 1;
 }
 
 class PathWalker {
@@ -34,25 +44,54 @@ class PathWalker {
   Status visit_entry(const EntryPointer& entry, Entry& parent, size_t depth) {
     if (depth == path_.components.size()) return add_match(entry, parent);
     const PathComponent& component = path_.components[depth];
-    if (!is_file(*entry)) {
-      return component.is_selector ? visit_selected(*entry, depth)
-                                   : visit_child(*entry, component.text, depth);
-    }
+    if (!is_file(*entry)) return visit_directory(*entry, depth);
     if (!is_merged_ || depth + 1 != path_.components.size()) return {};
     if (!component.is_selector)
-      return component.text == tree_.node_name ? add_match(entry, parent) : Status{};
-    add_scope(0);
+      return component.text == tree_.node_name ? add_node_match(entry, parent) : Status{};
+    expansion_.record.scopes.push_back({selector_index_, prefix_});
     if (component.names && !component.names->contains(tree_.node_name)) return {};
-    return capture_name(tree_.node_name, [&] { return add_match(entry, parent); });
+    return capture_name(tree_.node_name, [&] { return add_node_match(entry, parent); });
   }
 
-  Status visit_selected(Entry& directory, size_t depth) {
-    const auto children = directory.list_children(blocking_);
-    if (!children) return ignore_absence(children.error());
+  Status add_node_match(const EntryPointer& entry, Entry& parent) {
+    const bool was_exclusive = std::exchange(is_exclusive_, true);
+    Status status = add_match(entry, parent);
+    is_exclusive_ = was_exclusive;
+    return status;
+  }
+
+  Status visit_directory(Entry& directory, size_t depth) {
     // One node's part of a job does not imply the job's other ranks.
     const auto job = is_merged_ ? directory.describe_job(blocking_) : std::nullopt;
     if (!job) return ignore_absence(job.error());
-    add_scope(*job ? (*job)->size : 0);
+    const PathComponent& component = path_.components[depth];
+    if (*job) add_absent_ranks(**job, component);
+    const bool was_exclusive = std::exchange(is_exclusive_, is_exclusive_ || job->has_value());
+    Status status = component.is_selector ? visit_selected(directory, *job, depth)
+                                          : visit_child(directory, component.text, depth);
+    is_exclusive_ = was_exclusive;
+    return status;
+  }
+
+  void add_absent_ranks(const JobRanks& job, const PathComponent& component) {
+    for (const auto& [rank, cause] : job.absent_ranks) {
+      Absence absence{.cause = cause};
+      if (rank) {
+        const std::string name = std::to_string(*rank);
+        if (component.is_selector ? component.names && !component.names->contains(name)
+                                  : component.text != name)
+          continue;
+        append_name(absence.names, component.is_selector ? prefix_ + name : get_match_name());
+      }
+      expansion_.record.absent_ranks.push_back(std::move(absence));
+    }
+  }
+
+  Status visit_selected(Entry& directory, const std::optional<JobRanks>& job, size_t depth) {
+    const auto children = directory.list_children(blocking_);
+    if (!children) return ignore_absence(children.error());
+    expansion_.record.scopes.push_back(
+        {selector_index_, prefix_, job ? estimate_job_size(*job, *children) : 0, job && job->size > 0});
     const std::optional<NameSet>& names = path_.components[depth].names;
     if (!names && expansion_.matches.empty()) expansion_.matches.reserve(children->size());
     for (const DirectoryEntry& child : *children) {
@@ -81,7 +120,9 @@ class PathWalker {
     return status;
   }
 
-  void add_scope(uint32_t job_size) { expansion_.scopes.push_back({selector_index_, prefix_, job_size}); }
+  std::string get_match_name() const {
+    return prefix_.empty() ? format_components(path_) : prefix_.substr(0, prefix_.size() - 1);
+  }
 
   Status add_match(const EntryPointer& entry, Entry& parent) {
     if (options_.mode && is_file(*entry) == (options_.mode == OpenMode::kDirectory)) {
@@ -98,11 +139,8 @@ class PathWalker {
       expansion_.predicate_files.push_back(std::move(*file));
     }
     expansion_.matches.push_back(entry);
-    if (prefix_.empty()) {
-      append_name(expansion_.names, format_components(path_));
-    } else {
-      append_name(expansion_.names, std::string_view(prefix_).substr(0, prefix_.size() - 1));
-    }
+    expansion_.record.is_exclusive &= is_exclusive_;
+    append_name(expansion_.record.members, get_match_name());
     return {};
   }
 
@@ -111,17 +149,21 @@ class PathWalker {
   const ExpansionOptions& options_;
   Blocking blocking_;
   bool is_merged_;
+  bool is_exclusive_ = !is_merged_;  // Of a match below the current entry.
   uint32_t selector_index_ = 0;
   std::string prefix_;
   Expansion expansion_;
 };
 
-std::vector<ListingEntry> describe_matches(std::span<const EntryPointer> matches, NodeId node) {
+std::vector<ListingEntry> describe_matches(const Expansion& expansion, NodeId node) {
   std::vector<ListingEntry> entries;
-  for (const EntryPointer& match : matches) {
+  for (const EntryPointer& match : expansion.matches) {
     const Attributes attributes = match->get_attributes();
     if (std::ranges::count(entries, attributes, &ListingEntry::attributes) == 0) {
-      entries.push_back({.attributes = attributes, .node = node, .size = match->get_size()});
+      entries.push_back({.attributes = attributes,
+                         .node = node,
+                         .size = match->get_size(),
+                         .is_exclusive = expansion.record.is_exclusive});
     }
   }
   return entries;
@@ -142,7 +184,7 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
   const auto expansion = expand_path(tree, *path, {}, blocking);
   if (!expansion) return forward_error(expansion);
   if (expansion->matches.empty()) return std::nullopt;
-  if (!operation.is_listing) return describe_matches(expansion->matches, node);
+  if (!operation.is_listing) return describe_matches(*expansion, node);
 
   std::map<Attributes, std::vector<NameRun>> names_by_attributes;
   std::unordered_set<std::string> listed_names;
@@ -159,10 +201,14 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
       append_name(names_by_attributes[child.attributes], child.name);
     }
   }
+  const bool is_exclusive =
+      expansion->record.is_exclusive ||
+      std::ranges::all_of(expansion->matches, [](const EntryPointer& match) { return is_file(*match); });
   std::vector<ListingEntry> entries;
   for (auto& [attributes, runs] : names_by_attributes) {
     for (NameRun& run : runs)
-      entries.push_back({.names = std::move(run), .attributes = attributes, .node = node});
+      entries.push_back(
+          {.names = std::move(run), .attributes = attributes, .node = node, .is_exclusive = is_exclusive});
   }
   return entries;
 }

@@ -23,8 +23,7 @@ struct ExpansionOptions {
 
 struct Expansion {
   std::vector<EntryPointer> matches;
-  std::vector<NameRun> names;
-  std::vector<SelectorScope> scopes;
+  OpenRecord record;                          // Its `members` name the matches.
   std::vector<EntryPointer> predicate_files;  // One for each match, if `predicate_file_name` is set.
 };
 

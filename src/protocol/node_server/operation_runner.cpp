@@ -95,6 +95,14 @@ std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results&
   return failures;
 }
 
+void add_undecided_match(OpenRecord& record, std::string_view name, const Error& error) {
+  const Error cause{error.code == kNotStartedCode ? ETIMEDOUT : error.code,
+                    "where= could not be evaluated: " + error.message};
+  if (record.undecided.empty() || record.undecided.back().cause != cause)
+    record.undecided.push_back({.cause = cause});
+  append_name(record.undecided.back().names, name);
+}
+
 // Keeps the matches that satisfy `predicate`, and moves the other names out of `record.members`.
 void apply_predicate(const Predicate& predicate, const CallScheduler::Results& contents, Entries& matches,
                      OpenRecord& record) {
@@ -104,8 +112,11 @@ void apply_predicate(const Predicate& predicate, const CallScheduler::Results& c
     for (uint32_t offset = 0; offset < run.count; ++offset, ++index) {
       const bool is_member = contents[index] && predicate.matches(contents[index]->view);
       if (is_member) matches.push_back(candidates[index]);
-      auto& rejected = contents[index] ? record.excluded : record.undecided;
-      append_name(is_member ? record.members : rejected, get_name(run, offset));
+      if (!contents[index]) {
+        add_undecided_match(record, get_name(run, offset), contents[index].error());
+        continue;
+      }
+      append_name(is_member ? record.members : record.excluded, get_name(run, offset));
     }
   }
 }
@@ -155,8 +166,8 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
                        on_done = std::move(on_done)](Result<Expansion> expansion) {
     if (!expansion) return on_done(forward_error(expansion));
     *members = std::move(expansion->matches);
-    OpenRecord record{
-        .node = context.node, .members = std::move(expansion->names), .scopes = std::move(expansion->scopes)};
+    OpenRecord record = std::move(expansion->record);
+    record.node = context.node;
     if (!predicate.matches) return on_done(describe_members(*members, std::move(record)));
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
     scheduler_.run_batch(

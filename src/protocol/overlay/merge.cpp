@@ -65,6 +65,7 @@ Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_vie
         merged.push_back(std::move(entry));
       } else {
         merged[position->second].node_count += entry.node_count;
+        merged[position->second].is_exclusive &= entry.is_exclusive;
       }
     }
   }

@@ -51,8 +51,9 @@ struct ListingEntry {
   uint32_t node_count = 1;
   NodeId node = kNoNode;  // One of the nodes that have the entry.
   std::optional<uint64_t> size;
+  bool is_exclusive = false;  // As in OpenRecord.
 
-  TGFS_FIELDS(names, attributes, node_count, node, size)
+  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive)
 };
 
 // State: concatenated OpenRecord values. A node's argument, if any, replaces `path`.
@@ -67,22 +68,35 @@ struct OpenOperation {
 // A directory in which a node evaluated a selector. The front end derives the missing members from these.
 struct SelectorScope {
   uint32_t selector_index = 0;
-  std::string prefix;     // What the earlier selectors matched, each followed by `/`.
-  uint32_t job_size = 0;  // 0 if the directory is not a job of known size.
+  std::string prefix;  // What the earlier selectors matched, each followed by `/`.
+  // 0 if the directory is not a job. Without `is_size_known`, one more than the node's highest rank.
+  uint32_t job_size = 0;
+  bool is_size_known = false;
 
   bool operator==(const SelectorScope&) const = default;
-  TGFS_FIELDS(selector_index, prefix, job_size)
+  TGFS_FIELDS(selector_index, prefix, job_size, is_size_known)
+};
+
+// Names that are not members on a node, and why.
+struct Absence {
+  std::vector<NameRun> names;
+  Error cause;
+
+  TGFS_FIELDS(names, cause)
 };
 
 struct OpenRecord {
   NodeId node = kNoNode;
   bool has_writable_member = false;
+  // The path reaches each match through the node's name or a job's rank, so no other node should have it.
+  bool is_exclusive = true;
   std::vector<NameRun> members;
-  std::vector<NameRun> excluded;   // Matches that the `where` option rejected.
-  std::vector<NameRun> undecided;  // Matches whose file for the `where` option could not be read.
+  std::vector<NameRun> excluded;      // Matches that the `where` option rejected.
+  std::vector<Absence> undecided;     // Matches whose file for the `where` option could not be read.
+  std::vector<Absence> absent_ranks;  // See AbsentRank. One whose rank is unknown has no name.
   std::vector<SelectorScope> scopes;
 
-  TGFS_FIELDS(node, has_writable_member, members, excluded, undecided, scopes)
+  TGFS_FIELDS(node, has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes)
 };
 
 // Decodes the state of an OpenOperation, and calls visit(record) for each node.

@@ -1,5 +1,8 @@
 // Listings. opendir and rewinddir list a directory afresh.
+#include <fcntl.h>
+
 #include "vfs/fuse/request.h"
+#include "vfs/namespace/partial_listing.h"
 
 namespace tgfs::fuse {
 namespace {
@@ -50,7 +53,9 @@ void reply_entries(const ListRequest& list, const std::vector<DirectoryEntry>& e
   fuse_reply_buf(list.request, buffer.data(), used_size);
 }
 
-std::vector<DirectoryEntry> add_dot_entries(Listing listing) {
+std::vector<DirectoryEntry> add_special_entries(Listing listing) {
+  if (!listing.undecided.empty())
+    listing.entries.push_back({std::string(kPartialEntryName), kReadOnlyFileAttributes});
   listing.entries.insert(listing.entries.begin(),
                          {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
   return std::move(listing.entries);
@@ -58,12 +63,17 @@ std::vector<DirectoryEntry> add_dot_entries(Listing listing) {
 
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
 // does not pass FUSE_CAP_PARALLEL_DIROPS on.
-void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* /*info*/) {
+void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
   MountState& state = get_state(request);
+  // An entry that may be a file is a directory only so that a walk can reach its nodes.
+  if ((info->flags & O_DIRECTORY) == 0 && !state.inodes.get_inode(id).status.undecided.empty()) {
+    fuse_reply_err(request, EHOSTUNREACH);
+    return;
+  }
   const auto reply = [&state, request, id, thread = fuse_req_ctx(request)->pid](Listing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) == 0)
-      state.directories[opened.fh] = {add_dot_entries(std::move(listing)), id, thread};
+      state.directories[opened.fh] = {add_special_entries(std::move(listing)), id, thread};
   };
   state.file_system.list_directory(state.inodes.get_inode(id).path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));
@@ -77,7 +87,7 @@ void read_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset
   const bool is_rewound = std::exchange(directory.has_been_read, true) && offset == 0;
   if (!is_rewound) return reply_entries(list, directory.entries);
   const auto reply = [&state, list, handle = info->fh](Listing listing) {
-    reply_entries(list, state.directories.at(handle).entries = add_dot_entries(std::move(listing)));
+    reply_entries(list, state.directories.at(handle).entries = add_special_entries(std::move(listing)));
   };
   state.file_system.list_directory(state.inodes.get_inode(id).path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));

@@ -14,7 +14,9 @@ std::string InodeTable::get_child_path(fuse_ino_t parent, std::string_view name)
 
 fuse_ino_t InodeTable::add_lookup(std::string path, const FileStatus& status) {
   if (const auto found = directories_.find(path); found != directories_.end() && is_directory(status)) {
-    ++get_inode(found->second).lookup_count;
+    Inode& inode = get_inode(found->second);
+    ++inode.lookup_count;
+    inode.status = status;
     return found->second;
   }
   const Inode& inode = inodes_[++last_id_] = {std::move(path), status, 1};

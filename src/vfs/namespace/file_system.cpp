@@ -3,6 +3,7 @@
 #include "protocol/overlay/layout.h"
 #include "vfs/namespace/distributed_subtree.h"
 #include "vfs/namespace/groups_subtree.h"
+#include "vfs/namespace/partial_listing.h"
 
 namespace tgfs {
 namespace {
@@ -62,12 +63,24 @@ Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {
   return make_error(ENOENT, "a path starts with groups, jobs, nodes, results or views, got '{:.200}'", text);
 }
 
+void FileSystem::open_partial_file(std::string_view directory, Callback<OpenFilePointer> on_done) {
+  list_directory(directory, [on_done = std::move(on_done)](const Result<Listing>& listing) {
+    on_done(listing.and_then(open_partial_entry));
+  });
+}
+
 std::optional<Attributes> FileSystem::predict_attributes(std::string_view path) {
+  if (find_partial_entry_directory(path)) return kReadOnlyFileAttributes;
   const Result<Route> route = route_path(path);
   return route ? route->subtree->predict_attributes(route->path) : std::nullopt;
 }
 
 void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) {
+  if (const auto directory = find_partial_entry_directory(path)) {
+    return open_partial_file(*directory, [on_done = std::move(on_done)](const Result<OpenFilePointer>& file) {
+      on_done(file.map([](const OpenFilePointer& /*file*/) { return FileStatus{kReadOnlyFileAttributes}; }));
+    });
+  }
   const Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   route->subtree->stat_path(route->path, std::move(on_done));
@@ -89,6 +102,10 @@ void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done
 void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                            Duration lookup_duration) {
   if ((flags & O_EXCL) != 0) return on_done(make_error(EINVAL, "the flag O_EXCL is not supported"));
+  if (const auto directory = find_partial_entry_directory(path)) {
+    if (is_opened_for_writing(flags)) return on_done(make_error(EACCES, "'{}' is not writable", path));
+    return open_partial_file(*directory, std::move(on_done));
+  }
   Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   // The nodes keep at least half of the timeout.

@@ -36,6 +36,7 @@ class FileSystem {
 
  private:
   struct Route;
+  void open_partial_file(std::string_view directory, Callback<OpenFilePointer> on_done);
   Result<Route> route_path(std::string_view text);
 
   std::shared_ptr<FileContext> context_;

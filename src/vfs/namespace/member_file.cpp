@@ -76,7 +76,7 @@ class MemberFile final : public GeneratedFile {
     group_.get_service().read_group(group_.get_handle(),
                                     [this, on_done = std::move(on_done)](Result<Report> report) {
                                       if (!report) return on_done(forward_error(report));
-                                      is_complete_ = report->is_complete;
+                                      is_complete_ = report->is_complete();
                                       on_done(std::move(report->chunks));
                                     });
   }
@@ -89,7 +89,7 @@ class MemberFile final : public GeneratedFile {
   }
 
   Chunks read_report(uint64_t size) {
-    report_->has_been_read = true;
+    failure_.reset();
     Chunks slice = report_->content.get_slice(*report_cursor_, size);
     *report_cursor_ += count_bytes(slice);
     if (slice.empty()) report_cursor_.reset();
@@ -100,10 +100,12 @@ class MemberFile final : public GeneratedFile {
     if (!is_opened_for_writing(traits_.flags)) return make_error(EBADF, "the file is not open for writing");
     // A refused write must not leave the files truncated.
     needs_write_at_close_ = false;
-    if (failure_ && !report_->has_been_read) {
-      return make_error(failure_->code,
-                        "write refused until the report of the failed write is read from results/{}",
-                        report_->operation);
+    // Invariant: only a read of this descriptor ends the refusal. Buffered I/O libraries resend a failed
+    // write, also at the close, and any client can read `results/` in between.
+    if (failure_) {
+      return make_error(
+          failure_->code, "write refused after a failed write (results/{}), until {}", report_->operation,
+          is_single_real_file() ? "the file is opened again" : "this descriptor reads the report");
     }
     is_complete_ = true;
     // Files that the open has already truncated take any size, because a refusal would leave them empty.
@@ -144,9 +146,11 @@ class MemberFile final : public GeneratedFile {
         group_.get_handle(), make_request(part_mode, offset, part),
         [this, self = shared_from_this(), mode, part_mode, end = offset + part.size(), data,
          on_done = std::move(on_done)](Result<Report> report) {
+          // The members get every part, even if a missing node makes the write fail.
+          const bool is_applied = report && !report->member_error;
           const Status status = report ? record_report(std::move(*report)) : forward_error(report);
-          if (status && part_mode != WriteMode::kStage) is_truncation_pending_ = false;
-          if (!status || data.view.empty()) return on_done(status);
+          if (is_applied && part_mode != WriteMode::kStage) is_truncation_pending_ = false;
+          if (!is_applied || data.view.empty()) return on_done(status);
           write_parts(mode, end, data, on_done);
         });
   }
@@ -155,7 +159,7 @@ class MemberFile final : public GeneratedFile {
   // caller's writes can fill them. The first write, or else the close, reports the failure.
   Status record_open_report(Report report, bool is_exclusive) {
     if (!report.member_error) is_truncation_pending_ = false;
-    if (!report.member_error && (report.is_complete || !traits_.is_group)) return {};
+    if (report.is_complete()) return {};
     group_.get_results().add_report(report.operation, std::move(report.chunks));
     const int code = report.member_error ? report.member_error->code : EIO;
     if (code == EEXIST || (!traits_.is_group && code != EINTR)) return tl::unexpected(*report.member_error);
@@ -167,15 +171,16 @@ class MemberFile final : public GeneratedFile {
     read_ahead_ = {};
     report_ = group_.get_results().add_report(report.operation, std::move(report.chunks));
     if (!is_single_real_file()) {
-      is_complete_ = report.is_complete || (!traits_.is_group && !report.member_error);
+      is_complete_ = report.is_complete();
       report_cursor_ = 0;
       clear_content();
     }
-    failure_ = std::move(report.member_error);
-    if (!failure_) return {};
-    if (traits_.is_group || failure_->code == EINTR) {
-      failure_ = Error{EIO, fmt::format("not every member applied the write ({}); see results/{}",
-                                        failure_->message, report.operation)};
+    failure_ = report.member_error;
+    if (report.is_complete()) return {};
+    if (!failure_ || traits_.is_group || failure_->code == EINTR) {
+      failure_ = Error{EIO, fmt::format("the write is partial ({}); see results/{}",
+                                        failure_ ? failure_->message : format_undecided(report.undecided),
+                                        report.operation)};
     }
     return tl::unexpected(*failure_);
   }
@@ -190,7 +195,7 @@ class MemberFile final : public GeneratedFile {
   bool is_complete_ = true;
   uint32_t creation_permissions_ = kDefaultPermissions;
   std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.
-  std::optional<Error> failure_;           // Of that write.
+  std::optional<Error> failure_;           // Of that write, until a read returns its report.
   std::optional<uint64_t> report_cursor_;  // Set until a read has returned the end of `report_`.
 };
 
@@ -200,7 +205,8 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
                          Callback<MemberFileTraits> on_done) {
   const PathKind kind = classify_path(path);
   if (is_group || kind != PathKind::kUnknown) return on_done(MemberFileTraits{flags, is_group, kind});
-  service.stat_path(path, [flags, on_done = std::move(on_done)](const Result<FileStatus>& status) {
+  service.stat_path(path, [path, flags, on_done = std::move(on_done)](const Result<FileStatus>& status) {
+    if (status && !status->undecided.empty()) return on_done(make_shared_file_error(path, status->undecided));
     const bool is_new = !status && status.error().code == ENOENT && (flags & O_CREAT) != 0;
     if (!status && !is_new) return on_done(forward_error(status));
     on_done(MemberFileTraits{flags, false,

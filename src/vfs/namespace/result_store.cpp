@@ -46,10 +46,7 @@ void ResultStore::open_file(const Path& path, int flags, Callback<OpenFilePointe
   if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
   const auto found = find_report(path);
   if (!found) return on_done(forward_error(found));
-  on_done(create_generated_file([report = *found] {
-    report->has_been_read = true;
-    return report->content.get_slice(0, UINT64_MAX);
-  }));
+  on_done(create_generated_file([report = *found] { return report->content.get_slice(0, UINT64_MAX); }));
 }
 
 }  // namespace tgfs

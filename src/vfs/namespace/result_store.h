@@ -11,7 +11,6 @@ namespace tgfs {
 struct StoredReport {
   uint64_t operation = 0;
   ChunkedContent content;
-  bool has_been_read = false;
 };
 
 class ResultStore final : public Subtree {

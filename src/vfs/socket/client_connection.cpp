@@ -55,16 +55,21 @@ void ClientConnection::dispatch_request(std::string_view body) {
 }
 
 void ClientConnection::handle_request(const protocol::StatRequest& request) {
-  context_.file_system.stat_path(request.path, make_callback<FileStatus>([this](const FileStatus& status) {
-                                   send_reply(protocol::StatRequest::Reply{status.attributes, status.size});
-                                 }));
+  context_.file_system.stat_path(
+      request.path,
+      make_callback<FileStatus>([this, path = std::string(request.path)](const FileStatus& status) {
+        if (!status.undecided.empty())
+          return send_status(make_shared_file_error(parse_path(path).value(), status.undecided));
+        send_reply(protocol::StatRequest::Reply{status.attributes, status.size});
+      }));
 }
 
 void ClientConnection::handle_request(const protocol::ListRequest& request) {
-  context_.file_system.list_directory(request.path, make_callback<Listing>([this](Listing listing) {
-                                        send_reply(protocol::ListRequest::Reply{
-                                            std::move(listing.entries), std::move(listing.missing_nodes)});
-                                      }));
+  context_.file_system.list_directory(
+      request.path, make_callback<Listing>([this](Listing listing) {
+        send_reply(protocol::ListRequest::Reply{std::move(listing.entries),
+                                                std::move(listing.undecided.missing_nodes.names)});
+      }));
 }
 
 void ClientConnection::handle_request(const protocol::OpenRequest& request) {

@@ -59,13 +59,16 @@ TEST_F(RaceTest, PausedNodeKeepsOpenGroupsAndReleasesClosedOnes) {
   EXPECT_EQ(model_.get_pin_count(), 16);
 }
 
-TEST_F(RaceTest, RankThatMovesDuringAnOpenIsTwoMembers) {
+TEST_F(RaceTest, RankThatMovesDuringAnOpenIsAmbiguous) {
   pause_daemon(kNode1);
-  const Operation& open = recorder_.open_group({.ranks = {0, 1}});
+  const Operation& open = recorder_.open_group({.file = "", .ranks = {0, 4}});
   scheduler_.run_for(50ms);
   model_.spawn_process(1, 0);
   resume_daemon(kNode1);
-  EXPECT_EQ(get_outcomes(recorder_.read_group(*wait_for_result(open).group)), "failed=sim0/0 ok=sim1/0");
+  const Group& group = *wait_for_result(open).group;
+  EXPECT_EQ(get_outcomes(recorder_.write_group(recorder_.open_subgroup(group, {}))), "ok=1-3");
+  EXPECT_EQ(get_outcomes(recorder_.write_group(recorder_.open_subgroup(group, {.ranks = {0, 3}}))), "ok=1-2");
+  EXPECT_TRUE(get_process(0).writes.empty());
 }
 
 // Counted once.

@@ -79,7 +79,7 @@ void Checker::check_report(Operation& operation, const Result<Report>& report) {
   const auto json = nlohmann::json::parse(join_chunks(report->chunks));
   if (scheduler_.is_tracing())
     scheduler_.print_trace("{} {}", json.at("members").dump(), json.at("errors").dump());
-  check_accounting(operation, json, report->is_complete);
+  check_accounting(operation, json, report->is_complete());
   if (scheduler_.get_violation()) return;
   if (operation.kind == OperationKind::kWrite) {
     check_write_outcomes(operation);

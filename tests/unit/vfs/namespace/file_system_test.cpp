@@ -33,12 +33,13 @@ class FakeGroupService final : public GroupService {
   void read_file(GroupHandle, const ByteRange&, Callback<Bytes> on_done) override { on_done(Bytes{}); }
   void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
     writes.push_back(std::move(request));
-    on_done(Report{writes.size(), !member_error, member_error, {report}});
+    on_done(Report{writes.size(), member_error, {report}, undecided});
   }
 
   std::set<GroupHandle> open_handles;
   std::vector<WriteRequest> writes;
   std::optional<Error> member_error;
+  Undecided undecided;
   Bytes report = make_bytes("report");
   bool should_defer = false;
   std::function<void()> deferred_completion;
@@ -106,6 +107,18 @@ TEST_F(FileSystemTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {
   EXPECT_EQ(write_file(file, "signal USR1"), ETIMEDOUT);
   EXPECT_EQ(write_file(file, "signal USR1"), ETIMEDOUT);
   EXPECT_EQ(service_.writes.size(), 1);
+}
+
+TEST_F(FileSystemTest, OnlyItsOwnReadUnblocksADescriptorAfterAPartialWrite) {
+  service_.undecided.missing_nodes = {1, "sim2"};
+  const OpenFilePointer file = open_file("jobs/sim/@all/ctl", O_RDWR);
+  EXPECT_EQ(write_file(file, "step"), EIO);
+  open_file("results/last")->read(0, 100, [](const auto&) {});
+  EXPECT_EQ(write_file(file, "step"), EIO);
+  EXPECT_EQ(service_.writes.size(), 1);
+  file->read(0, 100, [](const auto&) {});
+  write_file(file, "step");
+  EXPECT_EQ(service_.writes.size(), 2);
 }
 
 TEST_F(FileSystemTest, ResultsAreBoundedByCountAndBytes) {

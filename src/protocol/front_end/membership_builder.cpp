@@ -1,0 +1,234 @@
+#include "protocol/front_end/membership_builder.h"
+
+#include <algorithm>
+#include <numeric>
+#include <system_error>
+
+#include "protocol/overlay/layout.h"
+
+namespace tgfs {
+namespace {
+
+uint64_t count_names(std::span<const NameRun> runs) {
+  return std::transform_reduce(runs.begin(), runs.end(), uint64_t{0}, std::plus(),
+                               [](const NameRun& run) { return uint64_t{run.count}; });
+}
+
+void append_runs(std::vector<NameRun>& runs, std::span<const NameRun> more) {
+  runs.insert(runs.end(), more.begin(), more.end());
+}
+
+bool is_job(const SelectorScope& scope) { return scope.job_size > 0; }
+bool is_job_without_size(const SelectorScope& scope) { return is_job(scope) && !scope.is_size_known; }
+
+// Renames each member whose name occurs more than once to `NODE/NAME`.
+void qualify_duplicates(MemberTable& table, const Roster& roster) {
+  const RangeSet duplicates = table.names.find_duplicates();
+  if (duplicates.empty()) return;
+  std::vector<NameRun> runs;
+  for (uint32_t index = 0; index < table.names.size(); ++index) {
+    std::string name = table.names.get_name(index);
+    if (duplicates.contains(index)) {
+      name = fmt::format("{}/{}", roster.get_entries()[table.get_node(index)].identity.name, name);
+    }
+    append_name(runs, name);
+  }
+  table.names = NameTable(std::move(runs));
+}
+
+// Returns the names that `selector` asks for, or that a job's size implies, in each of `scopes`.
+Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
+                                                 const std::map<std::string, SelectorScope>& scopes) {
+  const std::vector<NameRun> requested = selector.names ? selector.names->get_runs() : std::vector<NameRun>{};
+  std::vector<NameRun> expected;
+  uint64_t count = 0;
+  for (const auto& [prefix, scope] : scopes) {
+    count += selector.names ? count_names(requested) : scope.job_size;
+    if (count > NameSet::kMaxSize) {
+      return make_error(E2BIG, "the selectors name more than {} members", NameSet::kMaxSize);
+    }
+    if (!selector.names && is_job(scope)) expected.push_back({.prefix = prefix, .count = scope.job_size});
+    for (const NameRun& run : requested) expected.emplace_back(run).prefix.insert(0, prefix);
+  }
+  return expected;
+}
+
+}  // namespace
+
+Status MembershipBuilder::add_records(std::string_view state) {
+  const size_t previous_node_count = nodes_.size();
+  Status status = for_each_open_record(state, [this](OpenRecord& record) { add_record(record); });
+  if (!status) nodes_.resize(previous_node_count);
+  return status;
+}
+
+void MembershipBuilder::add_cause(Causes& causes, NodeId node, Absence absence) {
+  if (causes.size() >= kMaxDistinctFailureCount && !causes.contains(absence.cause))
+    absence.cause.message = std::generic_category().message(absence.cause.code);
+  AffectedNames& affected = causes[absence.cause];
+  append_runs(affected.names, absence.names);
+  affected.nodes.insert(node);
+}
+
+void MembershipBuilder::add_record(OpenRecord& record) {
+  if (!record.members.empty()) {
+    const auto begin = static_cast<uint32_t>(runs_.size());
+    std::ranges::move(record.members, std::back_inserter(runs_));
+    nodes_.push_back({record.node, begin, static_cast<uint32_t>(runs_.size())});
+  }
+  append_runs(excluded_, record.excluded);
+  for (Absence& absence : record.undecided) add_cause(undecided_, record.node, std::move(absence));
+  for (Absence& absence : record.absent_ranks) {
+    Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
+    add_cause(absence.names.empty() ? unidentified_ranks_ : causes, record.node, absence);
+  }
+  has_writable_member_ |= record.has_writable_member;
+  is_exclusive_ &= record.is_exclusive;
+  if (record.scopes == previous_scopes_) return;
+  previous_scopes_ = record.scopes;
+  for (const SelectorScope& scope : record.scopes) {
+    SelectorScope& merged = scopes_[scope.selector_index][scope.prefix];
+    merged.job_size = std::max(merged.job_size, scope.job_size);
+    merged.is_size_known |= scope.is_size_known;
+  }
+}
+
+Result<Membership> MembershipBuilder::build_membership(const Path& path, const Roster& roster,
+                                                       uint64_t target_count, Undecided undecided) {
+  auto membership = build_table(roster);
+  if (!membership) return membership;
+  if (is_exclusive_) remove_ambiguous_ranks(*membership, roster);
+  const auto missing = find_missing_members(path, membership->table.names);
+  if (!missing) return forward_error(missing);
+  explain_missing_members(*missing, roster, undecided);
+  membership->undecided = std::move(undecided);
+  membership->shares = compute_shares(path, *membership, target_count);
+  if (!is_exclusive_) qualify_duplicates(membership->table, roster);
+  return membership;
+}
+
+Result<Membership> MembershipBuilder::build_table(const Roster& roster) {
+  if (count_names(runs_) > NameSet::kMaxSize) {
+    return make_error(E2BIG, "the group has more than {} members", NameSet::kMaxSize);
+  }
+  Membership membership;
+  std::vector<uint32_t>& offsets = membership.table.offsets;
+  std::vector<NameRun> runs;
+  runs.reserve(runs_.size());
+  std::ranges::sort(nodes_, {}, &NodeRuns::node);
+  for (const NodeRuns& entry : nodes_) {
+    if (entry.node >= roster.get_entries().size())
+      return make_error(EBADMSG, "unknown node ID {}", entry.node);
+    const std::span node_runs = std::span(runs_).subspan(entry.begin, entry.end - entry.begin);
+    offsets.resize(entry.node + 1, offsets.back());
+    offsets.push_back(offsets.back() + static_cast<uint32_t>(count_names(node_runs)));
+    std::ranges::move(node_runs, std::back_inserter(runs));
+    membership.nodes.insert(entry.node);
+  }
+  membership.table.names = NameTable(std::move(runs));
+  return membership;
+}
+
+// Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two
+// jobs can have one name, and a rank can restart on another node between the two nodes' answers.
+void MembershipBuilder::remove_ambiguous_ranks(Membership& membership, const Roster& roster) {
+  const MemberTable& table = membership.table;
+  const RangeSet all = RangeSet::from_range(0, table.names.size());
+  NameTable claims = table.names;
+  if (!excluded_.empty() || !undecided_.empty()) {
+    std::vector<NameRun> runs = table.names.select_runs(all);
+    append_runs(runs, excluded_);
+    append_runs(runs, list_undecided_names());
+    claims = NameTable(std::move(runs));
+  }
+  const RangeSet ambiguous = claims.find_duplicates() & all;
+  if (ambiguous.empty()) return;
+  AffectedNames affected{table.names.select_runs(ambiguous)};
+  ambiguous.for_each([&](uint64_t index) { affected.nodes.insert(table.get_node(index)); });
+  const std::string nodes = roster.format_names(affected.nodes);
+  const Error cause{ENOTUNIQ,
+                    fmt::format("ambiguous: more than one node claims the rank; the candidates' PIDs "
+                                "are in nodes/@{}/jobs/JOB/RANK/status",
+                                nodes)};
+  undecided_[cause] = std::move(affected);
+  membership = select_indexes(membership, all - ambiguous);
+}
+
+Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path& path,
+                                                                     const NameTable& members) const {
+  std::vector<NameRun> missing = list_undecided_names();
+  uint32_t selector_index = 0;
+  for (const PathComponent& component : path.components) {
+    if (!component.is_selector) continue;
+    const auto scopes = scopes_.find(selector_index++);
+    if (scopes == scopes_.end()) break;
+    auto expected = list_expected_names(component, scopes->second);
+    if (!expected) return expected;
+    // A selector before the last matched the prefixes of the next selector's scopes.
+    std::vector<NameRun> matched = excluded_;
+    if (const auto next = scopes_.find(selector_index); next != scopes_.end()) {
+      for (const auto& [prefix, scope] : next->second)
+        append_name(matched, prefix.substr(0, prefix.size() - 1));
+    }
+    append_runs(missing, NameTable(std::move(matched)).find_missing(members.find_missing(*expected)));
+  }
+  // No selector implies a rank that the path names literally.
+  for (const auto& [cause, affected] : absent_ranks_) {
+    if (has_scope(is_job)) break;
+    append_runs(missing, NameTable(excluded_).find_missing(members.find_missing(affected.names)));
+  }
+  return missing;
+}
+
+void MembershipBuilder::explain_missing_members(const std::vector<NameRun>& missing, const Roster& roster,
+                                                Undecided& undecided) const {
+  undecided.missing_members = fold_runs(missing);
+  const auto add_record = [&](const Error& cause, std::span<const NameRun> names, const RangeSet& nodes) {
+    undecided.causes.push_back(
+        {fold_runs(names).names, roster.format_names(nodes & roster.get_nodes()), cause});
+  };
+  for (const auto& [cause, affected] : undecided_) add_record(cause, affected.names, affected.nodes);
+  const NameTable missing_names(absent_ranks_.empty() ? std::vector<NameRun>() : missing);
+  for (const auto& [cause, affected] : absent_ranks_) {
+    // A rank that has exited on one node may have restarted on another.
+    const auto names = NameTable(missing_names.find_missing(affected.names)).find_missing(affected.names);
+    if (!names.empty()) add_record(cause, names, affected.nodes);
+  }
+  // Without a size, a job may have ranks above the highest that was found.
+  if (missing.empty() && !has_scope(is_job_without_size)) return;
+  for (const auto& [cause, affected] : unidentified_ranks_) add_record(cause, {}, affected.nodes);
+}
+
+std::vector<Share> MembershipBuilder::compute_shares(const Path& path, const Membership& membership,
+                                                     uint64_t target_count) const {
+  const Undecided& undecided = membership.undecided;
+  const uint64_t decided_count = membership.table.names.size() + count_names(excluded_);
+  const bool has_job = has_scope(is_job);
+  std::vector<Share> shares{has_job ? Share{decided_count, undecided.missing_members.count, "ranks"}
+                                    : Share{decided_count, count_names(list_undecided_names()), "members"}};
+  // The size of a single job shows what the missing nodes have of it.
+  if (has_job && !has_scope(is_job_without_size) && path.get_selector_count() == 1) return shares;
+  // A node that the selector names counts even if the roster lacks it.
+  const bool has_named_nodes =
+      !is_merged_path(path) && path.components.size() > 1 && path.components[1].names;
+  const uint64_t node_count =
+      has_named_nodes ? count_names(path.components[1].names->get_runs()) : target_count;
+  const uint64_t reached_count = target_count - undecided.missing_nodes.count;
+  shares.push_back({reached_count, node_count - reached_count, "nodes"});
+  return shares;
+}
+
+std::vector<NameRun> MembershipBuilder::list_undecided_names() const {
+  std::vector<NameRun> names;
+  for (const auto& [cause, affected] : undecided_) append_runs(names, affected.names);
+  return names;
+}
+
+bool MembershipBuilder::has_scope(bool (*predicate)(const SelectorScope&)) const {
+  return std::ranges::any_of(scopes_, [predicate](const auto& selector) {
+    return std::ranges::any_of(selector.second,
+                               [predicate](const auto& entry) { return predicate(entry.second); });
+  });
+}
+
+}  // namespace tgfs

@@ -1,0 +1,65 @@
+// Builds a group's membership from the nodes' answers to an open.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/selectors/path.h"
+#include "protocol/front_end/membership.h"
+#include "protocol/overlay/roster.h"
+
+namespace tgfs {
+
+class MembershipBuilder {
+ public:
+  // Adds the state of an OpenOperation. An error adds no members.
+  Status add_records(std::string_view state);
+  // `undecided` has those of the open's `target_count` nodes that gave no record. Call it once.
+  Result<Membership> build_membership(const Path& path, const Roster& roster, uint64_t target_count,
+                                      Undecided undecided);
+
+  bool has_writable_member() const { return has_writable_member_; }
+  // See OpenRecord::is_exclusive.
+  bool is_exclusive() const { return is_exclusive_; }
+  bool has_excluded_match() const { return !excluded_.empty(); }
+
+ private:
+  struct NodeRuns {
+    NodeId node = kNoNode;
+    uint32_t begin = 0;  // Indexes into `runs_`.
+    uint32_t end = 0;
+  };
+
+  struct AffectedNames {
+    std::vector<NameRun> names;
+    RangeSet nodes;
+  };
+  using Causes = std::map<Error, AffectedNames>;
+
+  static void add_cause(Causes& causes, NodeId node, Absence absence);
+  void add_record(OpenRecord& record);
+  Result<Membership> build_table(const Roster& roster);
+  // Moves each rank that several processes claim from `membership` to `undecided_`.
+  void remove_ambiguous_ranks(Membership& membership, const Roster& roster);
+  Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
+  void explain_missing_members(const std::vector<NameRun>& missing, const Roster& roster,
+                               Undecided& undecided) const;
+  std::vector<Share> compute_shares(const Path& path, const Membership& membership,
+                                    uint64_t target_count) const;
+  std::vector<NameRun> list_undecided_names() const;
+  bool has_scope(bool (*predicate)(const SelectorScope&)) const;
+
+  std::vector<NodeRuns> nodes_;
+  std::vector<NameRun> runs_;
+  std::vector<NameRun> excluded_;
+  Causes undecided_;
+  Causes absent_ranks_;
+  Causes unidentified_ranks_;
+  std::map<uint32_t, std::map<std::string, SelectorScope>> scopes_;  // By selector index, then by prefix.
+  std::vector<SelectorScope> previous_scopes_;
+  bool has_writable_member_ = false;
+  bool is_exclusive_ = true;
+};
+
+}  // namespace tgfs
