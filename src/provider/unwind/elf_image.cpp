@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxSegmentCount = 1024;
 constexpr size_t kMaxNoteBytes = 4096;
 
-std::string read_build_id(Memory& memory, const Elf64_Phdr& segment, uint64_t load_bias) {
+void read_build_id(Memory& memory, const Elf64_Phdr& segment, uint64_t load_bias, ElfImage& image) {
   std::vector<uint8_t> notes(std::min<uint64_t>(segment.p_filesz, kMaxNoteBytes));
   notes.resize(memory.read_bytes(load_bias + segment.p_vaddr, std::as_writable_bytes(std::span(notes))));
   const size_t alignment = segment.p_align == 8 ? 8 : 4;
@@ -24,11 +24,12 @@ std::string read_build_id(Memory& memory, const Elf64_Phdr& segment, uint64_t lo
     if (value_offset + note.n_descsz > notes.size()) break;
     if (note.n_type == NT_GNU_BUILD_ID && note.n_namesz == sizeof(ELF_NOTE_GNU) &&
         std::memcmp(&notes[name_offset], ELF_NOTE_GNU, note.n_namesz) == 0) {
-      return fmt::format("{:02x}", fmt::join(std::span(notes).subspan(value_offset, note.n_descsz), ""));
+      image.build_id_address = segment.p_vaddr + value_offset;
+      image.build_id =
+          fmt::format("{:02x}", fmt::join(std::span(notes).subspan(value_offset, note.n_descsz), ""));
     }
     offset = align_offset(value_offset + note.n_descsz);
   }
-  return {};
 }
 
 }  // namespace
@@ -43,6 +44,11 @@ const Elf64_Phdr* ElfImage::find_loaded_segment(uint64_t address) const {
     return segment.p_type == PT_LOAD && address - segment.p_vaddr < segment.p_memsz;
   });
   return found == segments.end() ? nullptr : &*found;
+}
+
+bool ElfImage::contains_code(uint64_t address) const {
+  const Elf64_Phdr* segment = find_loaded_segment(address);
+  return segment != nullptr && (segment->p_flags & PF_X) != 0;
 }
 
 uint64_t ElfImage::get_header_address() const {
@@ -64,7 +70,7 @@ std::optional<ElfImage> read_elf_image(Memory& memory, uint64_t base_address) {
   }
   for (const Elf64_Phdr& segment : image.segments) {
     if (segment.p_type == PT_NOTE && image.build_id.empty()) {
-      image.build_id = read_build_id(memory, segment, base_address - image.get_header_address());
+      read_build_id(memory, segment, base_address - image.get_header_address(), image);
     }
   }
   return image;

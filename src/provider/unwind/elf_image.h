@@ -13,12 +13,14 @@ namespace tgfs::unwind {
 struct ElfImage {
   Elf64_Ehdr header{};
   std::vector<Elf64_Phdr> segments;
-  std::string build_id;  // Hexadecimal. Empty if the object has none.
+  std::string build_id;           // Hexadecimal. Empty if the object has none.
+  uint64_t build_id_address = 0;  // Link-time.
 
   // Returns the first segment of `type`, or null.
   const Elf64_Phdr* find_segment(uint32_t type) const;
   // Returns the loadable segment that contains the link-time `address`, or null.
   const Elf64_Phdr* find_loaded_segment(uint64_t address) const;
+  bool contains_code(uint64_t address) const;
   // The link-time address of the ELF header.
   uint64_t get_header_address() const;
 };

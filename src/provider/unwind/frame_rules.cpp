@@ -15,7 +15,7 @@ std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_
   FrameRules rules;
   Dwarf_Op* operations = nullptr;
   size_t operation_count = 0;
-  if (dwarf_frame_info(frame, nullptr, nullptr, &rules.is_signal_frame) != kRip ||
+  if (dwarf_frame_info(frame, nullptr, nullptr, &rules.is_signal_frame) != kReturnAddressColumn ||
       dwarf_frame_cfa(frame, &operations, &operation_count) != 0) {
     return std::nullopt;
   }
@@ -25,20 +25,11 @@ std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_
     if (dwarf_frame_register(frame, number, storage.data(), &operations, &operation_count) != 0) continue;
     if (operation_count > 0) {
       rules.saved_registers.emplace_back(number, Expression(operations, operations + operation_count));
-    } else if (number == kRip) {
+    } else if (number == kReturnAddressColumn) {
       rules.is_outermost = true;
     }
   }
   return rules;
-}
-
-FrameRules make_frame_pointer_rules() {
-  const auto make_expression = [](uint64_t offset) {
-    return Expression{{.atom = DW_OP_bregx, .number = kRbp, .number2 = offset}};
-  };
-  return {.frame_address = make_expression(16),
-          .saved_registers = {{kRbp, make_expression(0)}, {kRip, make_expression(8)}},
-          .is_assumed = true};
 }
 
 Registers compute_caller_registers(const FrameRules& rules, const Registers& registers, Memory& memory) {
@@ -46,13 +37,14 @@ Registers compute_caller_registers(const FrameRules& rules, const Registers& reg
   context.frame_address = evaluate_value(rules.frame_address, context);
 
   Registers caller;
-  for (const RegisterNumber callee_saved : {kRbx, kRbp, kR12, kR13, kR14, kR15}) {
+  for (const RegisterNumber callee_saved : kCalleeSavedRegisters) {
     caller[callee_saved] = registers[callee_saved];
   }
-  caller[kRsp] = context.frame_address;
+  caller[kStackPointer] = context.frame_address;
   for (const auto& [number, location] : rules.saved_registers) {
     caller[number] = evaluate_location(location, context);
   }
+  caller[kProgramCounter] = caller[kReturnAddressColumn];
   return caller;
 }
 

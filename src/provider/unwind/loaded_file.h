@@ -2,11 +2,11 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
-#include <unordered_map>
 
 #include "base/common/digest.h"
 #include "base/common/file_descriptor.h"
+#include "provider/unwind/address_cache.h"
+#include "provider/unwind/code_path.h"
 #include "provider/unwind/elf_image.h"
 #include "provider/unwind/frame_rules.h"
 
@@ -22,15 +22,14 @@ class CodeFile {
   const Digest& get_identity() const { return identity_; }
   const ElfImage& get_image() const { return image_; }
 
-  // Returns null if nothing is cached for the link-time `address`.
-  std::shared_ptr<const FrameRules> find_cached_rules(uint64_t address) const;
-  std::shared_ptr<const FrameRules> cache_rules(uint64_t address, FrameRules rules);
+  // The keys and the values hold link-time addresses.
+  AddressCache<uint64_t, std::shared_ptr<const FrameRules>> rules;
+  AddressCache<uint64_t, std::optional<Instruction>> calls;     // By return address.
+  AddressCache<std::pair<uint64_t, uint64_t>, CodePath> paths;  // By entry and goal.
 
  private:
   const Digest identity_;
   const ElfImage image_;
-  mutable std::mutex mutex_;
-  std::unordered_map<uint64_t, std::shared_ptr<const FrameRules>> rules_;
 };
 
 // A file in one process. Immutable. It holds no descriptor, and may outlive the process.

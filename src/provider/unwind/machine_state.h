@@ -7,19 +7,9 @@
 #include <optional>
 #include <span>
 
-#ifndef __x86_64__
-#error "The unwinder supports only x86-64."
-#endif
+#include "provider/unwind/arch/registers.h"
 
 namespace tgfs::unwind {
-
-// The DWARF register numbers of the x86-64 System V ABI.
-// clang-format off
-enum RegisterNumber : uint8_t {
-  kRax, kRdx, kRcx, kRbx, kRsi, kRdi, kRbp, kRsp, kR8, kR9, kR10, kR11, kR12, kR13, kR14, kR15, kRip,
-  kRegisterCount
-};
-// clang-format on
 
 // A register whose value is unknown is empty.
 using Registers = std::array<std::optional<uint64_t>, kRegisterCount>;

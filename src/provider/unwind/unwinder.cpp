@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/common/stack_formats.h"
+#include "provider/unwind/caller_finder.h"
+
 namespace tgfs::unwind {
 namespace {
 
-// Ends a cycle through signal frames in a corrupt stack.
 constexpr size_t kMaxStepCount = size_t{1} << 21;
+// A step to a lower address is a switch of stacks, or a cycle in a corrupt stack.
+constexpr size_t kMaxStackSwitchCount = 64;
 
 // Takes frames innermost first, and keeps kMaxFrameCount / 2 at each end.
 class FrameCollector {
@@ -20,10 +24,12 @@ class FrameCollector {
     has_omitted_frames_ = true;
   }
 
-  Stack build_stack(bool is_complete) const {
-    Stack stack{{outer_frames_.rbegin(), outer_frames_.rend()}, is_complete};
+  Stack build_stack(bool is_complete) && {
+    Stack stack{{std::move_iterator(outer_frames_.rbegin()), std::move_iterator(outer_frames_.rend())},
+                is_complete};
     if (has_omitted_frames_) stack.frames.push_back({.text = "[omitted frames]"});
-    stack.frames.insert(stack.frames.end(), inner_frames_.rbegin(), inner_frames_.rend());
+    stack.frames.insert(stack.frames.end(), std::move_iterator(inner_frames_.rbegin()),
+                        std::move_iterator(inner_frames_.rend()));
     return stack;
   }
 
@@ -33,50 +39,82 @@ class FrameCollector {
   bool has_omitted_frames_ = false;
 };
 
-// Assembly code without call frame information, such as the end of glibc's `clone`, often has no frame
-// either. Returns its caller's registers if the top of the stack is a code address.
-std::optional<Registers> unwind_frameless_function(Registers registers, Memory& memory, CodeMap& code_map) {
-  const uint64_t stack_pointer = registers[kRsp].value_or(0);
-  registers[kRip] = memory.read_value<uint64_t>(stack_pointer);
-  if (!registers[kRip] || !code_map.find_code(*registers[kRip])) return std::nullopt;
-  registers[kRsp] = stack_pointer + sizeof(uint64_t);
-  return registers;
-}
+class Unwinder {
+ public:
+  Unwinder(Memory& memory, CodeMap& code_map, const UnwindOptions& options)
+      : code_map_(code_map), options_(options), finder_(memory, code_map) {}
+
+  Stack unwind_stack(Cursor cursor) && {
+    for (size_t index = 0; index < kMaxStepCount && cursor.registers[kProgramCounter]; ++index) {
+      const auto step = add_frame(cursor);
+      if (!step || !accept_stack_switch(cursor, step->caller)) break;
+      if (step->is_inferred && !std::exchange(has_inferred_frames_, true)) {
+        collector_.add_frame({.text = std::string(kInferredCallersFrame)});
+      }
+      cursor = step->caller;
+    }
+    return std::move(collector_).build_stack(is_complete_);
+  }
+
+ private:
+  // Returns the step to the frame's caller.
+  std::optional<Step> add_frame(Cursor cursor) {
+    auto region = code_map_.find_region(cursor.get_address());
+    if (!region) {
+      if (cursor.is_return_address) return std::nullopt;
+      collector_.add_frame({.text = "[invalid address]", .stack_pointer = cursor.get_stack_pointer()});
+      return finder_.find_caller_of_invalid_address(cursor);
+    }
+    const LoadedFilePointer& file = region->file;
+    auto rules = code_map_.find_rules(file, cursor.get_address());
+    is_complete_ = rules->is_outermost;
+    if (file && cursor.is_return_address &&
+        (!rules->is_defined() || rules->function_end == cursor.get_address() + 1 - file->load_bias) &&
+        code_map_.is_entry_trampoline(cursor.get_address() + 1)) {
+      cursor.is_return_address = false;
+      rules = code_map_.find_rules(file, cursor.get_address());
+      is_complete_ = true;
+    }
+    const auto step = is_complete_ ? std::nullopt : finder_.find_caller(cursor, file.get(), *rules);
+
+    Frame frame{.stack_pointer = cursor.get_stack_pointer(),
+                .frame_address = step ? step->caller.get_stack_pointer() : 0};
+    if (options_.keeps_registers) frame.registers = std::make_shared<const Registers>(cursor.registers);
+    if (!file || rules->is_signal_frame) {
+      frame.text = file ? "[signal frame]" : std::move(region->label);
+    } else {
+      frame.address = cursor.get_address() - file->load_bias;
+      frame.function_start = rules->function_start;
+      if (step && step->function_start) frame.function_start = *step->function_start - file->load_bias;
+      frame.file = std::move(region->file);
+    }
+    collector_.add_frame(std::move(frame));
+    return step;
+  }
+
+  bool accept_stack_switch(const Cursor& cursor, const Cursor& caller) {
+    if (caller.get_stack_pointer() > cursor.get_stack_pointer()) return true;
+    const std::pair frame(caller.get_stack_pointer(), caller.get_address());
+    if (switches_.size() == kMaxStackSwitchCount || std::ranges::find(switches_, frame) != switches_.end())
+      return false;
+    switches_.push_back(frame);
+    return !caller.is_return_address || code_map_.find_call(caller.get_address() + 1);
+  }
+
+  CodeMap& code_map_;
+  const UnwindOptions& options_;
+  CallerFinder finder_;
+  FrameCollector collector_;
+  std::vector<std::pair<uint64_t, uint64_t>> switches_;
+  bool has_inferred_frames_ = false;
+  bool is_complete_ = false;
+};
 
 }  // namespace
 
-Stack unwind_stack(Registers registers, Memory& memory, CodeMap& code_map, const UnwindOptions& options) {
-  FrameCollector collector;
-  bool is_return_address = false;
-  for (size_t step = 0; step < kMaxStepCount && registers[kRip]; ++step) {
-    // A return address may be the first instruction of the next line or function; the call precedes it.
-    const uint64_t address = *registers[kRip] - (is_return_address ? 1 : 0);
-    const auto location = code_map.find_code(address);
-    if (!location) break;
-    const FrameRules& rules = *location->rules;
-    Registers caller = compute_caller_registers(rules, registers, memory);
-    if (step == 0 && location->file && rules.is_assumed) {
-      caller = unwind_frameless_function(registers, memory, code_map).value_or(caller);
-    }
-    Frame frame{.stack_pointer = registers[kRsp].value_or(0), .frame_address = caller[kRsp].value_or(0)};
-    if (options.keeps_registers) frame.registers = std::make_shared<const Registers>(registers);
-    if (!location->file || rules.is_signal_frame) {
-      frame.text = location->file ? "[signal frame]" : "[anonymous]";
-    } else {
-      frame.file = location->file;
-      frame.address = address - frame.file->load_bias;
-      frame.function_start = rules.function_start;
-    }
-    collector.add_frame(std::move(frame));
-    if (rules.is_outermost) return collector.build_stack(true);
-
-    is_return_address = !rules.is_signal_frame;
-    // Only a signal frame can switch stacks. The innermost function may have popped its return address
-    // (vfork).
-    if (is_return_address && step > 0 && caller[kRsp] <= registers[kRsp]) break;
-    registers = caller;
-  }
-  return collector.build_stack(false);
+Stack unwind_stack(const Registers& registers, Memory& memory, CodeMap& code_map,
+                   const UnwindOptions& options) {
+  return Unwinder(memory, code_map, options).unwind_stack({registers});
 }
 
 }  // namespace tgfs::unwind

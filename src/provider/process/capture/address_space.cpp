@@ -1,14 +1,29 @@
 #include "provider/process/capture/address_space.h"
 
 #include <algorithm>
-
-#include "provider/process/capture/mapped_file.h"
+#include <filesystem>
 
 namespace tgfs::process {
 namespace {
 
-bool contains_address(const Mapping& mapping, uint64_t address) {
-  return mapping.start <= address && address < mapping.end;
+// Of a file without a build ID: its headers, which have the size of every segment.
+constexpr size_t kMaxFingerprintBytes = 1024;
+// The header of remapped code is in the mapping itself, or in one of the few before it.
+constexpr ptrdiff_t kMaxHeaderDistance = 4;
+
+// Reading a device's memory could have side effects.
+bool is_device(const Mapping& mapping) {
+  const std::string_view path = mapping.path;
+  return path.starts_with("/dev/") && !path.starts_with("/dev/shm/") && !path.starts_with("/dev/hugepages");
+}
+
+// Whether `mapping` holds a part of the object's file where the loader would put it.
+bool is_segment_of(const Mapping& mapping, const unwind::ElfImage& image, uint64_t load_bias) {
+  return mapping.inode != 0 && std::ranges::any_of(image.segments, [&](const Elf64_Phdr& segment) {
+           const uint64_t start = load_bias + segment.p_vaddr;
+           return segment.p_type == PT_LOAD && mapping.start < start + segment.p_filesz &&
+                  start < mapping.end && mapping.start - mapping.file_offset == start - segment.p_offset;
+         });
 }
 
 }  // namespace
@@ -16,9 +31,7 @@ bool contains_address(const Mapping& mapping, uint64_t address) {
 Result<AddressSpace> AddressSpace::open(const Process& process, pid_t thread_id, ModuleCache& modules) {
   auto memory_file = process.open_file(fmt::format("task/{}/mem", thread_id));
   if (!memory_file) return forward_error(memory_file);
-  auto maps_file = process.open_file(fmt::format("task/{}/maps", thread_id));
-  if (!maps_file) return forward_error(maps_file);
-  return AddressSpace(process, thread_id, modules, std::move(*memory_file), std::move(*maps_file));
+  return AddressSpace(process, thread_id, modules, std::move(*memory_file));
 }
 
 AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache& modules,
@@ -26,32 +39,45 @@ AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache&
     : process_(process),
       thread_id_(thread_id),
       modules_(modules),
-      memory_(std::move(memory_file)),
+      memory_(process, thread_id, RemoteMemory(std::move(memory_file)), modules.code.page_reads),
       maps_file_(std::move(maps_file)) {}
 
-std::optional<unwind::CodeLocation> AddressSpace::find_code(uint64_t address) {
-  auto region = std::find_if(regions_.begin(), regions_.end(), [&](const CodeRegion& known) {
-    return contains_address(known.mapping, address);
-  });
-  if (region == regions_.end()) {
-    auto mapping = find_mapping(address);
-    if (!mapping || !mapping->is_executable) return std::nullopt;
-    auto file = find_file(*mapping);
-    region = regions_.insert(regions_.end(), {std::move(*mapping), std::move(file)});
+CodeLayout& AddressSpace::get_layout() {
+  if (layout_) return *layout_;
+  // `statm` has the pages in all mappings first, and those in data and stack sixth.
+  const std::string sizes = process_.read_thread_file(thread_id_, "statm").value_or("");
+  if (const auto fields = split_fields(sizes, ' '); fields.size() > 5) {
+    fixed_page_count_ = parse_leading_number(fields[0]) - parse_leading_number(fields[5]);
   }
-  return unwind::CodeLocation{region->file, find_rules(region->file, address)};
+  layout_ = modules_.code.layouts.find_value({process_.get_key(), thread_id_});
+  if (!layout_ || layout_->fixed_page_count != fixed_page_count_) refresh_layout();
+  return *layout_;
 }
 
-std::vector<unwind::LoadedFilePointer> AddressSpace::list_files(
-    const std::function<bool(std::string_view)>& is_selected) {
-  std::vector<unwind::LoadedFilePointer> files;
-  for (const Mapping& mapping : get_all_mappings()) {
-    if (!mapping.is_executable || !is_selected(mapping.path)) continue;
-    auto file = find_file(mapping);
-    if (file && (files.empty() || files.back()->base_address != file->base_address))
-      files.push_back(std::move(file));
+void AddressSpace::refresh_layout() {
+  auto layout = std::make_shared<CodeLayout>();
+  layout->fixed_page_count = fixed_page_count_;
+  if (auto queried = query_code_mappings(get_maps_file())) {
+    layout->mappings = std::move(*queried);
+  } else {
+    std::ranges::copy_if(get_all_mappings(), std::back_inserter(layout->mappings), &Mapping::is_executable);
   }
-  return files;
+  for (const Mapping& mapping : layout->mappings) {
+    CodeLayout::FileSlot& slot = layout->files.emplace_back();
+    const auto index = layout_ ? find_mapping_index(mapping.start) : std::nullopt;
+    if (!index || layout_->mappings[*index] != mapping) continue;
+    const std::lock_guard lock(layout_->mutex);
+    if (layout_->files[*index].value_or(nullptr)) slot = layout_->files[*index];
+  }
+  layout_ = std::move(layout);
+  is_layout_fresh_ = true;
+  modules_.code.layouts.store_value({process_.get_key(), thread_id_}, layout_);
+}
+
+const FileDescriptor& AddressSpace::get_maps_file() {
+  if (!maps_file_)
+    maps_file_ = process_.open_file(fmt::format("task/{}/maps", thread_id_)).value_or(FileDescriptor());
+  return maps_file_;
 }
 
 const std::vector<Mapping>& AddressSpace::get_all_mappings() {
@@ -60,39 +86,143 @@ const std::vector<Mapping>& AddressSpace::get_all_mappings() {
   return all_mappings_;
 }
 
-std::optional<Mapping> AddressSpace::find_mapping(uint64_t address) {
-  auto queried = query_mapping(maps_file_, address);
-  if (queried) return std::move(*queried);
-  if (queried.error().code == ENOENT) return std::nullopt;
-  for (const Mapping& mapping : get_all_mappings()) {
-    if (contains_address(mapping, address)) return mapping;
-  }
-  return std::nullopt;
+std::optional<size_t> AddressSpace::find_mapping_index(uint64_t address) {
+  const std::vector<Mapping>& mappings = get_layout().mappings;
+  const auto found = std::ranges::upper_bound(mappings, address, {}, &Mapping::end);
+  if (found == mappings.end() || !found->contains_address(address)) return std::nullopt;
+  return found - mappings.begin();
 }
 
-unwind::LoadedFilePointer AddressSpace::find_file(const Mapping& mapping) {
+std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
+  for (const VerifiedRegion& region : regions_) {
+    if (region.start <= address && address < region.end) return unwind::CodeRegion{region.file};
+  }
+  const auto index = find_mapping_index(address);
+  CodeLayout::FileSlot slot;
+  if (index) {
+    const std::lock_guard lock(layout_->mutex);
+    slot = layout_->files[*index];
+  }
+  if (slot && *slot && !is_current(**slot)) slot.reset();
+  // A file is only ever loaded from mappings of this read.
+  if (!slot && !is_layout_fresh_) {
+    refresh_layout();
+    return find_region(address);
+  }
+  if (!index) return std::nullopt;
+
+  const Mapping& mapping = layout_->mappings[*index];
+  if (!slot) {
+    const size_t failed_read_count = get_failed_read_count();
+    slot = load_file(mapping);
+    if (!*slot && mapping.inode != 0 && get_failed_read_count() != failed_read_count) {
+      const std::string name = std::filesystem::path(get_file_path(mapping)).filename();
+      return unwind::CodeRegion{
+          nullptr, fmt::format("[{}+{:#x}]", name, address - mapping.start + mapping.file_offset)};
+    }
+    const std::lock_guard lock(layout_->mutex);
+    layout_->files[*index] = slot;
+  }
+  if (!*slot) return unwind::CodeRegion{nullptr, "[anonymous]"};
+  regions_.push_back({mapping.start, mapping.end, *slot});
+  return unwind::CodeRegion{*slot};
+}
+
+std::vector<unwind::LoadedFilePointer> AddressSpace::list_files(
+    const std::function<bool(std::string_view)>& is_selected) {
+  std::vector<uint64_t> addresses;
+  for (const Mapping& mapping : get_code_mappings()) {
+    if (is_selected(mapping.path)) addresses.push_back(mapping.start);
+  }
+  std::vector<unwind::LoadedFilePointer> files;
+  for (const uint64_t address : addresses) {
+    auto file = find_file(address);
+    if (file && (files.empty() || files.back()->base_address != file->base_address))
+      files.push_back(std::move(file));
+  }
+  return files;
+}
+
+bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
+  const auto& mapped_file = static_cast<const MappedFile&>(file);
+  return memory_.read_uncached(mapped_file.fingerprint_address, mapped_file.fingerprint.size()) ==
+         mapped_file.fingerprint;
+}
+
+bool AddressSpace::is_current(const MappedFile& file) {
+  if (!is_still_loaded(file)) return false;
+  if (!file.code->get_image().build_id.empty()) return true;
+  const auto mapping = query_mapping(get_maps_file(), file.get_mapping().start);
+  return !mapping || mapping->inode == file.get_mapping().inode;
+}
+
+// Returns the object whose ELF header starts `header`, if `mapping` holds some of its code.
+std::optional<unwind::ElfImage> AddressSpace::read_image(const Mapping& header, const Mapping& mapping) {
+  if (header.file_offset != 0 || is_device(header)) return std::nullopt;
+  auto image = unwind::read_elf_image(memory_, header.start);
+  if (!image) return std::nullopt;
+  const uint64_t load_bias = header.start - image->get_header_address();
+  const bool has_code = std::ranges::any_of(image->segments, [&](const Elf64_Phdr& segment) {
+    const uint64_t start = load_bias + segment.p_vaddr;
+    return segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0 && start < mapping.end &&
+           mapping.start < start + segment.p_memsz;
+  });
+  return has_code ? image : std::nullopt;
+}
+
+AddressSpace::FilePointer AddressSpace::load_file(const Mapping& mapping) {
+  if (mapping.path == "[vdso]") {
+    auto image = read_image(mapping, mapping);
+    return image ? make_file(mapping, mapping.start, std::move(*image)) : nullptr;
+  }
+  // A file of huge pages may also start with a header, but it is only a copy.
+  if (mapping.inode == 0 || mapping.path.find("huge") != std::string::npos) {
+    if (auto file = load_remapped_file(mapping); file || mapping.inode == 0) return file;
+  }
+  const auto try_header = [&](const Mapping& header) -> FilePointer {
+    auto image = header.inode == mapping.inode && header.path == mapping.path ? read_image(header, mapping)
+                                                                              : std::nullopt;
+    if (!image || !is_segment_of(mapping, *image, header.start - image->get_header_address())) return nullptr;
+    return make_file(mapping, header.start, std::move(*image));
+  };
+  if (all_mappings_.empty()) {
+    // GNU ld keeps the distances of the file in memory. lld adds a page for each segment.
+    const auto header = query_mapping(get_maps_file(), mapping.start - mapping.file_offset);
+    if (auto file = header ? try_header(*header) : nullptr) return file;
+  }
   const auto& mappings = get_all_mappings();
   for (auto header = mappings.rbegin(); header != mappings.rend(); ++header) {
-    if (header->start > mapping.start || header->file_offset != 0 || header->path != mapping.path) continue;
-    if (header->inode == 0 && header->path != "[vdso]") break;
-    auto file = load_mapped_file(thread_id_, *header, memory_, modules_);
-    if (!file) break;
-    const auto* segment = file->code->get_image().find_loaded_segment(mapping.start - file->load_bias);
-    if (header->start != mapping.start || (segment != nullptr && (segment->p_flags & PF_X) != 0)) return file;
+    if (auto file = header->start <= mapping.start ? try_header(*header) : nullptr) return file;
+  }
+  return load_remapped_file(mapping);
+}
+
+// A copy has replaced the code, for example on huge pages. The object's other segments still name its file.
+AddressSpace::FilePointer AddressSpace::load_remapped_file(const Mapping& mapping) {
+  const auto& mappings = get_all_mappings();
+  const auto end = std::ranges::upper_bound(mappings, mapping.start, {}, &Mapping::start);
+  for (auto header = end; header != mappings.begin() && end - header < kMaxHeaderDistance;) {
+    --header;
+    auto image = header->inode != 0 || header->is_executable ? read_image(*header, mapping) : std::nullopt;
+    if (!image) continue;
+    const auto source = std::find_if(mappings.rbegin(), mappings.rend(), [&](const Mapping& other) {
+      return is_segment_of(other, *image, header->start - image->get_header_address());
+    });
+    if (source != mappings.rend()) return make_file(*source, header->start, std::move(*image));
   }
   return nullptr;
 }
 
-std::shared_ptr<const unwind::FrameRules> AddressSpace::find_rules(const unwind::LoadedFilePointer& file,
-                                                                   uint64_t address) {
-  if (file) {
-    address -= file->load_bias;
-    if (auto cached = file->code->find_cached_rules(address)) return cached;
-    if (auto rules = modules_.symbolizer.find_rules(file, address)) {
-      return file->code->cache_rules(address, rules->value_or(unwind::make_frame_pointer_rules()));
-    }
-  }
-  return std::make_shared<const unwind::FrameRules>(unwind::make_frame_pointer_rules());
+AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64_t header_address,
+                                                  unwind::ElfImage image) {
+  auto file = std::make_shared<MappedFile>(thread_id_, mapping, header_address, image);
+  const bool has_build_id = !image.build_id.empty();
+  file->fingerprint_address = has_build_id ? file->load_bias + image.build_id_address : header_address;
+  file->fingerprint = memory_.read_uncached(file->fingerprint_address,
+                                            has_build_id ? image.build_id.size() / 2 : kMaxFingerprintBytes);
+  if (file->fingerprint.empty()) return nullptr;
+  file->code = modules_.code.files.identify_file(*file, std::move(image));
+  return file;
 }
 
 }  // namespace tgfs::process

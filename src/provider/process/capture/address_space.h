@@ -3,50 +3,72 @@
 
 #include <functional>
 
-#include "provider/process/capture/memory_map.h"
 #include "provider/process/capture/module_cache.h"
-#include "provider/process/capture/remote_memory.h"
-#include "provider/process/process.h"
 #include "provider/unwind/unwinder.h"
 
 namespace tgfs::process {
 
-// Mappings are not kept between reads, because dlclose and exec change them without notice.
+// Starts from the layout that the previous read has left. dlclose and exec change the layout without notice,
+// so each file is compared with its fingerprint in memory before its first use.
 class AddressSpace : public unwind::CodeMap {
  public:
   // `thread_id` is any live thread of `process`.
   static Result<AddressSpace> open(const Process& process, pid_t thread_id, ModuleCache& modules);
 
-  // Falls back to the text of /proc/PID/maps if `maps_file` does not support PROCMAP_QUERY.
+  // Opens `maps_file` when it is needed, if it is empty. Falls back to the text of /proc/PID/maps if it does
+  // not support PROCMAP_QUERY.
   AddressSpace(const Process& process, pid_t thread_id, ModuleCache& modules, FileDescriptor memory_file,
-               FileDescriptor maps_file);
+               FileDescriptor maps_file = {});
 
-  unwind::Memory& get_memory() { return memory_; }
-  std::optional<unwind::CodeLocation> find_code(uint64_t address) override;
+  // A read of a file's page blocks if the file system hangs.
+  unwind::Memory& get_memory() { return memory_.get_direct_memory(); }
+  // Has a timeout, and caches pages.
+  unwind::Memory& get_code_memory() override { return memory_; }
+
+  std::optional<unwind::CodeRegion> find_region(uint64_t address) override;
+  bool is_code(uint64_t address) override { return find_mapping_index(address).has_value(); }
 
   // Returns the files with executable code whose path satisfies `is_selected`, in the order of their
   // addresses. Reads the first page of each selected file, and no page of the others.
   std::vector<unwind::LoadedFilePointer> list_files(const std::function<bool(std::string_view)>& is_selected);
+  // Returns the executable mappings. The result is valid until the next call of another method.
+  const std::vector<Mapping>& get_code_mappings() { return get_layout().mappings; }
+
+ protected:
+  size_t get_failed_read_count() override { return memory_.get_failed_read_count(); }
+  bool is_still_loaded(const unwind::LoadedFile& file) override;
+  unwind::FileRuleSource& get_file_rule_source() override { return modules_.symbolizer; }
 
  private:
-  struct CodeRegion {
-    Mapping mapping;
-    unwind::LoadedFilePointer file;
-  };
+  using FilePointer = std::shared_ptr<const MappedFile>;
 
+  CodeLayout& get_layout();
+  void refresh_layout();
+  const FileDescriptor& get_maps_file();
   const std::vector<Mapping>& get_all_mappings();
-  std::optional<Mapping> find_mapping(uint64_t address);
-  unwind::LoadedFilePointer find_file(const Mapping& mapping);
-  std::shared_ptr<const unwind::FrameRules> find_rules(const unwind::LoadedFilePointer& file,
-                                                       uint64_t address);
+  std::optional<size_t> find_mapping_index(uint64_t address);
+  bool is_current(const MappedFile& file);
+  FilePointer load_file(const Mapping& mapping);
+  FilePointer load_remapped_file(const Mapping& mapping);
+  std::optional<unwind::ElfImage> read_image(const Mapping& header, const Mapping& mapping);
+  FilePointer make_file(const Mapping& mapping, uint64_t header_address, unwind::ElfImage image);
 
   const Process& process_;
   pid_t thread_id_;
   ModuleCache& modules_;
-  RemoteMemory memory_;
+  CodeMemory memory_;
   FileDescriptor maps_file_;
   std::vector<Mapping> all_mappings_;
-  std::vector<CodeRegion> regions_;
+  std::shared_ptr<CodeLayout> layout_;
+  uint64_t fixed_page_count_ = 0;
+  bool is_layout_fresh_ = false;
+
+  struct VerifiedRegion {
+    uint64_t start;
+    uint64_t end;
+    FilePointer file;
+  };
+  std::vector<VerifiedRegion> regions_;
 };
 
 }  // namespace tgfs::process

@@ -1,9 +1,10 @@
 #include "provider/process/capture/mapped_file.h"
 
-#include <sys/stat.h>
+#include <cstring>
+#include <filesystem>
 
 #include "base/common/digest.h"
-#include "provider/process/capture/remote_memory.h"
+#include "provider/process/capture/code_memory.h"
 
 namespace tgfs::process {
 namespace {
@@ -21,93 +22,121 @@ std::string serialize_headers(const unwind::ElfImage& image) {
                      get_raw_bytes(std::span(image.segments)), image.build_id);
 }
 
-// The thread's ID may be reused after its exit, so every access compares what it finds with the mapping.
-class MappedFile : public unwind::LoadedFile {
- public:
-  MappedFile(pid_t thread_id, Mapping mapping) : thread_id_(thread_id), mapping_(std::move(mapping)) {
-    path = mapping_.path == "[vdso]" ? "vdso" : mapping_.path;
-    if (path.ends_with(kDeletedSuffix)) path.resize(path.size() - kDeletedSuffix.size());
-    base_address = mapping_.start;
-  }
+bool has_headers(unwind::Memory& memory, uint64_t address, const unwind::ElfImage& expected) {
+  const auto image = unwind::read_elf_image(memory, address);
+  return image && serialize_headers(*image) == serialize_headers(expected);
+}
 
-  Result<FileDescriptor> open_file() const override {
-    struct statx status {};
-    const FileDescriptor location = locate_file(status);
-    if (!location) return make_error(ENOENT, "the mapped file {} is deleted or unreachable", path);
-    FileDescriptor file(open(get_descriptor_path(location).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return make_system_error(path);
-    return file;
-  }
-
-  std::unique_ptr<unwind::Memory> open_memory() const override {
-    auto memory = std::make_unique<RemoteMemory>(
-        FileDescriptor(open(get_process_path("mem").c_str(), O_RDONLY | O_CLOEXEC)));
-    const auto image = unwind::read_elf_image(*memory, base_address);
-    if (!image || serialize_headers(*image) != serialize_headers(code->get_image())) return nullptr;
-    return memory;
-  }
-
-  std::string get_root_path() const override { return get_process_path("root"); }
-
-  Digest make_identity(const unwind::ElfImage& image) const {
-    std::string evidence = serialize_headers(image);
-    if (image.build_id.empty()) evidence += describe_inode();
-    return compute_digest(evidence);
-  }
-
- private:
-  std::string get_process_path(std::string_view name) const {
-    return fmt::format("/proc/{}/{}", thread_id_, name);
-  }
-
-  // Returns an O_PATH descriptor, because opening a mapped device could have side effects.
-  FileDescriptor locate_file(struct statx& status) const {
-    if (mapping_.inode == 0) return {};
-    // `exe` and `map_files` reach deleted files; `map_files` needs privileges. `maps` shows a path from the
-    // root of the process's mount namespace, or from ours if the process is under a chroot.
-    for (const std::string& candidate :
-         {get_process_path("exe"),
-          get_process_path(fmt::format("map_files/{:x}-{:x}", mapping_.start, mapping_.end)),
-          get_root_path() + mapping_.path, mapping_.path}) {
-      FileDescriptor location(open(candidate.c_str(), O_PATH | O_CLOEXEC));
-      // overlayfs may store a layer's number in the high bits of an inode number.
-      if (location &&
-          statx(location.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) == 0 &&
-          S_ISREG(status.stx_mode) &&
-          static_cast<uint32_t>(status.stx_ino) == static_cast<uint32_t>(mapping_.inode)) {
-        return location;
-      }
-    }
-    return {};
-  }
-
-  // A shared file system shows these attributes on every host, and every write changes the change time.
-  std::string describe_inode() const {
-    struct statx status {};
-    if (locate_file(status)) {
-      return fmt::format("{} {} {}.{}", status.stx_ino, status.stx_size, status.stx_ctime.tv_sec,
-                         status.stx_ctime.tv_nsec);
-    }
-    return fmt::format("{} {} {} {}", read_file("/proc/sys/kernel/random/boot_id").value_or(""), thread_id_,
-                       mapping_.inode, mapping_.start);
-  }
-
-  const pid_t thread_id_;
-  const Mapping mapping_;
-};
+FileDescriptor open_for_reading(const std::string& path) {
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
 
 }  // namespace
 
-unwind::LoadedFilePointer load_mapped_file(pid_t thread_id, const Mapping& header_mapping,
-                                           unwind::Memory& memory, ModuleCache& modules) {
-  auto image = unwind::read_elf_image(memory, header_mapping.start);
-  if (!image) return nullptr;
-  auto file = std::make_shared<MappedFile>(thread_id, header_mapping);
-  file->load_bias = file->base_address - image->get_header_address();
-  const Digest identity = file->make_identity(*image);
-  file->code = modules.files.find_or_create(
-      identity, [&] { return std::make_shared<unwind::CodeFile>(identity, std::move(*image)); });
+std::string get_file_path(const Mapping& mapping) {
+  if (mapping.path == "[vdso]") return "vdso";
+  return mapping.path.substr(
+      0, mapping.path.size() - (mapping.path.ends_with(kDeletedSuffix) ? kDeletedSuffix.size() : 0));
+}
+
+MappedFile::MappedFile(pid_t thread_id, Mapping mapping, uint64_t header_address,
+                       const unwind::ElfImage& image)
+    : thread_id_(thread_id), mapping_(std::move(mapping)) {
+  path = get_file_path(mapping_);
+  base_address = header_address;
+  load_bias = header_address - image.get_header_address();
+}
+
+Result<FileDescriptor> MappedFile::open_file() const {
+  const unwind::ElfImage& image = code->get_image();
+  const FileDescriptor location =
+      find_candidate([&](const FileDescriptor& candidate, const struct statx& status) {
+        // With a build ID, a copy that has taken the file's path is as good as the file.
+        if (image.build_id.empty() && !has_mapped_inode(status)) return false;
+        RemoteMemory content(open_for_reading(get_descriptor_path(candidate)));
+        const auto header = content.read_value<Elf64_Ehdr>(0);
+        if (!header || std::memcmp(&*header, &image.header, sizeof(*header)) != 0) return false;
+        // The notes are at other offsets in the file than in memory if a tool such as patchelf has moved
+        // them.
+        return has_mapped_inode(status) || has_headers(content, 0, image);
+      });
+  if (!location) return make_error(ENOENT, "the mapped file {} is deleted or unreadable", path);
+  FileDescriptor file = open_for_reading(get_descriptor_path(location));
+  if (!file) return make_system_error(path);
   return file;
+}
+
+std::unique_ptr<unwind::Memory> MappedFile::open_memory() const {
+  auto memory = std::make_unique<RemoteMemory>(open_for_reading(get_process_path("mem")));
+  if (!has_headers(*memory, base_address, code->get_image())) return nullptr;
+  return memory;
+}
+
+std::string MappedFile::get_process_path(std::string_view name) const {
+  return fmt::format("/proc/{}/{}", thread_id_, name);
+}
+
+FileDescriptor MappedFile::find_candidate(
+    const std::function<bool(const FileDescriptor&, const struct statx&)>& is_match) const {
+  if (mapping_.inode == 0) return {};
+  std::vector<std::string> candidates;
+  // `exe` and `map_files` reach deleted files; `map_files` needs privileges. A library must not wait for the
+  // executable's file system.
+  std::error_code error;
+  const std::string program_path = std::filesystem::read_symlink(get_process_path("exe"), error);
+  if (get_file_path({.path = program_path}) == path) candidates.push_back(get_process_path("exe"));
+  candidates.push_back(get_process_path(fmt::format("map_files/{:x}-{:x}", mapping_.start, mapping_.end)));
+  // `maps` shows a path from the root of the process's mount namespace, which a chroot does not change.
+  const std::string root = std::filesystem::read_symlink(get_root_path(), error);
+  if (root.size() > 1 && path.starts_with(root + '/'))
+    candidates.push_back(get_root_path() + path.substr(root.size()));
+  candidates.insert(candidates.end(), {get_root_path() + path, path});
+  for (const std::string& candidate : candidates) {
+    FileDescriptor location(open(candidate.c_str(), O_PATH | O_CLOEXEC));
+    struct statx status {};
+    if (location &&
+        statx(location.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) == 0 &&
+        S_ISREG(status.stx_mode) && is_match(location, status)) {
+      return location;
+    }
+  }
+  return {};
+}
+
+bool MappedFile::has_mapped_inode(const struct statx& status) const {
+  // overlayfs may store a layer's number in the high bits of an inode number.
+  return static_cast<uint32_t>(status.stx_ino) == static_cast<uint32_t>(mapping_.inode);
+}
+
+// A shared file system shows these attributes on every host, and every write changes the change time.
+std::optional<std::string> MappedFile::describe_inode() const {
+  std::optional<std::string> description;
+  find_candidate([&](const FileDescriptor& /*candidate*/, const struct statx& status) {
+    if (!has_mapped_inode(status)) return false;
+    description = fmt::format("{} {} {}.{}", status.stx_ino, status.stx_size, status.stx_ctime.tv_sec,
+                              status.stx_ctime.tv_nsec);
+    return true;
+  });
+  return description;
+}
+
+std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(const MappedFile& file,
+                                                               unwind::ElfImage image) {
+  std::string evidence = serialize_headers(image);
+  if (image.build_id.empty()) {
+    const Mapping& mapping = file.get_mapping();
+    const std::string key = fmt::format("{} {} {}", mapping.device, mapping.inode, mapping.path);
+    const auto inode =
+        inode_lookups_.run_call(key, kFileSystemTimeout, [file] { return file.describe_inode(); });
+    // Without the attributes, nothing shows that another process has the same file.
+    evidence += inode && *inode
+                    ? **inode
+                    : fmt::format("{} {} {}", read_file("/proc/sys/kernel/random/boot_id").value_or(""),
+                                  file.thread_id_, Clock::now().time_since_epoch().count());
+  }
+  const Digest identity = compute_digest(evidence);
+  return files_.find_or_create(
+      identity, [&] { return std::make_shared<unwind::CodeFile>(identity, std::move(image)); });
 }
 
 }  // namespace tgfs::process

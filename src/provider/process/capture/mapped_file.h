@@ -1,14 +1,57 @@
-// Identification of the ELF object that a mapping belongs to, and access to its file.
+// An ELF object in a process: its identity, and access to its file.
 #pragma once
 
+#include <sys/stat.h>
+
+#include "base/common/blocking_calls.h"
+#include "base/common/lru_cache.h"
 #include "provider/process/capture/memory_map.h"
-#include "provider/process/capture/module_cache.h"
+#include "provider/unwind/loaded_file.h"
 
 namespace tgfs::process {
 
-// Returns the object whose header is at the start of `header_mapping`, or null. `thread_id` is a live thread
-// of the process that has `memory`.
-unwind::LoadedFilePointer load_mapped_file(pid_t thread_id, const Mapping& header_mapping,
-                                           unwind::Memory& memory, ModuleCache& modules);
+// The thread's ID may be reused after its exit, so every access compares what it finds with the headers.
+class MappedFile : public unwind::LoadedFile {
+ public:
+  // `mapping` is any mapping of the file. `thread_id` is a live thread of the process.
+  MappedFile(pid_t thread_id, Mapping mapping, uint64_t header_address, const unwind::ElfImage& image);
+
+  Result<FileDescriptor> open_file() const override;
+  std::unique_ptr<unwind::Memory> open_memory() const override;
+  std::string get_root_path() const override { return get_process_path("root"); }
+
+  const Mapping& get_mapping() const { return mapping_; }
+
+  // Memory at `fingerprint_address` has these bytes as long as the file is loaded.
+  uint64_t fingerprint_address = 0;
+  std::string fingerprint;
+
+ private:
+  friend class CodeFileTable;
+
+  std::string get_process_path(std::string_view name) const;
+  // Returns O_PATH descriptors, because opening a mapped device could have side effects.
+  FileDescriptor find_candidate(
+      const std::function<bool(const FileDescriptor&, const struct statx&)>& is_match) const;
+  bool has_mapped_inode(const struct statx& status) const;
+  std::optional<std::string> describe_inode() const;
+
+  pid_t thread_id_;
+  Mapping mapping_;
+};
+
+// The files that a node's processes share. Thread-safe.
+class CodeFileTable {
+ public:
+  // Returns the entry for `file`, whose headers are `image`.
+  std::shared_ptr<unwind::CodeFile> identify_file(const MappedFile& file, unwind::ElfImage image);
+
+ private:
+  LruCache<Digest, unwind::CodeFile> files_{1024};
+  BlockingCalls<std::string, std::optional<std::string>> inode_lookups_{{.max_thread_count = 128}};
+};
+
+// Returns the path of a mapping without ` (deleted)`.
+std::string get_file_path(const Mapping& mapping);
 
 }  // namespace tgfs::process

@@ -18,6 +18,7 @@ struct MappingQuery {
 };
 constexpr uint64_t kMappingQueryRequest = _IOWR('f', 17, MappingQuery);
 constexpr uint64_t kExecutableFlag = 4;
+constexpr uint64_t kCoveringOrNextFlag = 0x10;
 
 // Parses `START-END PERMISSIONS OFFSET MAJOR:MINOR INODE   PATH`.
 Mapping parse_mapping(std::string_view line) {
@@ -38,17 +39,10 @@ Mapping parse_mapping(std::string_view line) {
   return mapping;
 }
 
-}  // namespace
-
-std::vector<Mapping> parse_mappings(std::string_view text) {
-  std::vector<Mapping> mappings;
-  for (const std::string_view line : split_fields(text, '\n')) mappings.push_back(parse_mapping(line));
-  return mappings;
-}
-
-Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address) {
+Result<Mapping> run_query(const FileDescriptor& maps_file, uint64_t address, uint64_t flags) {
   std::array<char, PATH_MAX> name{};
   MappingQuery query{.size = sizeof(MappingQuery),
+                     .query_flags = flags,
                      .query_address = address,
                      .name_size = name.size(),
                      .name_address = reinterpret_cast<uintptr_t>(name.data())};
@@ -60,6 +54,28 @@ Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address)
                  .inode = query.inode,
                  .is_executable = (query.flags & kExecutableFlag) != 0,
                  .path = name.data()};
+}
+
+}  // namespace
+
+std::vector<Mapping> parse_mappings(std::string_view text) {
+  std::vector<Mapping> mappings;
+  for (const std::string_view line : split_fields(text, '\n')) mappings.push_back(parse_mapping(line));
+  return mappings;
+}
+
+Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address) {
+  return run_query(maps_file, address, 0);
+}
+
+Result<std::vector<Mapping>> query_code_mappings(const FileDescriptor& maps_file) {
+  for (std::vector<Mapping> mappings;;) {
+    auto mapping = run_query(maps_file, mappings.empty() ? 0 : mappings.back().end,
+                             kExecutableFlag | kCoveringOrNextFlag);
+    if (!mapping && mapping.error().code == ENOENT) return mappings;
+    if (!mapping) return forward_error(mapping);
+    mappings.push_back(std::move(*mapping));
+  }
 }
 
 }  // namespace tgfs::process

@@ -13,6 +13,9 @@ struct Mapping {
   uint64_t inode = 0;  // 0 for anonymous memory.
   bool is_executable = false;
   std::string path;
+
+  bool operator==(const Mapping&) const = default;
+  bool contains_address(uint64_t address) const { return start <= address && address < end; }
 };
 
 // Parses the text of /proc/PID/maps.
@@ -21,5 +24,8 @@ std::vector<Mapping> parse_mappings(std::string_view text);
 // Returns the mapping that contains `address` without formatting all the others (PROCMAP_QUERY). Returns
 // ENOENT if there is none, and ENOTTY before Linux 6.11.
 Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address);
+
+// Returns the executable mappings through PROCMAP_QUERY, or its error.
+Result<std::vector<Mapping>> query_code_mappings(const FileDescriptor& maps_file);
 
 }  // namespace tgfs::process

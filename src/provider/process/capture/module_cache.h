@@ -1,6 +1,7 @@
 // What a node server keeps between reads about the code of its processes.
 #pragma once
 
+#include "provider/process/capture/code_layout.h"
 #include "provider/python/discovery.h"
 #include "provider/symbols/symbolizer.h"
 
@@ -9,7 +10,7 @@ namespace tgfs::process {
 // Thread-safe.
 struct ModuleCache {
   unwind::Symbolizer symbolizer;
-  LruCache<Digest, unwind::CodeFile> files{1024};  // By identity.
+  CodeCache code;
   python::InstallationFinder python_installations;
 };
 

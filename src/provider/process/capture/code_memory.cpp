@@ -1,0 +1,66 @@
+#include "provider/process/capture/code_memory.h"
+
+#include <sys/uio.h>
+
+#include <cstring>
+
+namespace tgfs::process {
+namespace {
+
+// Divides every page size.
+constexpr uint64_t kPageBytes = 4096;
+constexpr size_t kMaxPageCount = 256;
+
+// Unlike /proc/PID/mem, process_vm_readv releases the target's mmap lock while it waits for the file system.
+std::string read_page(pid_t thread_id, uint64_t address) {
+  std::string page(kPageBytes, '\0');
+  const iovec local{page.data(), page.size()};
+  const iovec remote{reinterpret_cast<void*>(address), page.size()};  // NOLINT(performance-no-int-to-ptr)
+  return process_vm_readv(thread_id, &local, 1, &remote, 1, 0) == kPageBytes ? page : "";
+}
+
+}  // namespace
+
+bool CodeMemory::is_resident(uint64_t address) {
+  static const auto page_size = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  if (!page_map_)
+    page_map_ = process_.open_file(fmt::format("task/{}/pagemap", thread_id_)).value_or(FileDescriptor());
+  uint64_t entry = 0;
+  const auto offset = static_cast<off_t>(address / page_size * sizeof(entry));
+  return pread(page_map_->get(), &entry, sizeof(entry), offset) == sizeof(entry) && entry >> 63 != 0;
+}
+
+std::string CodeMemory::read_uncached(uint64_t address, size_t size) {
+  const uint64_t offset = address % kPageBytes;
+  size = std::min(size, kPageBytes - offset);
+  if (is_resident(address)) {
+    std::string bytes(size, '\0');
+    bytes.resize(memory_.read_bytes(address, std::as_writable_bytes(std::span(bytes))));
+    return bytes;
+  }
+  const auto page =
+      page_reads_.run_call({process_.get_key(), address - offset}, timeout_,
+                           [id = thread_id_, start = address - offset] { return read_page(id, start); });
+  // The sum of all timeouts stays below twice the first, plus the minimum for each further page.
+  if (!page) timeout_ = std::max<Duration>(timeout_ / 2, kFileSystemTimeout / 16);
+  return page && !page->empty() ? page->substr(offset, size) : "";
+}
+
+size_t CodeMemory::read_bytes(uint64_t address, std::span<std::byte> buffer) {
+  for (size_t done = 0; done < buffer.size();) {
+    const uint64_t offset = (address + done) % kPageBytes;
+    if (pages_.size() == kMaxPageCount) pages_.clear();
+    const auto [position, is_new] = pages_.try_emplace(address + done - offset);
+    if (is_new) position->second = read_uncached(position->first, kPageBytes);
+    if (position->second.size() != kPageBytes) {
+      ++failed_read_count_;
+      return done;
+    }
+    const size_t size = std::min(buffer.size() - done, kPageBytes - offset);
+    std::memcpy(&buffer[done], &position->second[offset], size);
+    done += size;
+  }
+  return buffer.size();
+}
+
+}  // namespace tgfs::process

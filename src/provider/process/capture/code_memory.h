@@ -1,0 +1,45 @@
+// Reads of a process's file-backed memory that end even if the file system hangs.
+#pragma once
+
+#include <map>
+
+#include "base/common/blocking_calls.h"
+#include "provider/process/capture/remote_memory.h"
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+// By process key and page address.
+using PageReads = BlockingCalls<std::pair<uint64_t, uint64_t>, std::string>;
+
+// How long a stack waits for a file system.
+inline constexpr Duration kFileSystemTimeout = std::chrono::seconds(1);
+
+// Keeps the pages that it has read, so it suits only memory that does not change during one read of a stack.
+class CodeMemory : public unwind::Memory {
+ public:
+  CodeMemory(const Process& process, pid_t thread_id, RemoteMemory memory, PageReads& page_reads)
+      : process_(process), thread_id_(thread_id), memory_(std::move(memory)), page_reads_(page_reads) {}
+
+  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
+  // Reads afresh, up to the end of the page at most.
+  std::string read_uncached(uint64_t address, size_t size);
+
+  size_t get_failed_read_count() const { return failed_read_count_; }
+  // Has neither a cache nor a timeout.
+  RemoteMemory& get_direct_memory() { return memory_; }
+
+ private:
+  bool is_resident(uint64_t address);
+
+  const Process& process_;
+  pid_t thread_id_;
+  RemoteMemory memory_;
+  PageReads& page_reads_;
+  std::optional<FileDescriptor> page_map_;
+  std::map<uint64_t, std::string> pages_;  // An unreadable page is empty.
+  Duration timeout_ = kFileSystemTimeout;
+  size_t failed_read_count_ = 0;
+};
+
+}  // namespace tgfs::process

@@ -1,0 +1,218 @@
+#include "provider/unwind/caller_finder.h"
+
+#include <dwarf.h>
+
+#include <algorithm>
+
+namespace tgfs::unwind {
+namespace {
+
+constexpr uint64_t kWordBytes = sizeof(uint64_t);
+// A frame that needs its frame pointer may hold automatic arrays.
+constexpr uint64_t kMaxDynamicFrameBytes = 64 << 20;
+constexpr uint64_t kMaxUndescribedFrameBytes = 1 << 20;
+constexpr uint64_t kMaxAlignmentBytes = 4096;
+// For one stack.
+constexpr size_t kMaxRejectedCount = 4096;
+constexpr size_t kMaxCheckedFrameCount = 64;
+
+bool needs_frame_pointer(const Cursor& cursor, const FrameRules& rules) {
+  return !cursor.registers[kFramePointer] &&
+         std::ranges::any_of(rules.frame_address, [](const Dwarf_Op& operation) {
+           return operation.atom == DW_OP_breg0 + int{kFramePointer} ||
+                  (operation.atom == DW_OP_bregx && operation.number == kFramePointer);
+         });
+}
+
+std::optional<uint64_t> get_function_start(const LoadedFile* file, const FrameRules& rules) {
+  if (file == nullptr || !rules.function_start) return std::nullopt;
+  return file->load_bias + *rules.function_start;
+}
+
+}  // namespace
+
+std::optional<Step> CallerFinder::find_caller(const Cursor& cursor, const LoadedFile* file,
+                                              const FrameRules& rules) {
+  if (const auto caller = find_exact_caller(cursor, file, rules)) return Step{*caller};
+  // Rules that have their frame address fail only on memory that is unreadable.
+  if (evaluate_value(rules.frame_address, {cursor.registers, stack_})) return std::nullopt;
+  return scan_stack(cursor, file, rules);
+}
+
+std::optional<Step> CallerFinder::find_caller_of_invalid_address(const Cursor& cursor) {
+  const uint64_t slot = cursor.get_stack_pointer();
+  const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
+  const auto call = code_map_.find_call(return_address);
+  if (!call) return scan_stack(cursor, nullptr, {});
+  // No instruction has run since the call, so the other registers are the caller's.
+  Cursor caller{cursor.registers, true};
+  caller.registers[kProgramCounter] = return_address;
+  caller.registers[kStackPointer] = slot + kWordBytes;
+  return Step{caller};
+}
+
+std::optional<Cursor> CallerFinder::apply_rules(Registers registers, const FrameRules& rules) {
+  registers = compute_caller_registers(rules, registers, stack_);
+  if (!registers[kProgramCounter] || !registers[kStackPointer]) return std::nullopt;
+  return Cursor{registers, !rules.is_signal_frame};
+}
+
+std::optional<Cursor> CallerFinder::find_exact_caller(const Cursor& cursor, const LoadedFile* file,
+                                                      const FrameRules& rules) {
+  if (!needs_frame_pointer(cursor, rules)) return apply_rules(cursor.registers, rules);
+  const auto function_start = get_function_start(file, rules);
+  Registers registers = cursor.registers;
+  registers[kFramePointer] = function_start ? recover_frame_pointer(cursor, *function_start) : std::nullopt;
+  return registers[kFramePointer] ? apply_rules(registers, rules) : std::nullopt;
+}
+
+std::optional<uint64_t> CallerFinder::recover_frame_pointer(const Cursor& cursor, uint64_t function_start) {
+  const auto state = code_map_.find_path(function_start, cursor.get_address()).state;
+  if (!state || state->is_dynamic || !state->frame_pointer_height ||
+      static_cast<uint64_t>(state->alignment_slack) > kMaxAlignmentBytes) {
+    return std::nullopt;
+  }
+  // One slot within the slack holds the return address. If no other can, that proves which one it is.
+  std::optional<uint64_t> frame_pointer;
+  for (int64_t slack = 0; slack <= state->alignment_slack; slack += kWordBytes) {
+    const uint64_t slot = cursor.get_stack_pointer() + state->height + slack;
+    std::optional<uint64_t> start = function_start;
+    if (state->alignment_slack == 0
+            ? !code_map_.find_region(stack_.read_value<uint64_t>(slot).value_or(0) - 1)
+            : judge_call(cursor, slot, start) == Fit::kImpossible) {
+      continue;
+    }
+    if (frame_pointer) return std::nullopt;
+    frame_pointer = slot - *state->frame_pointer_height;
+  }
+  return frame_pointer;
+}
+
+std::optional<Step> CallerFinder::scan_stack(const Cursor& cursor, const LoadedFile* file,
+                                             const FrameRules& rules) {
+  const uint64_t start = cursor.get_stack_pointer();
+  const uint64_t size =
+      needs_frame_pointer(cursor, rules) ? kMaxDynamicFrameBytes : kMaxUndescribedFrameBytes;
+  for (uint64_t slot = start; slot - start < size && rejected_count_ < kMaxRejectedCount;
+       slot += kWordBytes) {
+    const auto value = stack_.read_value<uint64_t>(slot);
+    if (!value) break;
+    if (!code_map_.is_code(*value - 1)) continue;
+    if (auto step = try_slot(cursor, file, rules, slot)) return step;
+    ++rejected_count_;
+  }
+  return std::nullopt;
+}
+
+std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFile* file,
+                                           const FrameRules& rules, uint64_t slot) {
+  const auto known_start = get_function_start(file, rules);
+  auto function_start = known_start;
+  const Fit fit = judge_call(cursor, slot, function_start);
+  if (fit == Fit::kImpossible) return std::nullopt;
+
+  const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
+  std::optional<Cursor> caller = make_caller_at(cursor, slot, return_address);
+  if (needs_frame_pointer(cursor, rules)) {
+    Registers registers = cursor.registers;
+    registers[kFramePointer] = slot - kReturnAddressOffset;
+    caller = apply_rules(registers, rules);
+    if (!caller || caller->registers[kProgramCounter] != return_address) return std::nullopt;
+  }
+  // An array holds the frames of the function's own earlier calls, which lead back to the function. Only a
+  // direct call is evidence of recursion.
+  const ChainVerdict verdict = judge_chain(*caller, fit == Fit::kPossible ? known_start : std::nullopt);
+  if (verdict == ChainVerdict::kInvalid) return std::nullopt;
+  if (verdict == ChainVerdict::kUnverified && fit == Fit::kPossible) {
+    // Generated code that keeps a frame pointer offers a better candidate.
+    const uint64_t frame_slot = cursor.registers[kFramePointer].value_or(0) + kReturnAddressOffset;
+    if (frame_slot > slot && frame_slot - slot < kMaxUndescribedFrameBytes &&
+        judge_call(cursor, frame_slot, function_start = known_start) != Fit::kImpossible) {
+      return std::nullopt;
+    }
+  }
+  return Step{*caller, fit != Fit::kProven, fit == Fit::kPossible ? std::nullopt : function_start};
+}
+
+// The frame may have changed every callee-saved register, so the caller's are unknown.
+Cursor CallerFinder::make_caller_at(const Cursor& cursor, uint64_t slot, uint64_t return_address) {
+  Cursor caller{.is_return_address = true};
+  caller.registers[kProgramCounter] = return_address;
+  caller.registers[kStackPointer] = slot + kWordBytes;
+  if (cursor.registers[kFramePointer] == slot - kReturnAddressOffset) {
+    caller.registers[kFramePointer] = stack_.read_value<uint64_t>(slot - kReturnAddressOffset);
+  }
+  return caller;
+}
+
+// Judges the value at `slot` as the return address of `callee`. Sets `function_start` if it is empty and the
+// call shows it.
+CallerFinder::Fit CallerFinder::judge_call(const Cursor& callee, uint64_t slot,
+                                           std::optional<uint64_t>& function_start) {
+  const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
+  if (!code_map_.is_code(return_address - 1)) return Fit::kImpossible;
+  const auto call = code_map_.find_call(return_address);
+  if (!call)
+    return code_map_.find_rules(return_address - 1)->is_signal_frame ? Fit::kPossible : Fit::kImpossible;
+  const uint64_t address = callee.get_address();
+  // A PLT entry may be the callee itself.
+  auto entry = call->kind == InstructionKind::kCall && address - call->value < kMaxInstructionBytes
+                   ? std::optional<uint64_t>(call->value)
+                   : code_map_.find_call_target(*call);
+  if (!entry) return Fit::kPossible;
+
+  const CodePath path = code_map_.find_path(*entry, address);
+  if (!path.state) {
+    if (entry == function_start) return Fit::kReachable;  // For example, an exception handler.
+    // A function pointer in a variable may have changed since the call.
+    return path.has_unknown_exit || call->kind == InstructionKind::kCallSlot ? Fit::kPossible
+                                                                             : Fit::kImpossible;
+  }
+  const StackState& state = *path.state;
+  const uint64_t excess = slot - callee.get_stack_pointer() - state.height;
+  if (!state.is_dynamic && excess > static_cast<uint64_t>(state.alignment_slack)) return Fit::kImpossible;
+  if (!function_start) function_start = state.function_start;
+  return state.is_dynamic || state.alignment_slack > 0 ? Fit::kReachable : Fit::kProven;
+}
+
+// A stale return address may fit its callee, but its own callers have been overwritten further up.
+CallerFinder::ChainVerdict CallerFinder::judge_chain(Cursor cursor,
+                                                     std::optional<uint64_t> excluded_function) {
+  for (size_t index = 0; index < kMaxCheckedFrameCount; ++index) {
+    const auto region =
+        code_map_.is_code(cursor.get_address()) ? code_map_.find_region(cursor.get_address()) : std::nullopt;
+    if (!region) return cursor.is_return_address ? ChainVerdict::kInvalid : ChainVerdict::kUnverified;
+    const auto rules = code_map_.find_rules(region->file, cursor.get_address());
+    const auto function_start = get_function_start(region->file.get(), *rules);
+    if (function_start && function_start == excluded_function) return ChainVerdict::kInvalid;
+    if (rules->is_outermost) return ChainVerdict::kValid;
+    const auto caller = find_exact_caller(cursor, region->file.get(), *rules);
+    if (!caller) {
+      if (evaluate_value(rules->frame_address, {cursor.registers, stack_})) return ChainVerdict::kInvalid;
+      return index == 0 ? ChainVerdict::kUnverified : ChainVerdict::kValid;
+    }
+    if (caller->is_return_address) {
+      if (caller->get_stack_pointer() <= cursor.get_stack_pointer() && index == 0)
+        return ChainVerdict::kInvalid;
+      if (!code_map_.is_code(caller->get_address())) return ChainVerdict::kInvalid;
+      const uint64_t return_address = caller->get_address() + 1;
+      if (code_map_.is_entry_trampoline(return_address)) return ChainVerdict::kValid;
+      if (!can_call_reach(return_address, cursor.get_address(), function_start))
+        return ChainVerdict::kInvalid;
+    }
+    cursor = *caller;
+  }
+  return ChainVerdict::kValid;
+}
+
+bool CallerFinder::can_call_reach(uint64_t return_address, uint64_t address,
+                                  std::optional<uint64_t> function_start) {
+  const auto call = code_map_.find_call(return_address);
+  if (!call) return code_map_.find_rules(return_address - 1)->is_signal_frame;
+  const auto entry = code_map_.find_call_target(*call);
+  if (!entry || entry == function_start || call->kind == InstructionKind::kCallSlot) return true;
+  const CodePath path = code_map_.find_path(*entry, address);
+  return path.state || path.has_unknown_exit;
+}
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,59 @@
+// One step of unwinding, from a frame to its caller.
+#pragma once
+
+#include "provider/unwind/code_map.h"
+
+namespace tgfs::unwind {
+
+struct Cursor {
+  Registers registers;
+  // False in the innermost frame, and in a frame that a signal has interrupted.
+  bool is_return_address = false;
+
+  // A return address may be the first instruction of the next line or function; the call precedes it.
+  uint64_t get_address() const {
+    return registers[kProgramCounter].value_or(0) - (is_return_address ? 1 : 0);
+  }
+  uint64_t get_stack_pointer() const { return registers[kStackPointer].value_or(0); }
+};
+
+struct Step {
+  Cursor caller;
+  bool is_inferred = false;                // The caller is plausible, but not proven.
+  std::optional<uint64_t> function_start;  // Run-time. Only for code without call frame information.
+};
+
+// Uses, in this order: call frame information; the function's machine code, for a frame pointer that is
+// unknown; and a scan of the stack for a return address that fits the code and whose own callers do.
+class CallerFinder {
+ public:
+  CallerFinder(Memory& stack, CodeMap& code_map) : stack_(stack), code_map_(code_map) {}
+
+  // `file` may be null. Returns nothing if no caller was found.
+  std::optional<Step> find_caller(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules);
+  // For a program counter outside executable memory.
+  std::optional<Step> find_caller_of_invalid_address(const Cursor& cursor);
+
+ private:
+  // How well a return address fits the frame below it.
+  enum class Fit : uint8_t { kImpossible, kPossible, kReachable, kProven };
+  enum class ChainVerdict : uint8_t { kInvalid, kUnverified, kValid };
+
+  std::optional<Cursor> apply_rules(Registers registers, const FrameRules& rules);
+  std::optional<Cursor> find_exact_caller(const Cursor& cursor, const LoadedFile* file,
+                                          const FrameRules& rules);
+  std::optional<uint64_t> recover_frame_pointer(const Cursor& cursor, uint64_t function_start);
+  std::optional<Step> scan_stack(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules);
+  std::optional<Step> try_slot(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules,
+                               uint64_t slot);
+  Cursor make_caller_at(const Cursor& cursor, uint64_t slot, uint64_t return_address);
+  Fit judge_call(const Cursor& callee, uint64_t slot, std::optional<uint64_t>& function_start);
+  ChainVerdict judge_chain(Cursor cursor, std::optional<uint64_t> excluded_function);
+  bool can_call_reach(uint64_t return_address, uint64_t address, std::optional<uint64_t> function_start);
+
+  Memory& stack_;
+  CodeMap& code_map_;
+  size_t rejected_count_ = 0;
+};
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,96 @@
+#include "provider/unwind/code_map.h"
+
+#include <algorithm>
+
+#include "provider/unwind/frame_entry.h"
+
+namespace tgfs::unwind {
+
+LoadedFilePointer CodeMap::find_file(uint64_t address) {
+  auto region = find_region(address);
+  return region ? std::move(region->file) : nullptr;
+}
+
+bool CodeMap::is_cacheable(const LoadedFile& file, size_t earlier_failed_read_count) {
+  return get_failed_read_count() == earlier_failed_read_count && is_still_loaded(file);
+}
+
+std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& file, uint64_t address) {
+  static const auto no_rules = std::make_shared<const FrameRules>();
+  if (!file) return no_rules;
+  address -= file->load_bias;
+  if (auto cached = file->code->rules.find_value(address)) return std::move(*cached);
+
+  const size_t failed_read_count = get_failed_read_count();
+  auto rules = read_frame_rules(get_code_memory(), file->code->get_image(), file->load_bias, address);
+  if (!is_cacheable(*file, failed_read_count)) return no_rules;
+  if (!rules) {
+    auto file_rules = get_file_rule_source().find_rules(file, address);
+    if (!file_rules) return no_rules;
+    rules = std::move(*file_rules);
+  }
+  auto shared_rules = rules ? std::make_shared<const FrameRules>(std::move(*rules)) : no_rules;
+  file->code->rules.store_value(address, shared_rules);
+  return shared_rules;
+}
+
+std::optional<Instruction> CodeMap::find_call(uint64_t return_address) {
+  const auto region = find_region(return_address - 1);
+  if (!region) return std::nullopt;
+  const LoadedFile* file = region->file.get();
+  const uint64_t bias = file != nullptr ? file->load_bias : 0;
+  const auto add_offset = [](std::optional<Instruction> call, uint64_t offset) {
+    if (call) call->value = static_cast<int64_t>(call->value + offset);
+    return call;
+  };
+  if (file != nullptr) {
+    if (const auto cached = file->code->calls.find_value(return_address - bias))
+      return add_offset(*cached, bias);
+  }
+  const size_t failed_read_count = get_failed_read_count();
+  const auto calls = decode_preceding_calls(get_code_memory(), return_address);
+  const auto found = std::ranges::find_if(calls, [&](const Instruction& call) {
+    if (call.kind == InstructionKind::kCallIndirect) return true;
+    if (file == nullptr) return call.kind != InstructionKind::kCall || is_code(call.value);
+    return file->code->get_image().find_loaded_segment(call.value - bias) != nullptr;
+  });
+  const auto call = found == calls.end() ? std::nullopt : std::optional(*found);
+  if (file != nullptr && is_cacheable(*file, failed_read_count)) {
+    file->code->calls.store_value(return_address - bias, add_offset(call, -bias));
+  }
+  return call;
+}
+
+std::optional<uint64_t> CodeMap::find_call_target(const Instruction& call) {
+  if (call.kind == InstructionKind::kCallIndirect) return std::nullopt;
+  const auto address = static_cast<uint64_t>(call.value);
+  const auto slot = call.kind == InstructionKind::kCall ? decode_stub(get_code_memory(), address) : address;
+  return slot ? get_code_memory().read_value<uint64_t>(*slot) : address;
+}
+
+bool CodeMap::is_entry_trampoline(uint64_t return_address) {
+  const LoadedFilePointer file = find_file(return_address);
+  return file && find_rules(file, return_address)->function_start == return_address - file->load_bias &&
+         !find_rules(file, return_address - 1)->is_signal_frame && !find_call(return_address);
+}
+
+CodePath CodeMap::find_path(uint64_t entry, uint64_t goal) {
+  const LoadedFilePointer file = find_file(entry);
+  if (!file) return trace_code_path(get_code_memory(), entry, std::nullopt, goal);
+  const uint64_t bias = file->load_bias;
+  // No direct jump leaves a file, so all goals outside it have one answer.
+  const std::pair key(entry - bias, file->code->get_image().contains_code(goal - bias) ? goal - bias : 0);
+  auto path = file->code->paths.find_value(key);
+  if (!path) {
+    const size_t failed_read_count = get_failed_read_count();
+    auto function_end = find_rules(file, entry)->function_end;
+    if (function_end) *function_end += bias;
+    path = trace_code_path(get_code_memory(), entry, function_end, goal);
+    if (path->state) path->state->function_start -= bias;
+    if (is_cacheable(*file, failed_read_count)) file->code->paths.store_value(key, *path);
+  }
+  if (path->state) path->state->function_start += bias;
+  return *path;
+}
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,51 @@
+// What the unwinder knows about the code of one process, during one read.
+#pragma once
+
+#include "provider/unwind/loaded_file.h"
+
+namespace tgfs::unwind {
+
+struct CodeRegion {
+  LoadedFilePointer file;
+  std::string label;  // The frame's text if `file` is null.
+};
+
+// All addresses are run-time addresses. The answers are cached in the files, for every process.
+class CodeMap {
+ public:
+  virtual ~CodeMap() = default;
+
+  // Returns nothing if `address` is not in executable memory.
+  virtual std::optional<CodeRegion> find_region(uint64_t address) = 0;
+  // Whether `address` is in executable memory. Fast for the arbitrary values that are on a stack.
+  virtual bool is_code(uint64_t address) = 0;
+
+  // Never returns null. `file` may be null.
+  std::shared_ptr<const FrameRules> find_rules(const LoadedFilePointer& file, uint64_t address);
+  std::shared_ptr<const FrameRules> find_rules(uint64_t address) {
+    return find_rules(find_file(address), address);
+  }
+  // Returns the call instruction that ends at `return_address`.
+  std::optional<Instruction> find_call(uint64_t return_address);
+  // Returns the function that `call` enters, beyond any PLT entry, or nothing for a computed call.
+  std::optional<uint64_t> find_call_target(const Instruction& call);
+  // Whether `return_address` is the start of a function, stored by makecontext or a coroutine library.
+  bool is_entry_trampoline(uint64_t return_address);
+  // See trace_code_path.
+  CodePath find_path(uint64_t entry, uint64_t goal);
+  LoadedFilePointer find_file(uint64_t address);
+
+ protected:
+  // For instructions, call frame information and the GOT.
+  virtual Memory& get_code_memory() = 0;
+  // The number of reads of that memory that have failed. An answer that had a failed read is not cached.
+  virtual size_t get_failed_read_count() = 0;
+  // Whether `file` is still loaded. If not, what was just read may belong to another file.
+  virtual bool is_still_loaded(const LoadedFile& file) = 0;
+  virtual FileRuleSource& get_file_rule_source() = 0;
+
+ private:
+  bool is_cacheable(const LoadedFile& file, size_t earlier_failed_read_count);
+};
+
+}  // namespace tgfs::unwind

@@ -1,0 +1,162 @@
+#include "provider/unwind/code_path.h"
+
+#include <algorithm>
+#include <map>
+
+namespace tgfs::unwind {
+namespace {
+
+// About 500 KB of code, which takes some tens of milliseconds.
+constexpr size_t kMaxInstructionCount = 100'000;
+constexpr uint64_t kFunctionAlignment = 16;
+
+void apply_stack_effect(const Instruction& instruction, StackState& state) {
+  switch (instruction.kind) {
+    case InstructionKind::kGrowStack:
+      state.height += instruction.value;
+      break;
+    case InstructionKind::kAlignStack:
+      state.alignment_slack += instruction.value;
+      break;
+    case InstructionKind::kSetFramePointer:
+      if (state.frame_pointer_height || state.is_dynamic) break;
+      // GCC's prologue that aligns the stack first then pushes a copy of the return address.
+      if (state.alignment_slack > 0) state = {kReturnAddressOffset, 0, {}, false, 0, state.function_start};
+      state.frame_pointer_height = state.height - instruction.value;
+      break;
+    case InstructionKind::kRestoreStack:
+      state.is_dynamic = !state.frame_pointer_height;
+      state.height = state.frame_pointer_height.value_or(0) - instruction.value;
+      state.alignment_slack = 0;
+      break;
+    case InstructionKind::kSetProbeLimit:
+      state.probe_limit_height = state.height - instruction.value;
+      break;
+    case InstructionKind::kTestProbeLimit:
+      state.is_dynamic |= state.probe_limit_height == 0;
+      state.height = state.probe_limit_height;
+      break;
+    case InstructionKind::kSetStack:
+      state.is_dynamic = true;
+      break;
+    default:
+      break;
+  }
+}
+
+class PathTracer {
+ public:
+  PathTracer(Memory& code, uint64_t entry, std::optional<uint64_t> function_end)
+      : code_(code), entry_(entry), function_end_(function_end) {}
+
+  CodePath find_path(uint64_t goal) {
+    follow_paths(entry_, {.function_start = entry_});
+    if (table_state_ && function_end_ && find_visit(goal) == nullptr) follow_table_targets();
+    const Visit* visit = find_visit(goal);
+    // An unfinished trace may have missed the path that changes the height.
+    if (visit == nullptr || is_exhausted()) return {std::nullopt, has_unknown_exit_ || is_exhausted()};
+    return {visit->state, has_unknown_exit_};
+  }
+
+ private:
+  struct Visit {
+    StackState state;
+    uint64_t end = 0;
+  };
+
+  bool is_exhausted() const { return visits_.size() >= kMaxInstructionCount; }
+
+  const Visit* find_visit(uint64_t address) const {
+    auto found = visits_.upper_bound(address);
+    return found != visits_.begin() && address < (--found)->second.end ? &found->second : nullptr;
+  }
+
+  // The targets of a jump table are unknown, but they are among the instructions that no other path reaches.
+  void follow_table_targets() {
+    is_guessing_targets_ = true;
+    const StackState state = *table_state_;
+    for (uint64_t address = entry_; address < *function_end_ && !is_exhausted();) {
+      if (find_visit(address) == nullptr) follow_paths(address, state);
+      const Visit* visit = find_visit(address);
+      if (visit == nullptr) return;
+      address = visit->end;
+    }
+  }
+
+  void follow_paths(uint64_t start, const StackState& start_state) {
+    pending_ = {{start, start_state}};
+    while (!pending_.empty() && !is_exhausted()) {
+      auto [address, state] = pending_.back();
+      pending_.pop_back();
+      follow_block(address, state);
+    }
+  }
+
+  // Returns whether the instruction at `address` must be followed with `state`.
+  bool merge_state(uint64_t address, StackState& state) {
+    const auto [position, is_new] = visits_.try_emplace(address, Visit{state, address});
+    StackState& known = position->second.state;
+    if (is_new) return true;
+    // A guessed target may be padding, which falls into a block of another height.
+    if (known.is_dynamic || (!state.is_dynamic && (state.height == known.height || is_guessing_targets_))) {
+      return false;
+    }
+    known.is_dynamic = true;
+    state = known;
+    return true;
+  }
+
+  void follow_block(uint64_t address, StackState state) {
+    for (bool is_probe_loop = false; !is_exhausted() && merge_state(address, state);) {
+      std::array<uint8_t, kMaxInstructionBytes> bytes{};
+      const size_t size = code_.read_bytes(address, std::as_writable_bytes(std::span(bytes)));
+      const auto instruction = decode_instruction(std::span(bytes).first(size), address);
+      has_unknown_exit_ |= !instruction;
+      if (!instruction) return;
+      visits_[address].end = address + instruction->size;
+      address += instruction->size;
+      apply_stack_effect(*instruction, state);
+      if (!is_probe_loop && !follow_transfer(*instruction, state)) return;
+      is_probe_loop = instruction->kind == InstructionKind::kTestProbeLimit && !state.is_dynamic;
+      if (address == function_end_) return;  // After a call that does not return.
+    }
+  }
+
+  // Returns whether the next instruction can follow.
+  bool follow_transfer(const Instruction& instruction, StackState state) {
+    const auto target = static_cast<uint64_t>(instruction.value);
+    switch (instruction.kind) {
+      case InstructionKind::kJump:
+        if (state.height == 0 && target % kFunctionAlignment == 0) state.function_start = target;
+        [[fallthrough]];
+      case InstructionKind::kBranch:
+        pending_.emplace_back(target, state);
+        return instruction.kind == InstructionKind::kBranch;
+      case InstructionKind::kJumpIndirect:
+        if (!table_state_ || state.is_dynamic || state.height > table_state_->height) table_state_ = state;
+        [[fallthrough]];
+      case InstructionKind::kJumpSlot:
+        has_unknown_exit_ = true;
+        return false;
+      default:
+        return instruction.kind != InstructionKind::kStop;
+    }
+  }
+
+  Memory& code_;
+  const uint64_t entry_;
+  const std::optional<uint64_t> function_end_;
+  std::map<uint64_t, Visit> visits_;
+  std::vector<std::pair<uint64_t, StackState>> pending_;
+  std::optional<StackState> table_state_;
+  bool is_guessing_targets_ = false;
+  bool has_unknown_exit_ = false;
+};
+
+}  // namespace
+
+CodePath trace_code_path(Memory& code, uint64_t entry, std::optional<uint64_t> function_end, uint64_t goal) {
+  return PathTracer(code, entry, function_end).find_path(goal);
+}
+
+}  // namespace tgfs::unwind
