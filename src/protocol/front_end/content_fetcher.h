@@ -8,8 +8,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/common/content_cache.h"
 #include "filter/filter.h"
-#include "protocol/front_end/content_cache.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {

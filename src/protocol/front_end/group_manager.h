@@ -47,7 +47,7 @@ class GroupManager final : public GroupService {
 
   Coordinator& coordinator_;
   FilterFactory filters_;
-  ContentCache contents_;
+  ContentCache contents_{size_t{48} << 20};
   PathLookup lookup_;
   OperationQueues queues_;
   std::map<GroupHandle, OpenHandle> handles_;

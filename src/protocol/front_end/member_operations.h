@@ -3,8 +3,8 @@
 
 #include <memory>
 
+#include "base/common/content_cache.h"
 #include "protocol/front_end/accounting.h"
-#include "protocol/front_end/content_cache.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/coordinator.h"

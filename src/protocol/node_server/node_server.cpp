@@ -19,6 +19,8 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
                        std::function<void()> leave_processes_stopped)
     : ChildDaemon(environment, std::move(config)),
       scheduler_(environment, [this] { update_wakeup(); }),
+      resolver_(environment, [this] { update_wakeup(); }),
+      queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this)),
       runner_(scheduler_, {get_config().identity.name, std::move(root)}, get_config().plugin_directory),
       resume_stopped_processes_(std::move(resume_stopped_processes)),
       leave_processes_stopped_(std::move(leave_processes_stopped)) {}
@@ -42,7 +44,8 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
   if (entry.result) return send_result(link, request.attempt, entry.node, *entry.result);
   entry.node = context.node;
   entry.waiting_attempts.emplace_back(link, request.attempt);
-  if (is_new) start_operation(id, context, operation.body);
+  if (!is_new) return queries_.repeat_questions(operation.number);
+  start_operation(id, context, operation.body);
 }
 
 void NodeServer::start_operation(OperationId id, const OperationContext& context, OperationBody& body) {
@@ -54,7 +57,14 @@ void NodeServer::start_operation(OperationId id, const OperationContext& context
   OperationRunner::Completion on_done = std::bind_front(&NodeServer::finish_operation, this, id);
   std::visit(
       [&]<typename Body>(Body& operation) {
-        if constexpr (!std::is_same_v<Body, FetchOperation> && !std::is_same_v<Body, ShutdownOperation>) {
+        if constexpr (std::is_same_v<Body, ResolveOperation>) {
+          resolver_.resolve_questions(
+              std::move(operation), context.deadline, [on_done](const Result<ResolveState>& state) {
+                on_done(state.map(
+                    [](const ResolveState& value) { return NodeResult{.state = encode_value(value)}; }));
+              });
+        } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
+                             !std::is_same_v<Body, ShutdownOperation>) {
           runner_.run_operation(context, std::move(operation), std::move(on_done));
         }
       },
@@ -105,8 +115,30 @@ void NodeServer::handle_heartbeat(LinkId link, const Heartbeat& /*heartbeat*/) {
   send_message(get_environment(), link, HealthReport{});
 }
 
+std::vector<Asker> NodeServer::list_parents(uint64_t operation_number) const {
+  std::vector<Asker> parents;
+  if (const auto position = ledger_.find({get_session().epoch, operation_number});
+      position != ledger_.end()) {
+    for (const auto& [link, attempt] : position->second.waiting_attempts)
+      parents.emplace_back(link, attempt.gather);
+  }
+  return parents;
+}
+
+void NodeServer::run_timers() {
+  scheduler_.advance_time();
+  resolver_.advance_time();
+}
+
+TimePoint NodeServer::finish_event() {
+  runner_.stop_idle_plugins(get_environment().get_time());
+  const TimePoint query_deadline = queries_.finish_event();  // It may give the scheduler more calls.
+  return std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup()});
+}
+
 void NodeServer::reconcile_session() {
   const SessionState& session = get_session();
+  queries_.set_epoch(session.epoch);
   // Groups outlive an epoch, which a front end may raise while they are open. A group of an earlier front end
   // can have the ID of an open one, but is never addressed: only an open, which replaces it, adds a node.
   runner_.retain_groups(session.open_groups);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/node_server/operation_runner.h"
+#include "protocol/node_server/query_client.h"
 #include "protocol/overlay/child_daemon.h"
 
 namespace tgfs {
@@ -28,23 +29,24 @@ class NodeServer final : public ChildDaemon {
 
   void handle_request(LinkId link, Request& request, Operation& operation) override;
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) override;
+  void handle_answers(LinkId link, const QueryReply& reply) override { queries_.handle_reply(link, reply); }
   void reconcile_session() override;
   void prepare_exit(const Exit* request) override;
-  void run_timers() override { scheduler_.advance_time(); }
-  TimePoint finish_event() override {
-    runner_.stop_idle_plugins(get_environment().get_time());
-    return scheduler_.get_wakeup();
-  }
+  void run_timers() override;
+  TimePoint finish_event() override;
 
   void start_operation(OperationId id, const OperationContext& context, OperationBody& body);
   void finish_operation(OperationId id, Result<NodeResult> result);
   Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
   void send_result(LinkId link, AttemptId attempt, NodeId node, const NodeResult& result);
+  std::vector<Asker> list_parents(uint64_t operation_number) const;
   void shut_down(bool should_resume);
 
   std::map<OperationId, LedgerEntry> ledger_;
   bool has_shut_down_ = false;
   CallScheduler scheduler_;
+  QueryResolver resolver_;
+  QueryClient queries_;
   OperationRunner runner_;
   std::function<void()> resume_stopped_processes_;
   std::function<void()> leave_processes_stopped_;

@@ -46,6 +46,8 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
     if (session_.update(heartbeat->session)) reconcile_session();
     handle_heartbeat(link, *heartbeat);
+  } else if (const auto* answers = std::get_if<QueryReply>(&message)) {
+    handle_answers(link, *answers);
   } else if (const auto* exit = std::get_if<Exit>(&message)) {
     if (!accept_parent(link, exit->incarnation)) return;
     prepare_exit(exit);

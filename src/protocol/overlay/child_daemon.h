@@ -22,6 +22,7 @@ class ChildDaemon : public StateMachine {
   // `operation` is pending in the newest session state.
   virtual void handle_request(LinkId link, Request& request, Operation& operation) = 0;
   virtual void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) = 0;
+  virtual void handle_answers(LinkId link, const QueryReply& reply) = 0;
   // Returns whether `link` leads to a child.
   virtual bool handle_child_message(LinkId /*link*/, Message& /*message*/) { return false; }
   virtual void release_link(LinkId /*link*/, const Error& /*error*/) {}

@@ -37,6 +37,8 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
   } else if (!message || !router_.handle_message(link, *message)) {
     environment_.close_link(link);
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
+  } else if (auto* request = std::get_if<QueryRequest>(&*message); request != nullptr && on_query_) {
+    on_query_(link, *request);
   }
   deliver_results();
 }
@@ -208,6 +210,14 @@ void Coordinator::cancel_exchange(GatherId id) {
   if (entry.empty()) return;
   cancel_timer(entry.mapped()->deadline_timer);
   router_.cancel_gather(id);
+}
+
+std::optional<ExchangeProgress> Coordinator::find_exchange(GatherId id) const {
+  const auto position = exchanges_.find(id);
+  if (position == exchanges_.end()) return std::nullopt;
+  const auto& [exchange, coverage, timer] = *position->second;
+  return ExchangeProgress{exchange.deadlines,
+                          exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped};
 }
 
 Coordinator::TimerId Coordinator::start_timer(TimePoint time, std::function<void()> on_expiry) {

@@ -40,11 +40,17 @@ struct Exchange {
   std::function<void(Coverage)> on_done;
 };
 
+struct ExchangeProgress {
+  Deadlines deadlines;
+  RangeSet awaited_nodes;
+};
+
 // Callbacks run from the StateMachine calls only, and may call the coordinator.
 class Coordinator final : public StateMachine {
  public:
   using TimerId = std::pair<TimePoint, uint64_t>;
   using RosterWriter = std::function<void(std::string_view roster)>;
+  using QueryHandler = std::function<void(LinkId link, QueryRequest& request)>;
   using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
 
   Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out, Roster roster,
@@ -67,6 +73,9 @@ class Coordinator final : public StateMachine {
   void finish_exchange(GatherId id);
   // Drops the exchange without calling it back. Does nothing if it has ended.
   void cancel_exchange(GatherId id);
+  bool has_exchange(GatherId id) const { return exchanges_.contains(id); }
+  std::optional<ExchangeProgress> find_exchange(GatherId id) const;
+  void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
@@ -108,6 +117,7 @@ class Coordinator final : public StateMachine {
   Roster roster_;
   RosterWriter save_roster_;
   JoinCheck check_join_;
+  QueryHandler on_query_;
   SessionState session_;
   Router router_;
   RoutePointer route_;

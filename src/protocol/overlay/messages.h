@@ -11,6 +11,7 @@
 #include "base/common/environment.h"
 #include "protocol/overlay/operation.h"
 #include "protocol/overlay/partial_result.h"
+#include "protocol/overlay/query_messages.h"
 
 namespace tgfs {
 
@@ -112,7 +113,8 @@ struct Exit {
   TGFS_FIELDS(incarnation, should_resume)
 };
 
-using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit>;
+using Message =
+    std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest, QueryReply>;
 
 void send_message(Environment& environment, LinkId link, const Message& message);
 

@@ -18,7 +18,8 @@ constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
 Relay::Relay(Environment& environment, DaemonConfig config)
     : ChildDaemon(environment, std::move(config)),
       router_(environment, get_config().timing, get_session(), std::bind_front(&Relay::handle_result, this)),
-      filters_(get_config().plugin_directory) {}
+      filters_(get_config().plugin_directory),
+      queries_(environment, get_config().timing, std::bind_front(&Relay::find_parent, this)) {}
 
 RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference) {
   RoutePointer& route = parents_[link].route;
@@ -44,6 +45,12 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                                 .targets = std::move(request.targets),
                                 .arguments = std::move(request.arguments),
                                 .node_deadline = now + request.budget});
+}
+
+std::optional<Asker> Relay::find_parent(GatherId gather) const {
+  const auto position = requests_.find(gather);
+  if (position == requests_.end()) return std::nullopt;
+  return Asker{position->second.link, position->second.attempt.gather};
 }
 
 void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
@@ -88,7 +95,9 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
 
 bool Relay::handle_child_message(LinkId link, Message& message) {
   isolation_time_ = get_environment().get_time() + get_config().timing.get_max_regular_silence();
-  return router_.handle_message(link, message);
+  if (!router_.handle_message(link, message)) return false;
+  if (auto* request = std::get_if<QueryRequest>(&message)) queries_.handle_request(link, *request);
+  return true;
 }
 
 void Relay::release_link(LinkId link, const Error& error) {
@@ -98,6 +107,7 @@ void Relay::release_link(LinkId link, const Error& error) {
 }
 
 void Relay::reconcile_session() {
+  queries_.set_epoch(get_session().epoch);
   cancel_requests([this](const ForwardedRequest& request) {
     return !get_session().is_pending(request.operation.session.epoch, request.operation.number);
   });
@@ -117,6 +127,7 @@ void Relay::run_timers() {
   const TimePoint now = get_environment().get_time();
   if (now >= isolation_time_) return;
   router_.advance_time();
+  queries_.advance_time();
   for (auto& [gather, request] : requests_) {
     if (now >= request.flush_time) flush_results(request);
   }
@@ -133,7 +144,7 @@ TimePoint Relay::finish_event() {
   if (router_.get_peers().take_report_flag()) {
     report_time_ = std::min(report_time_, get_environment().get_time() + kBatchDelay);
   }
-  TimePoint wakeup = std::min(report_time_, router_.get_wakeup());
+  TimePoint wakeup = std::min({report_time_, router_.get_wakeup(), queries_.finish_event()});
   for (const auto& [gather, request] : requests_) wakeup = std::min(wakeup, request.flush_time);
   return std::max(wakeup, get_environment().get_time()) < isolation_time_ ? wakeup : kNever;
 }

@@ -6,6 +6,7 @@
 
 #include "filter/factory.h"
 #include "protocol/overlay/child_daemon.h"
+#include "protocol/overlay/query_relay.h"
 #include "protocol/overlay/router.h"
 
 namespace tgfs {
@@ -33,6 +34,7 @@ class Relay final : public ChildDaemon {
 
   void handle_request(LinkId link, Request& request, Operation& operation) override;
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) override;
+  void handle_answers(LinkId link, const QueryReply& reply) override { queries_.handle_reply(link, reply); }
   bool handle_child_message(LinkId link, Message& message) override;
   void release_link(LinkId link, const Error& error) override;
   void reconcile_session() override;
@@ -43,12 +45,14 @@ class Relay final : public ChildDaemon {
 
   // Returns null, and closes `link`, if `reference` is malformed or names an unknown route.
   RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference);
+  std::optional<Asker> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, bool is_last);
   void flush_results(ForwardedRequest& request);
   void cancel_requests(const std::function<bool(const ForwardedRequest&)>& should_cancel);
 
   Router router_;
   FilterFactory filters_;
+  QueryRelay queries_;
   std::map<LinkId, Parent> parents_;
   std::map<GatherId, ForwardedRequest> requests_;
   GatherId next_gather_ = 1;

@@ -35,6 +35,7 @@ struct JobRanks {
 };
 
 class Entry;
+class QueryContext;
 using EntryPointer = std::shared_ptr<Entry>;
 
 // A file or directory. Holding an entry pins it: it never comes to refer to another process or file.
@@ -58,6 +59,11 @@ class Entry {
   virtual Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) { return std::nullopt; }
 
   virtual Result<Bytes> read(const ByteRange& range, Blocking blocking);
+  // As read, but content that needs answers about files gets them from the session. See file_query.h.
+  virtual Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking,
+                                          QueryContext& /*queries*/) {
+    return read(range, blocking);
+  }
   // An error means that the write had no effect, except EINPROGRESS: it may have had a partial effect.
   virtual Status write(const WriteRequest& request, Blocking blocking);
 

@@ -1,11 +1,10 @@
-#include "protocol/front_end/content_cache.h"
+#include "base/common/content_cache.h"
 
 #include <utility>
 
 namespace tgfs {
 namespace {
 
-constexpr size_t kGenerationBytes = size_t{24} << 20;
 constexpr size_t kMaxContentBytes = size_t{4} << 20;
 constexpr size_t kEntryOverheadBytes = 160;
 
@@ -21,7 +20,7 @@ std::optional<Bytes> ContentCache::find_content(const Digest& digest) {
 
 void ContentCache::add_content(const Digest& digest, Bytes bytes) {
   if (bytes.view.size() > kMaxContentBytes) return;
-  if (newer_byte_count_ >= kGenerationBytes) {
+  if (newer_byte_count_ >= generation_bytes_) {
     older_ = std::exchange(newer_, {});
     newer_byte_count_ = 0;
   }

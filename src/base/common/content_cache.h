@@ -1,4 +1,4 @@
-// The front end's cache of recently fetched contents. Losing an entry costs only another fetch.
+// A bounded cache of recently used byte strings, by digest.
 #pragma once
 
 #include <optional>
@@ -12,12 +12,15 @@ namespace tgfs {
 // Two generations: when the newer one is full, the older one is dropped.
 class ContentCache {
  public:
+  explicit ContentCache(size_t max_bytes) : generation_bytes_(max_bytes / 2) {}
+
   std::optional<Bytes> find_content(const Digest& digest);
   void add_content(const Digest& digest, Bytes bytes);
 
  private:
   using Generation = std::unordered_map<Digest, Bytes, DigestHash>;
 
+  size_t generation_bytes_;
   Generation newer_;
   Generation older_;
   size_t newer_byte_count_ = 0;

@@ -1,0 +1,105 @@
+// Obtains the answers that a node's reads lack, and then completes those reads. No thread waits meanwhile,
+// and the processes are free for other calls.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "base/sets/member_table.h"
+#include "protocol/node_server/call_scheduler.h"
+#include "protocol/node_server/query_resolver.h"
+#include "protocol/overlay/answer_sender.h"
+
+namespace tgfs {
+
+// The reads of one batch that lack answers, on their way from worker threads to the event loop.
+class SuspendedReads {
+ public:
+  struct Read {
+    size_t index = 0;
+    QueryContext queries;
+  };
+
+  explicit SuspendedReads(std::shared_ptr<AnswerCache> cache) : cache_(std::move(cache)) {}
+
+  // Reads `file` as the call `index` of the batch.
+  Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking);
+  std::vector<Read> take_reads();
+
+ private:
+  std::shared_ptr<AnswerCache> cache_;
+  std::mutex mutex_;
+  std::vector<Read> reads_;
+};
+
+// What a read returns if it still lacks an answer at the deadline.
+enum class UnansweredRead : uint8_t { kProvisionalContent, kTimeoutError };
+
+struct QueryingBatch {
+  NodeId node = kNoNode;
+  uint64_t operation_number = 0;
+  TimePoint deadline;
+  std::shared_ptr<CallBatch> calls;
+  std::shared_ptr<SuspendedReads> suspended_reads;  // Through which `calls` reads.
+  UnansweredRead unanswered_read = UnansweredRead::kProvisionalContent;
+  std::function<void(CallScheduler::Results)> on_done;
+};
+
+class QueryClient {
+ public:
+  // Returns the parents that await the result of an operation.
+  using ParentLister = std::function<std::vector<Asker>(uint64_t operation_number)>;
+
+  QueryClient(Environment& environment, CallScheduler& scheduler, QueryResolver& resolver,
+              ParentLister list_parents)
+      : environment_(environment),
+        scheduler_(scheduler),
+        resolver_(resolver),
+        list_parents_(std::move(list_parents)) {}
+
+  const std::shared_ptr<AnswerCache>& get_cache() const { return cache_; }
+  // As CallScheduler::run_batch.
+  void run_batch(QueryingBatch batch);
+  // Sends the open questions of an operation again, because its request has arrived by another path.
+  void repeat_questions(uint64_t operation_number);
+  void handle_reply(LinkId link, const QueryReply& reply);
+  // Another front end may choose other resolvers, so its epoch ends all reads and empties the cache.
+  void set_epoch(uint64_t epoch);
+  // Does all work that is due, and returns the next deadline.
+  TimePoint finish_event();
+
+ private:
+  struct Member {
+    std::shared_ptr<QueryContext> queries;  // Belongs to a worker thread while `is_running`.
+    std::optional<Result<Bytes>> content;   // From the latest continuation.
+    bool is_running = false;
+    bool is_finished = false;
+  };
+
+  struct PendingBatch {
+    QueryingBatch batch;
+    std::optional<CallScheduler::Results> results;  // Of the first calls.
+    std::map<size_t, Member> members;               // Those that have lacked an answer, by index.
+    std::set<Digest> open_questions;
+    std::map<QuerySubject, std::vector<std::string>> unsent_questions;
+  };
+  using BatchPointer = std::shared_ptr<PendingBatch>;
+
+  // Returns whether the batch has finished.
+  bool advance_batch(const BatchPointer& pending);
+  void advance_member(const BatchPointer& pending, size_t index, Member& member);
+  static void record_content(Member& member, Result<Bytes> content);
+  void collect_questions(PendingBatch& pending, QueryContext& queries);
+  void send_questions(PendingBatch& pending);
+  static void finish_batch(PendingBatch& pending);
+
+  Environment& environment_;
+  CallScheduler& scheduler_;
+  QueryResolver& resolver_;
+  ParentLister list_parents_;
+  std::shared_ptr<AnswerCache> cache_ = std::make_shared<AnswerCache>();
+  std::list<BatchPointer> batches_;
+  uint64_t epoch_ = 0;
+};
+
+}  // namespace tgfs

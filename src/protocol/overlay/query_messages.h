@@ -1,0 +1,73 @@
+// The messages that carry questions about files (provider/entry/file_query.h) up the tree, and answers down.
+//
+// A question travels against a Request, on the links that await the reply. So it takes the detours of that
+// request around failed relays, and a daemon forgets it when the request ends.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/sets/range_set.h"
+#include "provider/entry/file_query.h"
+
+namespace tgfs {
+
+// The front end compares the answers of this many nodes before it accepts that a file has no debug file.
+inline constexpr size_t kComparedResolverCount = 4;
+
+// A sender splits the answers at this size, which a message exceeds by less than one answer.
+inline constexpr size_t kMaxAnswerBatchBytes = size_t{4} << 20;
+
+struct SubjectQuestions {
+  QuerySubject subject;
+  RangeSet holders;  // Nodes that can be asked about the file.
+  std::vector<std::string> questions;
+
+  TGFS_FIELDS(subject, holders, questions)
+};
+
+// A child to a parent.
+struct QueryRequest {
+  uint64_t gather = 0;  // Of the parent's Request.
+  std::vector<SubjectQuestions> subjects;
+
+  TGFS_FIELDS(gather, subjects)
+};
+
+struct QueryAnswer {
+  Digest key;
+  std::optional<std::string_view> bytes;  // Empty if no node can answer. Such an answer is not cached.
+
+  TGFS_FIELDS(key, bytes)
+};
+
+// A parent to a child. Applies only to the reads of `gather`, whose nodes thus all get an answer or all lack
+// it.
+struct QueryReply {
+  uint64_t gather = 0;
+  std::vector<QueryAnswer> answers;
+
+  TGFS_FIELDS(gather, answers)
+};
+
+// The operation that the front end sends to a resolver. State: ResolveState. The resolver replies at the
+// deadline at the latest and keeps working, and the front end repeats the operation until the state has a
+// result.
+struct ResolveOperation {
+  QuerySubject subject;
+  std::vector<std::string> questions;
+
+  TGFS_FIELDS(subject, questions)
+};
+
+struct ResolveState {
+  uint64_t read_byte_count = 0;  // For these questions.
+  bool has_result = false;
+  AnswerQuality quality = AnswerQuality::kNone;
+  std::vector<std::optional<std::string>> answers;  // To the first questions.
+
+  TGFS_FIELDS(read_byte_count, has_result, quality, answers)
+};
+
+}  // namespace tgfs

@@ -1,0 +1,84 @@
+#include "protocol/overlay/query_relay.h"
+
+#include "protocol/overlay/messages.h"
+
+namespace tgfs {
+
+void QueryRelay::handle_request(LinkId link, QueryRequest& request) {
+  const std::optional<Asker> parent = find_parent_(request.gather);
+  if (!parent) return;
+  GatherState& gather = gathers_[request.gather];
+  gather.parent = *parent;
+  AnswerSender sender(environment_);
+  for (SubjectQuestions& asked : request.subjects) {
+    SubjectState& subject = gather.subjects[asked.subject];
+    // A child that sends no question reports more holders for an earlier one.
+    bool is_waiting = asked.questions.empty();
+    for (std::string& question : asked.questions) {
+      const Digest key = compute_question_key(asked.subject, question);
+      if (const auto answer = answers_.find_content(key)) {
+        sender.add_answer({link, request.gather}, key, answer);
+        continue;
+      }
+      is_waiting = true;
+      std::set<LinkId>& links = gather.waiting_links[key];
+      if (links.empty()) subject.unsent.questions.push_back(std::move(question));
+      links.insert(link);
+    }
+    if (!is_waiting) continue;
+    subject.unsent.subject = asked.subject;
+    subject.unsent.holders |= asked.holders;
+    // Further holders matter only if the first resolvers fail, and are never sent if the answers come first.
+    const bool is_urgent =
+        !subject.unsent.questions.empty() || subject.sent_holder_count < kComparedResolverCount;
+    gather.send_time = std::min(
+        gather.send_time, environment_.get_time() + (is_urgent ? Duration{} : timing_.progress_interval));
+  }
+  sender.send_answers();
+}
+
+void QueryRelay::send_questions(GatherState& gather) {
+  gather.send_time = kNever;
+  if (gather.waiting_links.empty()) return;
+  QueryRequest request{.gather = gather.parent.second};
+  for (auto& [name, subject] : gather.subjects) {
+    if (subject.unsent.holders.empty()) continue;
+    subject.sent_holder_count += subject.unsent.holders.size();
+    request.subjects.push_back(std::exchange(subject.unsent, {}));
+  }
+  send_message(environment_, gather.parent.first, std::move(request));
+}
+
+void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
+  AnswerSender sender(environment_);
+  for (const QueryAnswer& received : reply.answers) {
+    const std::optional<Bytes> answer = copy_answer(received);
+    for (auto& [id, gather] : gathers_) {
+      if (gather.parent != Asker{link, reply.gather}) continue;
+      const auto waiting = gather.waiting_links.extract(received.key);
+      if (waiting.empty()) continue;
+      if (answer) answers_.add_content(received.key, *answer);
+      for (const LinkId child : waiting.mapped()) sender.add_answer({child, id}, received.key, answer);
+    }
+  }
+  sender.send_answers();
+}
+
+void QueryRelay::set_epoch(uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) != epoch) answers_ = ContentCache(kMaxCacheBytes);
+}
+
+void QueryRelay::advance_time() {
+  for (auto& [id, gather] : gathers_) {
+    if (gather.send_time <= environment_.get_time()) send_questions(gather);
+  }
+}
+
+TimePoint QueryRelay::finish_event() {
+  std::erase_if(gathers_, [this](const auto& entry) { return !find_parent_(entry.first); });
+  TimePoint wakeup = kNever;
+  for (const auto& [id, gather] : gathers_) wakeup = std::min(wakeup, gather.send_time);
+  return wakeup;
+}
+
+}  // namespace tgfs
