@@ -21,7 +21,8 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
       scheduler_(environment, [this] { update_wakeup(); }),
       resolver_(environment, [this] { update_wakeup(); }),
       queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this)),
-      runner_(scheduler_, {get_config().identity.name, std::move(root)}, get_config().plugin_directory),
+      runner_(scheduler_, queries_, {get_config().identity.name, std::move(root)},
+              get_config().plugin_directory),
       resume_stopped_processes_(std::move(resume_stopped_processes)),
       leave_processes_stopped_(std::move(leave_processes_stopped)) {}
 

@@ -14,8 +14,16 @@ class MemberCalls final : public CallBatch {
  public:
   using Access = std::variant<ByteRange, WriteRequest>;
 
-  MemberCalls(std::shared_ptr<const Entries> members, std::vector<std::string> relative_path, Access access)
-      : members_(std::move(members)), relative_path_(std::move(relative_path)), access_(std::move(access)) {}
+  MemberCalls(std::shared_ptr<const Entries> members, std::vector<std::string> relative_path, Access access,
+              std::shared_ptr<AnswerCache> answers = nullptr)
+      : members_(std::move(members)),
+        relative_path_(std::move(relative_path)),
+        access_(std::move(access)),
+        suspended_reads_(std::move(answers)) {}
+
+  static std::shared_ptr<SuspendedReads> get_suspended_reads(const std::shared_ptr<MemberCalls>& calls) {
+    return {calls, &calls->suspended_reads_};
+  }
 
   size_t get_count() const override { return members_->size(); }
   Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
@@ -35,7 +43,9 @@ class MemberCalls final : public CallBatch {
       owner = std::move(*child);
       file = owner.get();
     }
-    if (const auto* range = std::get_if<ByteRange>(&access_)) return file->read(*range, blocking);
+    if (const auto* range = std::get_if<ByteRange>(&access_)) {
+      return suspended_reads_.read_file(index, *file, *range, blocking);
+    }
     const auto& request = std::get<WriteRequest>(access_);
     if (!has_data(request.mode) && !file->get_size()) return Bytes{};
     return file->write(request, blocking).map([] { return Bytes{}; });
@@ -45,6 +55,7 @@ class MemberCalls final : public CallBatch {
   std::shared_ptr<const Entries> members_;
   std::vector<std::string> relative_path_;
   Access access_;
+  SuspendedReads suspended_reads_;
 };
 
 // One walk of a path. Walks of one path run in order, so a hung mount holds one thread, not one for each
@@ -129,8 +140,10 @@ NodeResult describe_members(const Entries& members, OpenRecord record) {
 
 }  // namespace
 
-OperationRunner::OperationRunner(CallScheduler& scheduler, NodeTree tree, std::string plugin_directory)
+OperationRunner::OperationRunner(CallScheduler& scheduler, QueryClient& queries, NodeTree tree,
+                                 std::string plugin_directory)
     : scheduler_(scheduler),
+      queries_(queries),
       tree_(std::make_shared<const NodeTree>(std::move(tree))),
       filters_(std::move(plugin_directory), PluginIsolation::kProcessUnlessPidsAreScarce) {}
 
@@ -170,12 +183,20 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
     record.node = context.node;
     if (!predicate.matches) return on_done(describe_members(*members, std::move(record)));
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
-    scheduler_.run_batch(
-        std::make_shared<MemberCalls>(files, std::vector<std::string>{}, ByteRange{}), context.deadline,
-        [members, predicate, record, on_done](const CallScheduler::Results& contents) mutable {
-          apply_predicate(predicate, contents, *members, record);
-          on_done(describe_members(*members, std::move(record)));
-        });
+    const auto calls =
+        std::make_shared<MemberCalls>(files, std::vector<std::string>{}, ByteRange{}, queries_.get_cache());
+    // A stack whose names are missing neither satisfies the predicate nor fails it.
+    queries_.run_batch(
+        {.node = context.node,
+         .operation_number = context.number,
+         .deadline = context.deadline,
+         .calls = calls,
+         .suspended_reads = MemberCalls::get_suspended_reads(calls),
+         .unanswered_read = UnansweredRead::kTimeoutError,
+         .on_done = [members, predicate, record, on_done](const CallScheduler::Results& contents) mutable {
+           apply_predicate(predicate, contents, *members, record);
+           on_done(describe_members(*members, std::move(record)));
+         }});
   };
   run_walk<Expansion>(scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
                       std::move(on_expansion));
@@ -187,18 +208,22 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
   if (!members) return on_done(forward_error(members));
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return on_done(forward_error(filter));
-  scheduler_.run_batch(std::make_shared<MemberCalls>(
-                           std::move(*members), std::move(operation.files.relative_path), operation.range),
-                       context.deadline,
-                       [node = context.node, filter = std::move(*filter),
-                        on_done = std::move(on_done)](CallScheduler::Results contents) {
-                         NodeResult result;
-                         auto state = filter->map_members(node, contents, result.retained);
-                         if (!state) return on_done(forward_error(state));
-                         result.state = std::move(*state);
-                         result.failures = collect_failures(node, contents, /*is_write=*/false);
-                         on_done(std::move(result));
-                       });
+  const auto calls = std::make_shared<MemberCalls>(
+      std::move(*members), std::move(operation.files.relative_path), operation.range, queries_.get_cache());
+  queries_.run_batch({.node = context.node,
+                      .operation_number = context.number,
+                      .deadline = context.deadline,
+                      .calls = calls,
+                      .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                      .on_done = [node = context.node, filter = std::move(*filter),
+                                  on_done = std::move(on_done)](CallScheduler::Results contents) {
+                        NodeResult result;
+                        auto state = filter->map_members(node, contents, result.retained);
+                        if (!state) return on_done(forward_error(state));
+                        result.state = std::move(*state);
+                        result.failures = collect_failures(node, contents, /*is_write=*/false);
+                        on_done(std::move(result));
+                      }});
 }
 
 void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation,

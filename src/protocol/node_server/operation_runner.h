@@ -9,6 +9,7 @@
 #include "filter/factory.h"
 #include "protocol/node_server/call_scheduler.h"
 #include "protocol/node_server/expansion.h"
+#include "protocol/node_server/query_client.h"
 #include "protocol/overlay/operation.h"
 #include "protocol/overlay/partial_result.h"
 
@@ -32,7 +33,8 @@ class OperationRunner {
   // Called once. An error applies to the whole node; for a write, it means that no member was changed.
   using Completion = std::function<void(Result<NodeResult>)>;
 
-  OperationRunner(CallScheduler& scheduler, NodeTree tree, std::string plugin_directory);
+  OperationRunner(CallScheduler& scheduler, QueryClient& queries, NodeTree tree,
+                  std::string plugin_directory);
 
   void run_operation(const OperationContext& context, LookupOperation operation, Completion on_done);
   void run_operation(const OperationContext& context, const OpenOperation& operation, Completion on_done);
@@ -49,6 +51,7 @@ class OperationRunner {
   Result<std::shared_ptr<const Members>> select_members(uint64_t group, std::string_view argument) const;
 
   CallScheduler& scheduler_;
+  QueryClient& queries_;
   std::shared_ptr<const NodeTree> tree_;
   FilterFactory filters_;
   std::map<uint64_t, std::shared_ptr<Members>> groups_;

@@ -12,6 +12,7 @@
 #include "base/sets/member_table.h"
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
+#include "protocol/overlay/query_messages.h"
 
 namespace tgfs {
 
@@ -166,7 +167,7 @@ struct ShutdownOperation {
 };
 
 using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
-                                   FetchOperation, ShutdownOperation>;
+                                   FetchOperation, ShutdownOperation, ResolveOperation>;
 
 struct Operation {
   SessionState session;

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "protocol/front_end/group_manager.h"
+#include "protocol/front_end/query_broker.h"
 #include "protocol/roles/roles.h"
 
 namespace tgfs {
@@ -18,7 +19,10 @@ class FrontEndMachine final : public FrontEnd {
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
-        groups_(coordinator_, std::move(config.plugin_directory)) {}
+        groups_(coordinator_, std::move(config.plugin_directory)),
+        queries_(environment, coordinator_) {
+    coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
+  }
 
   void handle_message(LinkId link, std::string_view message) override {
     coordinator_.handle_message(link, message);
@@ -57,6 +61,7 @@ class FrontEndMachine final : public FrontEnd {
       if (!entry.is_removed) ++counters[first_index + static_cast<size_t>(get_reported_health(entry))].second;
     }
     std::ranges::move(coordinator_.get_counters(), std::back_inserter(counters));
+    std::ranges::move(queries_.get_counters(), std::back_inserter(counters));
     return counters;
   }
 
@@ -77,6 +82,7 @@ class FrontEndMachine final : public FrontEnd {
   DaemonIdentity identity_;
   Coordinator coordinator_;
   GroupManager groups_;
+  QueryBroker queries_;
 };
 
 }  // namespace

@@ -1,0 +1,275 @@
+#include "protocol/front_end/query_broker.h"
+
+#include <algorithm>
+
+namespace tgfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxSubjectCount = 4096;
+// Further questions about a subject are dropped, and the next read asks them again.
+constexpr size_t kMaxQuestionCount = size_t{1} << 17;
+constexpr size_t kMaxAttemptQuestionCount = 4096;
+// Bounds the load on a file system that is slow for every node.
+constexpr size_t kMaxAttemptCount = 8;
+// A node without the file reads nothing from the file system, so many may be asked.
+constexpr size_t kMaxNodeCountWithoutFile = 64;
+// Resolution continues for this long after the last question, so that the read after a timeout has the
+// answers.
+constexpr Duration kQuestionLifetime = 20s;
+// After this time, nodes that had no answer are asked again.
+constexpr Duration kRetryInterval = 2s;
+
+}  // namespace
+
+void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
+  ++request_count_;
+  const auto exchange = coordinator_.find_exchange(request.gather);
+  if (!exchange) return;
+  if (subjects_.size() >= kMaxSubjectCount) evict_idle_subjects();
+  const TimePoint now = coordinator_.get_time();
+  const Timing& timing = coordinator_.get_timing();
+  const Asker asker{link, request.gather};
+  AnswerSender sender(environment_);
+  for (SubjectQuestions& asked : request.subjects) {
+    Subject& subject = subjects_[asked.subject];
+    subject.name = asked.subject;
+    subject.holders |= asked.holders;
+    subject.request_time = now;
+    subject.stall_timeout =
+        std::max(timing.hedge_delay, std::min(exchange->deadlines.timeout / 8, timing.suspect_timeout));
+    const bool is_idle = subject.questions.empty() && !subject.is_resolver_chosen;
+    if (is_idle && (subject.compared_nodes.empty() || now >= subject.selection_time + kRetryInterval)) {
+      begin_selection(subject);
+    }
+    for (std::string& text : asked.questions) {
+      const Digest key = compute_question_key(asked.subject, text);
+      if (const auto answer = answers_.find_content(key)) {
+        sender.add_answer(asker, key, answer);
+      } else if (subject.questions.size() < kMaxQuestionCount || subject.questions.contains(key)) {
+        auto& askers = subject.questions.try_emplace(key, Question{std::move(text)}).first->second.askers;
+        std::erase_if(askers,
+                      [this](const Asker& other) { return !coordinator_.has_exchange(other.second); });
+        askers.insert(asker);
+      }
+    }
+    advance_subject(subject);
+  }
+  sender.send_answers();
+}
+
+void QueryBroker::advance_subject(Subject& subject) {
+  if (coordinator_.get_time() >= subject.request_time + kQuestionLifetime) subject.questions.clear();
+  if (subject.questions.empty()) return cancel_attempts(subject);
+  schedule_tick();
+  if (subject.is_resolver_chosen) {
+    const auto attempt = subject.attempts.find(subject.resolver);
+    if (attempt == subject.attempts.end()) return start_attempt(subject, subject.resolver);
+    if (!is_stalled(subject, attempt->second)) return;
+    begin_selection(subject);
+  }
+  if (!advance_selection(subject)) return;
+  cancel_attempts(subject);
+  subject.is_resolver_chosen = subject.quality != AnswerQuality::kNone;
+  if (!subject.is_resolver_chosen) {
+    for (const auto& [key, question] : subject.questions)
+      subject.held_answers.emplace_back(key, std::nullopt);
+  }
+  publish_answers(subject, std::exchange(subject.held_answers, {}));
+  if (!subject.questions.empty()) start_attempt(subject, subject.resolver);
+}
+
+void QueryBroker::begin_selection(Subject& subject) {
+  subject.resolver = kNoNode;
+  subject.quality = AnswerQuality::kNone;
+  subject.held_answers.clear();
+  subject.is_resolver_chosen = false;
+  subject.compared_nodes = {};
+  subject.selection_time = coordinator_.get_time();
+}
+
+bool QueryBroker::advance_selection(Subject& subject) {
+  if (subject.quality == AnswerQuality::kFull) return true;
+  const size_t max_compared_count =
+      subject.quality == AnswerQuality::kWithoutDebugFile ? kComparedResolverCount : kMaxNodeCountWithoutFile;
+  RangeSet candidates =
+      subject.holders - subject.compared_nodes - coordinator_.get_roster().get_failed_daemons();
+  size_t active_count = 0;
+  for (const auto& [node, attempt] : subject.attempts) {
+    candidates.erase(node);
+    if (!is_stalled(subject, attempt)) ++active_count;
+  }
+  // The first node usually has everything. If it has not, the others are asked at once, in one round trip.
+  const size_t max_active_count = subject.compared_nodes.empty() ? 1 : kComparedResolverCount - 1;
+  for (;
+       !candidates.empty() && active_count < max_active_count && subject.attempts.size() < kMaxAttemptCount &&
+       subject.compared_nodes.size() + active_count < max_compared_count;
+       ++active_count) {
+    const NodeId node = select_holder(subject, candidates);
+    candidates.erase(node);
+    start_attempt(subject, node);
+  }
+  if (active_count > 0) return false;
+  // A stalled node may have more than the memory of a process.
+  if (!subject.attempts.empty() && subject.quality < AnswerQuality::kWithoutDebugFile) return false;
+  return subject.compared_nodes.size() >= max_compared_count || !are_more_holders_expected(subject);
+}
+
+NodeId QueryBroker::select_holder(const Subject& subject, const RangeSet& candidates) const {
+  // The resolver of another topic has parts of the file in its page cache.
+  for (auto other = subjects_.lower_bound({subject.name.file, 0});
+       other != subjects_.end() && other->first.file == subject.name.file; ++other) {
+    if (candidates.contains(other->second.resolver)) return other->second.resolver;
+  }
+  // Neighbors share their faults, so successive attempts alternate between the two ends.
+  const bool is_even = (subject.compared_nodes.size() + subject.attempts.size()) % 2 == 0;
+  return static_cast<NodeId>(is_even ? candidates.front() : candidates.get_ranges().back().end - 1);
+}
+
+// The first node to ask may lack a file that a slightly slower node has.
+bool QueryBroker::are_more_holders_expected(const Subject& subject) const {
+  const Timing& timing = coordinator_.get_timing();
+  const Duration max_wait =
+      subject.quality == AnswerQuality::kWithoutDebugFile ? timing.progress_interval / 2 : timing.hedge_delay;
+  return std::ranges::any_of(subject.questions.begin()->second.askers, [&](const Asker& asker) {
+    const auto exchange = coordinator_.find_exchange(asker.second);
+    return exchange && !subject.holders.includes(exchange->awaited_nodes) &&
+           coordinator_.get_time() <
+               subject.selection_time + std::min(max_wait, exchange->deadlines.timeout / 4);
+  });
+}
+
+bool QueryBroker::is_stalled(const Subject& subject, const Attempt& attempt) const {
+  return coordinator_.get_time() >= attempt.progress_time + subject.stall_timeout;
+}
+
+void QueryBroker::start_attempt(Subject& subject, NodeId node) {
+  ++attempt_count_;
+  Attempt& attempt = subject.attempts[node];
+  attempt.progress_time = coordinator_.get_time();
+  for (const auto& [key, question] : subject.questions) {
+    if (attempt.questions.size() == kMaxAttemptQuestionCount) break;
+    attempt.questions.push_back(question.text);
+  }
+  poll_attempt(subject, node);
+}
+
+void QueryBroker::poll_attempt(Subject& subject, NodeId node) {
+  const TimePoint now = coordinator_.get_time();
+  const Timing& timing = coordinator_.get_timing();
+  const auto state = std::make_shared<std::optional<ResolveState>>();
+  Attempt& attempt = subject.attempts.at(node);
+  attempt.operation_number = coordinator_.begin_operation();
+  attempt.exchange = coordinator_.start_exchange(
+      {.operation_number = attempt.operation_number,
+       .body = ResolveOperation{subject.name, attempt.questions},
+       .targets = RangeSet::from_value(node),
+       .deadlines = {.timeout = timing.suspect_timeout,
+                     .node = now + timing.progress_interval,
+                     .end = now + timing.suspect_timeout},
+       .on_state =
+           [state](std::string_view bytes) {
+             return decode_value<ResolveState>(bytes).map(
+                 [&state](ResolveState&& decoded) { *state = std::move(decoded); });
+           },
+       .on_done =
+           [this, &subject, node, state](const Coverage& coverage) {
+             finish_poll(subject, node, coverage, std::move(*state));
+           }});
+}
+
+void QueryBroker::finish_poll(Subject& subject, NodeId node, const Coverage& coverage,
+                              std::optional<ResolveState> state) {
+  Attempt& attempt = subject.attempts.at(node);
+  coordinator_.end_operation(attempt.operation_number);
+  if (state && state->read_byte_count > attempt.read_byte_count) {
+    read_byte_count_ +=
+        state->read_byte_count - std::exchange(attempt.read_byte_count, state->read_byte_count);
+    attempt.progress_time = coordinator_.get_time();
+  }
+  const bool is_silent = coverage.covered.empty() && coverage.unreachable.empty() && coverage.skipped.empty();
+  if (state && state->has_result) {
+    record_result(subject, node, std::move(*state));
+  } else if (state || is_silent) {
+    poll_attempt(subject, node);
+  } else {
+    subject.attempts.erase(node);
+    subject.holders.erase(node);
+    if (subject.is_resolver_chosen) begin_selection(subject);
+  }
+  advance_subject(subject);
+}
+
+void QueryBroker::record_result(Subject& subject, NodeId node, ResolveState state) {
+  const std::vector<std::string> questions = std::move(subject.attempts.extract(node).mapped().questions);
+  Answers answers;
+  for (size_t index = 0; index < std::min(questions.size(), state.answers.size()); ++index) {
+    std::optional<std::string>& answer = state.answers[index];
+    answers.emplace_back(compute_question_key(subject.name, questions[index]),
+                         answer ? std::optional(make_bytes(std::move(*answer))) : std::nullopt);
+  }
+  const AnswerQuality quality = answers.empty() ? AnswerQuality::kNone : state.quality;
+  if (subject.is_resolver_chosen && quality >= subject.quality) return publish_answers(subject, answers);
+  if (subject.is_resolver_chosen) begin_selection(subject);
+  subject.compared_nodes.insert(node);
+  if (quality <= subject.quality) return;
+  subject.resolver = node;
+  subject.quality = quality;
+  subject.held_answers = std::move(answers);
+}
+
+void QueryBroker::cancel_attempts(Subject& subject) {
+  for (const auto& [node, attempt] : std::exchange(subject.attempts, {})) {
+    coordinator_.cancel_exchange(attempt.exchange);
+    coordinator_.end_operation(attempt.operation_number);
+  }
+}
+
+void QueryBroker::publish_answers(Subject& subject, const Answers& answers) {
+  AnswerSender sender(environment_);
+  std::map<GatherId, bool> is_in_time;
+  for (const auto& [key, answer] : answers) {
+    const auto question = subject.questions.extract(key);
+    if (question.empty()) continue;
+    if (answer) answers_.add_content(key, *answer);
+    answer_count_ += answer.has_value();
+    for (const Asker& asker : question.mapped().askers) {
+      const auto [position, is_new] = is_in_time.try_emplace(asker.second);
+      // Just before the deadline, an answer would reach only some nodes in time, and split their class.
+      if (const auto exchange = is_new ? coordinator_.find_exchange(asker.second) : std::nullopt) {
+        position->second =
+            coordinator_.get_time() < exchange->deadlines.node - exchange->deadlines.timeout / 16;
+      }
+      if (position->second) sender.add_answer(asker, key, answer);
+    }
+  }
+  sender.send_answers();
+}
+
+void QueryBroker::schedule_tick() {
+  if (std::exchange(is_tick_scheduled_, true)) return;
+  coordinator_.start_timer(coordinator_.get_time() + coordinator_.get_timing().progress_interval / 10,
+                           [this] {
+                             is_tick_scheduled_ = false;
+                             for (auto& [name, subject] : subjects_) advance_subject(subject);
+                           });
+}
+
+void QueryBroker::evict_idle_subjects() {
+  std::erase_if(subjects_, [](const auto& entry) {
+    return entry.second.questions.empty() && entry.second.attempts.empty();
+  });
+}
+
+Counters QueryBroker::get_counters() const {
+  const auto pending_count =
+      std::ranges::count_if(subjects_, [](const auto& entry) { return !entry.second.questions.empty(); });
+  return {{"symbol_requests", request_count_},
+          {"symbol_answers", answer_count_},
+          {"symbol_resolver_calls", attempt_count_},
+          {"symbol_read_bytes", read_byte_count_},
+          {"symbol_pending_files", pending_count}};
+}
+
+}  // namespace tgfs

@@ -1,0 +1,89 @@
+// Has each question about a file answered by one node, the file's resolver, and caches the answers.
+//
+// Invariant: the answers about a subject come from its resolver only, so all nodes show the same name for an
+// address. Until the resolver is chosen, answers are held back.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/overlay/answer_sender.h"
+#include "protocol/overlay/coordinator.h"
+
+namespace tgfs {
+
+class QueryBroker {
+ public:
+  QueryBroker(Environment& environment, Coordinator& coordinator)
+      : environment_(environment), coordinator_(coordinator) {}
+
+  void handle_request(LinkId link, QueryRequest& request);
+  Counters get_counters() const;
+
+ private:
+  static constexpr size_t kMaxCacheBytes = size_t{32} << 20;
+
+  struct Question {
+    std::string text;
+    std::set<Asker> askers;
+  };
+
+  // One batch of questions at one node. It takes one exchange for each poll.
+  struct Attempt {
+    std::vector<std::string> questions;
+    GatherId exchange = 0;
+    uint64_t operation_number = 0;
+    uint64_t read_byte_count = 0;
+    TimePoint progress_time;  // The start, or the last increase of `read_byte_count`.
+  };
+
+  using Answers = std::vector<std::pair<Digest, std::optional<Bytes>>>;
+
+  struct Subject {
+    QuerySubject name;
+    std::map<Digest, Question> questions;  // Without an answer.
+    RangeSet holders;
+    std::map<NodeId, Attempt> attempts;
+    TimePoint request_time;  // Of the latest question.
+    Duration stall_timeout{};
+
+    // The best node so far, with the answers that are held back until it is chosen.
+    NodeId resolver = kNoNode;
+    AnswerQuality quality = AnswerQuality::kNone;
+    Answers held_answers;
+    bool is_resolver_chosen = false;
+    RangeSet compared_nodes;  // That have answered since the selection began.
+    TimePoint selection_time;
+  };
+
+  void advance_subject(Subject& subject);
+  void begin_selection(Subject& subject);
+  // Asks further holders as needed, and returns whether no better answer is to be expected.
+  bool advance_selection(Subject& subject);
+  NodeId select_holder(const Subject& subject, const RangeSet& candidates) const;
+  bool are_more_holders_expected(const Subject& subject) const;
+  bool is_stalled(const Subject& subject, const Attempt& attempt) const;
+
+  void start_attempt(Subject& subject, NodeId node);
+  void poll_attempt(Subject& subject, NodeId node);
+  void finish_poll(Subject& subject, NodeId node, const Coverage& coverage,
+                   std::optional<ResolveState> state);
+  void record_result(Subject& subject, NodeId node, ResolveState state);
+  void cancel_attempts(Subject& subject);
+
+  void publish_answers(Subject& subject, const Answers& answers);
+  void schedule_tick();
+  void evict_idle_subjects();
+
+  Environment& environment_;
+  Coordinator& coordinator_;
+  ContentCache answers_{kMaxCacheBytes};
+  std::map<QuerySubject, Subject> subjects_;
+  bool is_tick_scheduled_ = false;
+  uint64_t request_count_ = 0;
+  uint64_t answer_count_ = 0;
+  uint64_t attempt_count_ = 0;
+  uint64_t read_byte_count_ = 0;
+};
+
+}  // namespace tgfs
