@@ -71,6 +71,7 @@ FIELDS: dict[str, dict[int, str | None]] = {
         13: "@code_object.localsplusnames",
     },
     "code_local_kinds": {11: "PyCodeObject.co_localspluskinds", 13: "@code_object.localspluskinds"},
+    "code_global_names": {9: "PyCodeObject.co_names"},
     "code_cell_names": {9: "PyCodeObject.co_cellvars", 11: None},
     "code_free_names": {9: "PyCodeObject.co_freevars", 11: None},
     "code_size": {13: "@code_object.size"},
@@ -80,6 +81,12 @@ FIELDS: dict[str, dict[int, str | None]] = {
     "object_length": {9: "PyVarObject.ob_size"},
     "type_name": {9: "PyTypeObject.tp_name"},
     "type_flags": {9: "PyTypeObject.tp_flags"},
+    "type_base": {9: "PyTypeObject.tp_base"},
+    "type_members": {9: "PyTypeObject.tp_members"},
+    "type_instance_size": {9: "PyTypeObject.tp_basicsize"},
+    "type_dict_offset": {9: "PyTypeObject.tp_dictoffset"},
+    "type_shared_keys": {11: "PyHeapTypeObject.ht_cached_keys"},
+    "managed_dict_distance": {11: "=-MANAGED_DICT_OFFSET", 12: "=3 * sizeof(PyObject*)", 13: "=-MANAGED_DICT_OFFSET"},
     "string_length": {9: "PyASCIIObject.length"},
     "string_state": {9: "PyASCIIObject.state"},
     "string_kind_shift": {9: "=__builtin_ctz(STATE_MASK(kind))"},
@@ -90,11 +97,11 @@ FIELDS: dict[str, dict[int, str | None]] = {
     "string_data_pointer": {9: "PyUnicodeObject.data"},
     "bytes_data": {9: "PyBytesObject.ob_sval"},
     "tuple_items": {9: "PyTupleObject.ob_item"},
+    "list_items": {9: "PyListObject.ob_item"},
     "integer_digits": {9: "PyLongObject.ob_digit", 12: "PyLongObject.long_value.ob_digit"},
     "float_value": {9: "PyFloatObject.ob_fval"},
     "cell_value": {9: "PyCellObject.ob_ref"},
     "set_length": {9: "PySetObject.used"},
-    "module_dict": {9: "=sizeof(PyObject)", 10: "PyModuleObject.md_dict"},
     "dict_length": {9: "PyDictObject.ma_used"},
     "dict_keys": {9: "PyDictObject.ma_keys"},
     "dict_values": {9: "PyDictObject.ma_values"},
@@ -102,6 +109,8 @@ FIELDS: dict[str, dict[int, str | None]] = {
     "keys_kind": {11: "PyDictKeysObject.dk_kind"},
     "keys_entry_count": {9: "PyDictKeysObject.dk_nentries"},
     "keys_indices": {9: "PyDictKeysObject.dk_indices"},
+    "values_valid": {13: "PyDictValues.valid"},
+    "values_items": {11: "PyDictValues.values"},
 }
 
 PROBE_PREAMBLE = """
@@ -111,9 +120,6 @@ PROBE_PREAMBLE = """
 #include <stddef.h>
 #include <internal/pycore_runtime.h>
 #include <internal/pycore_interp.h>
-#if PY_MINOR_VERSION >= 10
-#include <internal/pycore_moduleobject.h>
-#endif
 #if PY_MINOR_VERSION >= 14
 #include <internal/pycore_interpframe.h>
 #endif
@@ -121,6 +127,7 @@ PROBE_PREAMBLE = """
 #include <internal/pycore_code.h>
 #include <internal/pycore_dict.h>
 #include <internal/pycore_frame.h>
+#include <internal/pycore_object.h>
 typedef _PyInterpreterFrame Frame;
 #else
 typedef PyFrameObject Frame;

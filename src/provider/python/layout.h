@@ -33,15 +33,20 @@ struct Layout {
   uint64_t generator_owner = 0, first_entry_owner = 0;  // Values of a frame's `owner`.
   uint64_t code_name = 0, code_file = 0, code_first_line = 0, code_line_table = 0, code_bytecode = 0,
            code_bytecode_copies = 0, code_first_traceable = 0, code_local_names = 0, code_local_kinds = 0,
-           code_cell_names = 0, code_free_names = 0, code_size = 0, expected_code_size = 0;
+           code_global_names = 0, code_cell_names = 0, code_free_names = 0, code_size = 0,
+           expected_code_size = 0;
   uint64_t cell_kind_mask = 0;
-  uint64_t object_type = 0, object_length = 0, type_name = 0, type_flags = 0;
+  uint64_t object_type = 0, object_length = 0;
+  uint64_t type_name = 0, type_flags = 0, type_base = 0, type_members = 0, type_instance_size = 0,
+           type_dict_offset = 0, type_shared_keys = 0;
+  uint64_t managed_dict_distance = 0;  // The dictionary pointer precedes the instance by this many bytes.
   uint64_t string_length = 0, string_state = 0, string_kind_shift = 0, string_compact_mask = 0,
            string_ascii_mask = 0, string_ascii_data = 0, string_compact_data = 0, string_data_pointer = 0;
-  uint64_t bytes_data = 0, tuple_items = 0, integer_digits = 0, float_value = 0, cell_value = 0,
-           set_length = 0, module_dict = 0;
+  uint64_t bytes_data = 0, tuple_items = 0, list_items = 0, integer_digits = 0, float_value = 0,
+           cell_value = 0, set_length = 0;
   uint64_t dict_length = 0, dict_keys = 0, dict_values = 0;
   uint64_t keys_size = 0, keys_kind = 0, keys_entry_count = 0, keys_indices = 0;
+  uint64_t values_valid = 0, values_items = 0;
   // clang-format on
 };
 

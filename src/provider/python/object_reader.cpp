@@ -7,10 +7,7 @@
 namespace tgfs::python {
 namespace {
 
-// Py_TPFLAGS_HEAPTYPE and Py_TPFLAGS_UNICODE_SUBCLASS, which belong to the stable ABI.
-constexpr uint64_t kHeapTypeFlag = 1 << 9;
-constexpr uint64_t kStringSubclassFlag = 1 << 28;
-constexpr size_t kMaxTypeNameLength = 128;
+constexpr size_t kMaxCStringLength = 128;
 
 void append_code_point(std::string& text, uint32_t code_point) {
   // Python stores each undecodable byte of a file name as one of these surrogates.
@@ -57,7 +54,7 @@ std::string ObjectReader::read_block(uint64_t address, uint64_t size) {
 
 std::string ObjectReader::read_c_string(uint64_t address) {
   std::string text;
-  while (text.size() < kMaxTypeNameLength) {
+  while (text.size() < kMaxCStringLength) {
     const auto character = read_value<char>(address + text.size());
     if (character == '\0') break;
     text.push_back(character);
@@ -70,9 +67,8 @@ const TypeInfo& ObjectReader::read_type(uint64_t object) {
   const uint64_t type = read_word(object + layout.object_type);
   const auto [entry, is_new] = types_.try_emplace(type);
   if (is_new) {
-    const uint64_t flags = read_word(type + layout.type_flags);
-    entry->second = {read_c_string(read_word(type + layout.type_name)), (flags & kHeapTypeFlag) == 0,
-                     (flags & kStringSubclassFlag) != 0};
+    entry->second = {type, read_c_string(read_word(type + layout.type_name)),
+                     read_word(type + layout.type_flags)};
   }
   if (entry->second.name.empty()) set_failed();
   return entry->second;
@@ -82,7 +78,7 @@ std::string ObjectReader::read_string(uint64_t object, size_t max_length) {
   const Layout& layout = get_layout();
   const auto state = read_value<uint32_t>(object + layout.string_state);
   const size_t character_size = state >> layout.string_kind_shift & 7;
-  if (!read_type(object).is_string || !std::has_single_bit(character_size)) {
+  if (!read_type(object).has_flag(kStringSubclassFlag) || !std::has_single_bit(character_size)) {
     set_failed();
     return {};
   }
@@ -110,9 +106,14 @@ std::string ObjectReader::read_bytes_object(uint64_t object) {
   return read_block(object + get_layout().bytes_data, read_word(object + get_layout().object_length));
 }
 
-std::vector<uint64_t> ObjectReader::read_tuple(uint64_t object, size_t max_count) {
-  std::vector<uint64_t> items(std::min<uint64_t>(read_word(object + get_layout().object_length), max_count));
-  if (!copy_bytes(object + get_layout().tuple_items, std::as_writable_bytes(std::span(items)))) items.clear();
+std::vector<uint64_t> ObjectReader::read_items(uint64_t object, size_t max_count) {
+  const Layout& layout = get_layout();
+  const TypeInfo& type = read_type(object);
+  const bool is_list = type.has_flag(kListSubclassFlag);
+  if (!is_list && !type.has_flag(kTupleSubclassFlag)) return {};
+  std::vector<uint64_t> items(std::min<uint64_t>(read_word(object + layout.object_length), max_count));
+  const uint64_t address = is_list ? read_word(object + layout.list_items) : object + layout.tuple_items;
+  if (!copy_bytes(address, std::as_writable_bytes(std::span(items)))) items.clear();
   return items;
 }
 

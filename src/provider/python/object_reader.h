@@ -8,12 +8,28 @@
 
 namespace tgfs::python {
 
-struct TypeInfo {
-  std::string name;
-  bool is_static = false;  // Defined in C, so that a class of the program cannot pass for `int`.
-  bool is_string = false;  // `str` or a subclass.
+// Bits of `tp_flags`, which are equal in every version that has them.
+enum TypeFlag : uint64_t {
+  kInlineValuesFlag = 1 << 2,
+  kManagedDictFlag = 1 << 4,
+  kHeapTypeFlag = 1 << 9,
+  kListSubclassFlag = 1 << 25,
+  kTupleSubclassFlag = 1 << 26,
+  kStringSubclassFlag = 1 << 28,
+  kDictSubclassFlag = 1 << 29,
+  kTypeSubclassFlag = 1U << 31,
+};
 
-  bool is_builtin(std::string_view builtin_name) const { return is_static && name == builtin_name; }
+struct TypeInfo {
+  uint64_t address = 0;
+  std::string name;
+  uint64_t flags = 0;
+
+  bool has_flag(TypeFlag flag) const { return (flags & flag) != 0; }
+  // A class of the program cannot pass for a built-in type of the same name.
+  bool is_builtin(std::string_view builtin_name) const {
+    return !has_flag(kHeapTypeFlag) && name == builtin_name;
+  }
 };
 
 // Keeps each page that it reads, so it must not outlive the snapshot that it serves. The memory is untrusted.
@@ -48,8 +64,10 @@ class ObjectReader {
   std::string read_string(uint64_t object, size_t max_length);
   // Returns the contents of a `bytes` object.
   std::string read_bytes_object(uint64_t object);
-  // Returns the first `max_count` items of a tuple.
-  std::vector<uint64_t> read_tuple(uint64_t object, size_t max_count);
+  // Returns at most 128 bytes.
+  std::string read_c_string(uint64_t address);
+  // Returns the first `max_count` items of a tuple or list, and none for another type.
+  std::vector<uint64_t> read_items(uint64_t object, size_t max_count);
 
  private:
   using Page = std::array<std::byte, kPageBytes>;
@@ -57,7 +75,6 @@ class ObjectReader {
   bool copy_bytes(uint64_t address, std::span<std::byte> buffer);
   const Page* find_page(uint64_t page_address);
   std::string read_block(uint64_t address, uint64_t size);
-  std::string read_c_string(uint64_t address);
 
   const Interpreter& interpreter_;
   unwind::Memory& memory_;
