@@ -18,7 +18,7 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
   const auto save_roster = [&settings](std::string_view content) {
     if (settings.session->is_deleted()) return;  // Another session may have its path now.
     const Status status = settings.session->save_state(SavedState::kRoster, content);
-    if (!status) write_log(settings.config.identity.name, status.error().message);
+    if (!status) log_event("{}", status.error().message);
   };
   return FrontEndConfig{.epoch = *epoch,
                         .fan_out = options.fan_out,
@@ -69,7 +69,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
 
   startup.report_ready(identity.address);
-  write_log(identity.name, fmt::format("tgfs {} listens on {}", TGFS_VERSION, identity.address));
+  log_event("tgfs {} listens on {}", TGFS_VERSION, identity.address);
   Status status = runtime.run(front_end, [&](StopCause cause) {
     if (cause == StopCause::kSignal) return runtime.get_environment().request_exit({});
     front_end.shut_down(true, [&](const auto& /*unconfirmed_nodes*/) { finish_shutdown(); });
@@ -90,7 +90,10 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
-  return serve_clients(runtime, **front_end, *settings.session, options.mount_point, startup);
+  Status status = serve_clients(runtime, **front_end, *settings.session, options.mount_point, startup);
+  log_event("exiting");
+  settings.log->flush_output(kLogFlushTimeout);
+  return status;
 }
 
 }  // namespace tgfs

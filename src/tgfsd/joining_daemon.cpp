@@ -24,6 +24,8 @@ class JoiningDaemon {
     DaemonConfig config = runtime_.get_config();
     config.on_join = [this] {
       join_timer_.reset();
+      log_event("joined the front end at {}; tgfs {} listens on {}", settings_.config.join_address,
+                TGFS_VERSION, runtime_.get_config().identity.address);
       if (on_readiness_) std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);
     };
     return config;
@@ -61,7 +63,10 @@ class JoiningDaemon {
                            : forward_error(status));
       _exit(EXIT_FAILURE);
     }
-    if (!status) write_log(settings_.config.identity.name, status.error().message);
+    log_event("exiting: {}", status ? "asked to stop" : status.error().message);
+    settings_.log->flush_output(kLogFlushTimeout);
+    if (!status && !settings_.log->has_output())
+      write_log(settings_.config.identity.name, status.error().message);
     _exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
   }
 
@@ -96,7 +101,8 @@ void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, 
   JoiningDaemon daemon(settings, std::move(on_readiness));
   DaemonRuntime& runtime = daemon.get_runtime();
   const NodeConfig node_config = {
-      .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views),
+      .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views,
+                              settings.log_directory),
       .resume_stopped_processes = [&provider] { provider.resume_stopped_processes(); },
       .leave_processes_stopped = [&provider] { provider.leave_processes_stopped(); }};
   daemon.run(*create_node_server(runtime.get_environment(), daemon.build_config(), node_config),

@@ -1,15 +1,16 @@
 #include "tgfsd/process_setup.h"
 
-#include <fmt/chrono.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
 #include <tuple>
 
 #include "base/common/text.h"
+#include "runtime/session/job_signals.h"
 
 namespace tgfs {
 namespace {
@@ -35,8 +36,7 @@ void write_line(std::FILE* stream, std::string_view text) {
 void print_error(std::string_view message) { write_line(stderr, fmt::format("tgfsd: {}", message)); }
 
 void write_log(std::string_view daemon_name, std::string_view message) {
-  write_line(stderr, fmt::format("{:%FT%TZ} {}[{}]: {}", fmt::gmtime(std::time(nullptr)), daemon_name,
-                                 getpid(), message));
+  std::fputs(format_log_line(daemon_name, message).c_str(), stderr);
 }
 
 Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_signals) {
@@ -47,6 +47,7 @@ Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_s
   // The kernel queues a blocked signal even if it is ignored, as SIGHUP is under `nohup`.
   struct sigaction hangup {};
   if (sigaction(SIGHUP, nullptr, &hangup) == 0 && hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  ignore_job_signals();
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   FileDescriptor descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!descriptor) return make_system_error("cannot create a signalfd");
@@ -56,6 +57,10 @@ Result<FileDescriptor> open_signal_descriptor(std::initializer_list<int> other_s
 int read_signal(const FileDescriptor& signal_descriptor) {
   signalfd_siginfo information{};
   if (read(signal_descriptor.get(), &information, sizeof information) <= 0) return 0;
+  if (information.ssi_signo != SIGCHLD && is_slurm_step_daemon(static_cast<pid_t>(information.ssi_pid))) {
+    log_event("ignored signal {}, which Slurm sent to the job", information.ssi_signo);
+    return 0;
+  }
   return static_cast<int>(information.ssi_signo);
 }
 
@@ -77,15 +82,17 @@ Status Startup::detach() {
 }
 
 Status Startup::open_log_file(const std::string& path) {
-  log_file_.reset(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!log_file_) return make_system_error("cannot open log file " + path);
-  return {};
+  return tgfs::open_log_file(path).map([&](FileDescriptor file) {
+    log_file_ = std::move(file);
+    log_path_ = std::filesystem::absolute(path);
+  });
 }
 
 void Startup::report_ready(std::string_view address) {
   write_line(stdout, fmt::format("ready {}", address));
   const FileDescriptor pipe = std::move(parent_pipe_);
   release_caller();
+  if (log_ != nullptr) log_->start_output(log_path_);
   if (pipe) std::ignore = write(pipe.get(), "", 1);
 }
 

@@ -52,13 +52,16 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
 
 Status DaemonRuntime::run(StateMachine& machine, const std::function<void(StopCause)>& on_stop) {
   const auto signal_watch = loop_->watch_descriptor(signal_descriptor_.get(), [&](bool, bool) {
-    if (read_signal(signal_descriptor_) != 0 && !environment_->is_exiting()) on_stop(StopCause::kSignal);
+    const int number = read_signal(signal_descriptor_);
+    if (number == 0 || environment_->is_exiting()) return;
+    log_event("received signal {}", number);
+    on_stop(StopCause::kSignal);
   });
   std::unique_ptr<Timer> session_timer;
   session_timer = loop_->create_timer([&] {
     if (!session_->is_deleted())
       return session_timer->set_expiry(environment_->get_time() + kSessionCheckInterval);
-    write_log(config_.identity.name, fmt::format("session directory {} was deleted", session_->get_path()));
+    log_event("session directory {} was deleted", session_->get_path());
     if (!environment_->is_exiting()) on_stop(StopCause::kSessionDeleted);
   });
   if (session_ != nullptr) session_timer->set_expiry(environment_->get_time());

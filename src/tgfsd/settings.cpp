@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/common/host_name.h"
+#include "runtime/session/host_logs.h"
 #include "runtime/transport/host_address.h"
 
 namespace tgfs {
@@ -120,9 +121,22 @@ class SettingsLoader {
   }
 
   Status open_log() {
+    const std::string& name = settings_.config.identity.name;
+    if (options_.mode != DaemonMode::kSimulation) {
+      settings_.log = &DaemonLog::install(name);
+      startup_.set_log(*settings_.log);
+    }
     if (!options_.log_file.empty()) return startup_.open_log_file(options_.log_file);
-    if (!startup_.is_detached() || !settings_.session) return {};
-    return startup_.open_log_file(settings_.session->get_log_path(settings_.config.identity.name));
+    if (!startup_.is_detached()) return {};
+    const std::string directory =
+        settings_.session ? settings_.session->get_log_directory() : get_host_log_directory();
+    const Status status = (settings_.session ? Status() : create_host_log_directory()).and_then([&] {
+      return startup_.open_log_file(build_log_path(directory, name));
+    });
+    // A full or read-only /tmp must not cost the session a node.
+    if (!status) log_event("this log is only in memory: {}", status.error().message);
+    if (status) settings_.log_directory = directory;
+    return {};
   }
 
   const DaemonOptions& options_;

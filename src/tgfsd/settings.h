@@ -20,6 +20,8 @@ struct DaemonSettings {
   Duration join_timeout{};
   WorkerPoolLimits worker_limits;
   std::shared_ptr<const TlsContext> tls_context;
+  DaemonLog* log = nullptr;                   // Null in a simulation's supervisor.
+  std::string log_directory;                  // Empty unless the log is in a directory of tgfs.
   std::optional<SessionDirectory> session;    // The daemon ends when this is deleted.
   std::shared_ptr<SessionLock> session_lock;  // Only for the front end.
 };

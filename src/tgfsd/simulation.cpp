@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "runtime/session/host_logs.h"
 #include "runtime/transport/tls_negotiation.h"
 #include "tgfsd/simulation_plan.h"
 #include "tgfsd/supervisor.h"
@@ -26,6 +27,13 @@ SocketAddress choose_listen_address(const SocketAddress& shared_address, const P
   return SocketAddress::parse(fmt::format("127.0.2.{}", host_number)).value();
 }
 
+void start_relay_log(const DaemonSettings& settings) {
+  if (settings.log_directory.empty()) return;
+  const std::string path = build_log_path(settings.log_directory, settings.config.identity.name);
+  const auto file = open_log_file(path);
+  if (file && dup2(file->get(), STDERR_FILENO) >= 0) settings.log->start_output(path);
+}
+
 using DaemonSpan = std::span<const PlannedDaemon>;
 
 struct Simulation {
@@ -39,7 +47,12 @@ struct Simulation {
     own_settings.session.reset();  // The first supervisor checks it.
     // An idle thread in each of thousands of node servers would use up this machine's PIDs.
     own_settings.worker_limits.idle_timeout = {};
-    if (daemon.role == Role::kRelay) run_relay(own_settings, on_readiness);
+    // A node server's log stays in memory: a file and a thread for each would slow the launch.
+    own_settings.log = &DaemonLog::install(daemon.name);
+    if (daemon.role == Role::kRelay) {
+      start_relay_log(own_settings);
+      run_relay(own_settings, on_readiness);
+    }
     run_node_server(own_settings, *create_simulated_provider(workload, daemon.node_index), files,
                     on_readiness);
   }

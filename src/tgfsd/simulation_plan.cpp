@@ -1,10 +1,10 @@
 #include "tgfsd/simulation_plan.h"
 
-#include <numeric>
 #include <optional>
 #include <set>
 
 #include "base/common/parsing.h"
+#include "base/sets/balanced_tree.h"
 #include "base/sets/name_set.h"
 
 namespace tgfs {
@@ -16,12 +16,9 @@ constexpr uint32_t kMaxSpareRelayCount = 1024;
 // Numbers the daemons level by level from the top, so the relays come before the nodes.
 class BalancedTree {
  public:
-  BalancedTree(uint32_t node_count, uint32_t fan_out) : level_sizes_{node_count} {
-    while (level_sizes_.front() > fan_out) {
-      level_sizes_.insert(level_sizes_.begin(), (level_sizes_.front() + fan_out - 1) / fan_out);
-    }
-    relay_count_ = std::accumulate(level_sizes_.begin(), level_sizes_.end() - 1, uint32_t{0});
-  }
+  BalancedTree(uint32_t node_count, uint32_t fan_out)
+      : level_sizes_(compute_level_sizes(node_count, fan_out)),
+        relay_count_(count_inner_vertices(node_count, fan_out)) {}
 
   uint32_t get_node_position(uint32_t node_index) const { return relay_count_ + node_index; }
 
@@ -43,7 +40,7 @@ class BalancedTree {
       const uint32_t level_start = parent_level_start + level_sizes_[level - 1];
       if (position >= level_start && position < level_start + level_sizes_[level]) {
         return parent_level_start +
-               uint64_t{position - level_start} * level_sizes_[level - 1] / level_sizes_[level];
+               find_group(position - level_start, level_sizes_[level], level_sizes_[level - 1]);
       }
       parent_level_start = level_start;
     }
@@ -64,8 +61,8 @@ class BalancedTree {
     return get_simulated_node_name(position - relay_count_);
   }
 
-  std::vector<uint32_t> level_sizes_;
-  uint32_t relay_count_ = 0;
+  std::vector<size_t> level_sizes_;
+  uint32_t relay_count_;
 };
 
 Result<std::set<uint32_t>> select_positions(const BalancedTree& tree, const Workload& workload,

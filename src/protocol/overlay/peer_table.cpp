@@ -1,4 +1,5 @@
 #include "protocol/overlay/peer_table.h"
+#include "base/common/event_log.h"
 
 namespace tgfs {
 namespace {
@@ -88,6 +89,8 @@ void PeerTable::send_exit(bool should_resume) {
 
 void PeerTable::set_health(Peer& peer, Health health, std::string reason) {
   if (peer.health == health) return;
+  log_event("the {} at {} is {}{}{}", get_role_name(peer.daemon->role), peer.daemon->address,
+            get_health_name(health), reason.empty() ? "" : ": ", reason);
   peer.health = health;
   peer.reason = std::move(reason);
   peer.report = {};

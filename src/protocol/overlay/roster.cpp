@@ -1,4 +1,5 @@
 #include "protocol/overlay/roster.h"
+#include "base/common/event_log.h"
 
 namespace tgfs {
 namespace {
@@ -94,6 +95,7 @@ Result<Admission> Roster::join_daemon(const Join& join) {
            .is_first_admission = !join.has_been_admitted,
            .parent = entry.parent};
   if (identity.role == Role::kNode) nodes_.insert(id);
+  log_event("{} joined from {}, PID {} on {}", identity.name, identity.address, identity.pid, identity.host);
   unplanned_daemons_.insert(id);
   set_health(id, std::nullopt, std::string(kJoiningReason));
   has_changed_ = true;
@@ -118,6 +120,9 @@ bool Roster::apply_report(const HealthReport& report) {
   const auto apply_health = [&](uint64_t id, Health health, const std::string& reason) {
     // A report names a daemon by its ID, so until the next plan it describes the previous incarnation.
     if (id >= entries_.size() || entries_[id].health == health || unplanned_daemons_.contains(id)) return;
+    if (health != Health::kUp || entries_[id].has_failed())
+      log_event("{} is {}{}{}", entries_[id].identity.name, get_health_name(health),
+                reason.empty() ? "" : ": ", reason);
     has_relay_changed |= entries_[id].identity.role == Role::kRelay;
     set_health(static_cast<NodeId>(id), health, reason);
   };

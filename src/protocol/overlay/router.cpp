@@ -1,6 +1,7 @@
 #include "protocol/overlay/router.h"
 
 #include <algorithm>
+#include "base/common/event_log.h"
 
 namespace tgfs {
 namespace {
@@ -127,6 +128,9 @@ void Router::retry_failed_attempts() {
       const Peer& peer = peers_.use_peer(attempt.route);
       if (peer.link == attempt.link && peer.health == Health::kUp) continue;
       ++counters_.retry_count;
+      if (attempt.route->role == Role::kRelay && peer.health != Health::kUp)
+        log_event("bypassing the relay at {}, which is {}", attempt.route->address,
+                  get_health_name(peer.health));
       const RangeSet targets = std::exchange(attempt.awaited, {}) & gather.pending;
       dispatch_to_peer(gather, attempt.route, targets);
       retried |= targets;
@@ -146,6 +150,8 @@ void Router::hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_coun
       continue;
     if (peers_.get_opened_link_count() >= max_opened_link_count) continue;
     ++counters_.hedge_count;
+    log_event("bypassing the relay at {}, which is silent for {}", attempt.route->address,
+              format_duration(attempt.silence));
     attempt.is_hedged = true;
     peer.is_slow = true;
     dispatch_to_children(gather, *attempt.route, attempt.awaited & gather.pending);

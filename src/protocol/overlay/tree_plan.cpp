@@ -1,8 +1,10 @@
 #include "protocol/overlay/tree_plan.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <set>
+#include "base/sets/balanced_tree.h"
 
 namespace tgfs {
 namespace {
@@ -77,22 +79,44 @@ class TreePlanner {
     }
     std::ranges::stable_sort(level, {}, [this](NodeId id) { return subtrees_[id].lowest_node; });
     while (level.size() > fan_out_) {
-      const size_t group_count = (level.size() + fan_out_ - 1) / fan_out_;
+      const size_t group_count = *(compute_level_sizes(level.size(), fan_out_).end() - 2);
       std::vector<NodeId> next_level;
-      for (size_t index = 0; index < group_count; ++index) {
-        const size_t begin = index * level.size() / group_count;
-        const size_t end = (index + 1) * level.size() / group_count;
-        attach_group(std::span(level).subspan(begin, end - begin), next_level);
-      }
+      for (const std::span<const NodeId> group : split_evenly(level, group_count))
+        attach_group(group, next_level);
       if (next_level.size() == level.size()) break;
       level = std::move(next_level);
+    }
+    attach_surplus_relays(level);
+  }
+
+  // A launch with slow or offline hosts can start more relays than the tree needs. They are idle, but each is
+  // a child, with its heartbeats, so they fill the free slots from the top.
+  void attach_surplus_relays(const std::vector<NodeId>& top_level) {
+    size_t top_count = top_level.size();
+    if (spare_relays_.empty() || top_count + spare_relays_.size() <= fan_out_) return;
+    std::deque<NodeId> parents;
+    for (const NodeId id : daemons_) {
+      if (is_relay(id) && subtrees_[id].child_count > 0) parents.push_back(id);
+    }
+    for (const NodeId spare : spare_relays_) {
+      while (!parents.empty() &&
+             (subtrees_[parents.front()].child_count >= fan_out_ || !can_attach(spare, parents.front())))
+        parents.pop_front();
+      if (top_count < fan_out_) {
+        ++top_count;
+      } else if (!parents.empty()) {
+        attach_child(spare, parents.front());
+      } else if (parents_[top_level.back()] == kNoNode) {
+        attach_child(top_level.back(), spare);  // The tree is full, so the spare takes that daemon's slot.
+      }
+      parents.push_back(spare);
     }
   }
 
   void attach_group(std::span<const NodeId> group, std::vector<NodeId>& next_level) {
     NodeId parent = *std::ranges::min_element(
         group, {}, [this](NodeId id) { return is_relay(id) ? subtrees_[id].child_count : SIZE_MAX; });
-    if (!spare_relays_.empty()) {
+    if (group.size() > 1 && !spare_relays_.empty()) {
       parent = spare_relays_.back();
       spare_relays_.pop_back();
     }

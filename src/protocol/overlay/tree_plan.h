@@ -13,7 +13,7 @@ namespace tgfs {
 //
 // 1. A daemon goes under its preferred parent.
 // 2. While more than `fan_out` daemons have no parent, they are grouped under relays without children, or
-//    under a relay of their own group.
+//    under a relay of their own group. Relays that are left over fill free slots, within `fan_out`.
 // 3. The children of a failed relay move to the least loaded relays of its height, or else to its nearest
 //    live ancestor. The failed relay stays in the tree as a leaf, so that its recovery is noticed.
 std::vector<NodeId> plan_parents(const Roster& roster, uint32_t fan_out);

@@ -1,5 +1,6 @@
 #include "provider/exports/node_root.h"
 
+#include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/entry/composition.h"
@@ -22,18 +23,27 @@ EntryPointer make_system_directory() {
     files.push_back(
         {name, make_generated_file([name](Blocking) { return read_file(fmt::format("/proc/{}", name)); })});
   }
+  files.push_back({"log", make_generated_file([](Blocking) { return read_event_log(); })});
   return make_fixed_directory(std::move(files));
+}
+
+EntryPointer make_logs_directory(const std::string& node_name, const std::string& path) {
+  if (path.empty()) return make_fixed_directory({});
+  return select_subtree(
+      make_exports_directory(node_name, std::array{Export{"logs", path}}, make_regular_file), {"logs"});
 }
 
 }  // namespace
 
 EntryPointer build_node_root(const std::string& node_name, ProcessProvider& provider,
-                             std::span<const Export> exports, std::span<const View> views) {
+                             std::span<const Export> exports, std::span<const View> views,
+                             const std::string& log_directory) {
   const EntryPointer jobs = select_provider_directory(provider, "jobs");
   const EntryPointer node_tree =
       make_fixed_directory({{"jobs", jobs},
                             {"proc", select_provider_directory(provider, "proc")},
                             {"system", make_system_directory()},
+                            {"logs", make_logs_directory(node_name, log_directory)},
                             {"files", make_exports_directory(node_name, exports, make_regular_file)},
                             {"follow", make_exports_directory(node_name, exports, make_followed_file)},
                             {"upload", make_exports_directory(node_name, exports, make_uploaded_file)}});

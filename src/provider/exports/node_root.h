@@ -10,9 +10,10 @@
 
 namespace tgfs {
 
-// Returns NodeConfig::root: `nodes/<node_name>/{proc,jobs,system,files}`, `jobs/` and `views/`. Does no I/O:
-// an export's directory is opened at each lookup. `provider` outlives the result.
+// Returns NodeConfig::root: `nodes/<node_name>/{proc,jobs,system,files,logs}`, `jobs/` and `views/`. Does no
+// I/O: an export's directory is opened at each lookup. `provider` outlives the result.
 EntryPointer build_node_root(const std::string& node_name, ProcessProvider& provider,
-                             std::span<const Export> exports = {}, std::span<const View> views = {});
+                             std::span<const Export> exports = {}, std::span<const View> views = {},
+                             const std::string& log_directory = {});
 
 }  // namespace tgfs

@@ -1,5 +1,6 @@
 #include "runtime/client_protocol/unix_socket.h"
 
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include <filesystem>
@@ -28,7 +29,8 @@ Result<FileDescriptor> create_socket(const std::filesystem::path& path,
 Result<FileDescriptor> listen_on_socket(const std::string& path) {
   ::unlink(path.c_str());
   Result<FileDescriptor> socket = create_socket(path, ::bind);
-  if (socket && ::listen(socket->get(), SOMAXCONN) != 0) return make_system_error(path);
+  if (socket && (::chmod(path.c_str(), S_IRUSR | S_IWUSR) != 0 || ::listen(socket->get(), SOMAXCONN) != 0))
+    return make_system_error(path);
   return socket;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "base/common/event_log.h"
 #include "runtime/transport/handshake.h"
 
 namespace tgfs {
@@ -70,7 +71,8 @@ class LoopAcceptor final : public Acceptor {
   void finish_handshake(uint64_t number, Result<TlsStream> stream) {
     anonymous_.erase(number);
     verified_.erase(number);
-    if (stream) on_accept_(std::move(*stream));
+    if (stream) return on_accept_(std::move(*stream));
+    if (stream.error().code != ECANCELED) log_event("refused a connection: {}", stream.error().message);
   }
 
   EventLoop& loop_;

@@ -3,10 +3,12 @@
 
 #include "base/common/text.h"
 #include "base/common/text_table.h"
+#include "runtime/session/host_logs.h"
 #include "runtime/session/session_directory.h"
 #include "tgfs/command/options.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/health.h"
+#include "tgfs/launch/launch_plan.h"
 
 namespace tgfs {
 namespace {
@@ -78,10 +80,15 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   if (!counters) return forward_error(counters);
 
   const std::string address = topology->front().identity.address;
+  const std::optional<LaunchPlan> plan = load_plan(*session);
+  const bool is_single_host = plan && plan->is_single_host();
   std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
   return SessionStatus{{{"status", topology->empty() ? "healthy" : "degraded"},
                         {"session", session->get_path()},
                         {"address", address},
+                        {"logs", session->get_log_directory()},
+                        {"logs_on_other_hosts", is_single_host ? "" : get_host_log_directory()},
+                        {"logs_in_namespace", "log, nodes/NODE/system/log, nodes/NODE/logs/"},
                         {"mount", session->load_state(SavedState::kMountPoint).value_or("")}},
                        *topology,
                        *counters};

@@ -1,0 +1,25 @@
+#include "runtime/session/host_logs.h"
+
+#include <absl/strings/str_replace.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace tgfs {
+
+std::string get_host_log_directory() { return fmt::format("/tmp/tgfs-logs-{}", geteuid()); }
+
+Status create_host_log_directory() {
+  const std::string path = get_host_log_directory();
+  struct stat status {};
+  if ((mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) || lstat(path.c_str(), &status) != 0)
+    return make_system_error("cannot create " + path);
+  if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
+    return make_error(EACCES, "{} is not a private directory of this user", path);
+  return {};
+}
+
+std::string build_log_path(std::string_view directory, std::string_view name) {
+  return fmt::format("{}/{}.log", directory, absl::StrReplaceAll(std::string(name), {{"/", "_"}}));
+}
+
+}  // namespace tgfs
