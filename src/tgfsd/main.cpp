@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "provider/process/provider.h"
+#include "provider/process/stop_record.h"
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/joining_daemon.h"
 #include "tgfsd/node_name_lock.h"
@@ -52,7 +53,9 @@ Status run_daemon(const DaemonOptions& options) {
     if (address) {
       const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);
       name_lock = acquire_node_name(server_id);
-      provider->attach_stop_record(server_id);
+      // A launched server's record outlives the front end's address, and `tgfs down` finds it.
+      const char* session_tag = std::getenv(process::kSessionTagVariable);
+      provider->attach_stop_record(session_tag != nullptr ? session_tag : server_id);
     }
     report_readiness(address);
   });

@@ -157,6 +157,24 @@ def test_down_resumes_stopped_processes(session, sleeping_process, has_crashed, 
     assert (sleeping_process.status() == psutil.STATUS_STOPPED) == is_left_stopped
 
 
+@pytest.mark.parametrize(("recovery", "expected_status"), [("none", 3), ("remove", 3), ("up", 0)])
+def test_down_resumes_what_a_killed_node_stopped(session, sleeping_process, recovery, expected_status):
+    session.start(mount=False)
+    [node] = session.get_daemons("node")
+    session.run("write", f"nodes/@all/proc/{sleeping_process.pid}/ctl", stdin="stop\n")
+    session.kill_daemons(node)
+    wait_until(lambda: session.get_topology()[node.name].state == "down")
+    if recovery == "remove":
+        session.run("remove", node.name)
+    if recovery == "up":
+        session.kill_daemons("front_end")
+        session.start(mount=False)
+    assert sleeping_process.status() == psutil.STATUS_STOPPED
+    process = session.run("down")
+    assert (process.returncode, node.name in process.stderr) == (expected_status, expected_status == 3)
+    assert sleeping_process.status() != psutil.STATUS_STOPPED
+
+
 @pytest.mark.usefixtures("require_fuse")
 @pytest.mark.parametrize("arguments", [SIMULATION, ()])
 def test_up_takes_back_the_daemons_of_a_crashed_front_end(session, arguments):

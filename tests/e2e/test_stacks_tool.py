@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -252,6 +253,20 @@ def test_interrupted_snapshot_resumes_only_ranks_that_it_stopped(session, signal
         timeout_s = 60 if signal_number == signal.SIGKILL else 0
         wait_until(lambda: running.status() != psutil.STATUS_STOPPED, "the resumption", timeout_s)
         assert stopped.status() == psutil.STATUS_STOPPED
+
+
+def test_lease_outlasts_a_long_snapshot_and_ends_without_resume(session):
+    lease_s = 10
+    session.start(mount=False)
+    job = session.directory.name
+    with run_target(STACK_TARGET_PROGRAM, "sleep", job=job) as process:
+        with run_stopped_snapshot(session, job, process) as tool:
+            time.sleep(lease_s + 1)
+            assert process.status() == psutil.STATUS_STOPPED
+            for child in psutil.Process(tool.pid).children():
+                child.kill()
+            tool.kill()
+        wait_until(lambda: process.status() != psutil.STATUS_STOPPED, "the end of the lease")
 
 
 @run_in_pid_namespace

@@ -25,7 +25,9 @@ struct CommandSyntax {
   std::string_view argument_name;  // Empty if the command takes no argument.
 };
 
-constexpr std::array<CommandSyntax, 6> kCommands{{{"stop", Kind::kStop, ""},
+constexpr std::array<CommandSyntax, 8> kCommands{{{"stop", Kind::kStop, ""},
+                                                  {"stop_for", Kind::kStopFor, "DURATION"},
+                                                  {"renew", Kind::kRenew, "DURATION"},
                                                   {"resume", Kind::kResume, ""},
                                                   {"kill", Kind::kKill, ""},
                                                   {"signal", Kind::kSignal, "NAME"},
@@ -83,10 +85,11 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
   const std::string_view argument = trim_text(line.substr(verb.size()));
   const auto* syntax = std::ranges::find(kCommands, verb, &CommandSyntax::verb);
   if (syntax == kCommands.end()) {
-    return make_error(EINVAL,
-                      "unknown command {:?}: expected stop, resume, kill or signal NAME, or for simulated "
-                      "processes mark TEXT or step",
-                      verb);
+    return make_error(
+        EINVAL,
+        "unknown command {:?}: expected stop, resume, kill or signal NAME, stop_for DURATION or "
+        "renew DURATION, or for simulated processes mark TEXT or step",
+        verb);
   }
   if (syntax->argument_name.empty() && !argument.empty()) {
     return make_error(EINVAL, "command '{}' takes no argument, got {:?}", verb, argument);
@@ -94,12 +97,21 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
   if (!syntax->argument_name.empty() && argument.empty()) {
     return make_error(EINVAL, "command '{0}' needs an argument: {0} {1}", verb, syntax->argument_name);
   }
+  if (syntax->kind == Kind::kStopFor || syntax->kind == Kind::kRenew) {
+    return parse_duration(argument).map([&](Duration duration) {
+      return ControlCommand{syntax->kind, 0, line, duration};
+    });
+  }
   if (syntax->kind != Kind::kSignal) return ControlCommand{syntax->kind, 0, line};
   const std::optional<int> signal_number = parse_signal(argument);
   if (!signal_number) {
     return make_error(EINVAL, "unknown signal {:?}: expected a name such as TERM, USR1 or RTMIN+1", argument);
   }
   return ControlCommand{Kind::kSignal, *signal_number, line};
+}
+
+tl::unexpected<Error> make_no_lease_error() {
+  return make_error(ENOLCK, "the process is running: it was resumed, or its stop lease has expired");
 }
 
 }  // namespace tgfs

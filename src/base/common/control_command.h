@@ -4,20 +4,24 @@
 #include <cstdint>
 #include <string_view>
 
-#include "base/common/error.h"
+#include "base/common/time.h"
 
 namespace tgfs {
 
 struct ControlCommand {
   // Only simulated processes take kMark and kStep.
-  enum class Kind : uint8_t { kStop, kResume, kKill, kSignal, kMark, kStep };
+  enum class Kind : uint8_t { kStop, kStopFor, kRenew, kResume, kKill, kSignal, kMark, kStep };
 
   Kind kind = Kind::kStop;
-  int signal_number = 0;  // For kSignal.
-  std::string_view line;  // The command without surrounding white space; points into the parsed data.
+  int signal_number = 0;      // For kSignal.
+  std::string_view line;      // The command without surrounding white space; points into the parsed data.
+  Duration lease_duration{};  // For kStopFor and kRenew.
 };
 
 // Parses one command. Returns EINVAL with the cause.
 Result<ControlCommand> parse_control_command(std::string_view data);
+
+// The error of `renew` for a process that is running.
+tl::unexpected<Error> make_no_lease_error();
 
 }  // namespace tgfs

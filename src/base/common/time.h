@@ -4,6 +4,8 @@
 #include <chrono>
 #include <string>
 
+#include "base/common/error.h"
+
 namespace tgfs {
 
 using Clock = std::chrono::steady_clock;
@@ -14,5 +16,8 @@ inline constexpr TimePoint kNever = TimePoint::max();
 
 // Returns text such as "2.5 s", for messages.
 std::string format_duration(Duration duration);
+
+// Parses `500ms`, `2s`, `1.5s`, `3m` or `1h`.
+Result<Duration> parse_duration(std::string_view text);
 
 }  // namespace tgfs

@@ -98,20 +98,4 @@ Result<GroupOptions> parse_options(std::span<const std::string_view> items) {
   return options;
 }
 
-Result<Duration> parse_duration(std::string_view text) {
-  using Seconds = std::chrono::duration<double>;
-  using Unit = std::pair<std::string_view, double>;
-  constexpr std::array<Unit, 4> kSecondsByUnit{{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}}};
-  const size_t unit_begin = std::min(text.find_first_not_of("0123456789."), text.size());
-  const auto number = parse_unsigned<double>(text.substr(0, unit_begin));
-  const auto* unit = std::ranges::find(kSecondsByUnit, text.substr(unit_begin), &Unit::first);
-  if (!number || unit == kSecondsByUnit.end()) {
-    return make_error(EINVAL, "duration {} is not a number with the unit ms, s, m or h", quote_excerpt(text));
-  }
-  const Seconds duration(*number * unit->second);
-  if (duration > std::chrono::years(1))
-    return make_error(EINVAL, "duration {} exceeds one year", quote_excerpt(text));
-  return std::chrono::round<Duration>(duration);
-}
-
 }  // namespace tgfs

@@ -54,7 +54,4 @@ inline constexpr Duration kMaxTimeout = std::chrono::hours(1);
 // repeated or in conflict.
 Result<GroupOptions> parse_options(std::span<const std::string_view> items);
 
-// Parses `500ms`, `2s`, `1.5s`, `3m` or `1h`.
-Result<Duration> parse_duration(std::string_view text);
-
 }  // namespace tgfs

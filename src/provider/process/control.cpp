@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/common/control_command.h"
+#include "base/common/event_log.h"
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/polling.h"
 
@@ -16,6 +17,8 @@ constexpr auto kStopTimeout = std::chrono::seconds(2);
 Result<int> get_signal_number(const ControlCommand& command) {
   switch (command.kind) {
     case ControlCommand::Kind::kStop:
+    case ControlCommand::Kind::kStopFor:
+    case ControlCommand::Kind::kRenew:
       return SIGSTOP;
     case ControlCommand::Kind::kResume:
       return SIGCONT;
@@ -48,6 +51,15 @@ Result<bool> is_stopped(const Process& process) {
   return true;
 }
 
+Status send_and_log_signal(const Process& process, int signal_number, std::string_view cause) {
+  const std::string action = signal_number == SIGCONT   ? "resumed"
+                             : signal_number == SIGSTOP ? "stopped"
+                                                        : fmt::format("sent signal {} to", signal_number);
+  return process.send_signal(signal_number).map([&] {
+    log_event("{} PID {} {}", action, process.get_pid(), cause);
+  });
+}
+
 Status wait_until_stopped(const Process& process) {
   Result<bool> stopped = false;
   const bool is_decided = wait_until(kStopTimeout, [&] {
@@ -64,7 +76,8 @@ Status wait_until_stopped(const Process& process) {
 }  // namespace
 
 Status ProcessController::apply_command(const ProcessPointer& process, std::string_view text) {
-  const auto signal_number = parse_control_command(text).and_then(get_signal_number);
+  const auto command = parse_control_command(text);
+  const auto signal_number = command.and_then(get_signal_number);
   if (!signal_number) return forward_error(signal_number);
   const auto stat = process->read_stat();
   if (!stat) return forward_error(stat);
@@ -72,41 +85,115 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   if (*signal_number != SIGCONT && process->is_tgfs_daemon()) {
     return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
   }
-  // A process that another program stopped is not recorded, so it stays stopped after the session.
-  if (is_stop_signal(*signal_number) && is_stopped(*process).value_or(false)) return {};
-  return *signal_number == SIGSTOP ? stop_process(process) : send_signal(process, *signal_number);
+  if (!is_stop_signal(*signal_number)) return send_other_signal(*process, *signal_number);
+
+  const bool is_renewal = command->kind == ControlCommand::Kind::kRenew;
+  const bool has_lease = is_renewal || command->kind == ControlCommand::Kind::kStopFor;
+  const TimePoint expiry = has_lease ? Clock::now() + command->lease_duration : kNever;
+  if (!is_renewal) return stop_process(process, *signal_number, expiry);
+  if (extend_stop(*process, expiry) || is_stopped(*process).value_or(false)) return {};
+  return make_no_lease_error();
 }
 
-Status ProcessController::stop_process(const ProcessPointer& process) {
+Status ProcessController::stop_process(const ProcessPointer& process, int signal_number,
+                                       TimePoint lease_expiry) {
+  // A process that another program stopped is not recorded, so it stays stopped after the session. The second
+  // check detects a lease that expired after the first.
+  if (is_stopped(*process).value_or(false) &&
+      (extend_stop(*process, lease_expiry) || is_stopped(*process).value_or(false))) {
+    return {};
+  }
+  if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, lease_expiry);
   for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
     if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));
         !status) {
       return status;
     }
   }
-  return send_signal(process, SIGSTOP).and_then([&] { return wait_until_stopped(*process); });
+  return send_stop_signal(process, SIGSTOP, lease_expiry).and_then([&] {
+    return wait_until_stopped(*process);
+  });
 }
 
-Status ProcessController::send_signal(const ProcessPointer& process, int signal_number) {
-  const std::lock_guard lock(mutex_);
-  if (is_stop_signal(signal_number) && is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
-  bool is_new_stop = false;
-  if (is_stop_signal(signal_number)) {
-    // Releases the descriptors of processes that were killed while stopped.
-    std::erase_if(stopped_processes_, [](const auto& entry) { return !entry.second->send_signal(0); });
-    is_new_stop = stopped_processes_.emplace(process->get_key(), process).second;
-    save_stop_record();  // Before the signal, so that a crash leaves no stop unrecorded.
+Status ProcessController::send_stop_signal(const ProcessPointer& process, int signal_number,
+                                           TimePoint lease_expiry) {
+  Stop stop{process};
+  if (lease_expiry != kNever) {
+    auto lease = StopLease::create(*process, lease_expiry);
+    if (!lease) return forward_error(lease);
+    stop.lease.emplace(std::move(*lease));
   }
-  Status status = process->send_signal(signal_number);
-  const bool should_erase = status ? signal_number == SIGCONT || signal_number == SIGKILL : is_new_stop;
-  if (should_erase && stopped_processes_.erase(process->get_key()) != 0) save_stop_record();
+  const std::lock_guard lock(mutex_);
+  if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
+  if (stop.lease && !lease_thread_.joinable()) {
+    try {
+      lease_thread_ = std::jthread([this](const std::stop_token& stop_token) { expire_leases(stop_token); });
+    } catch (const std::system_error& error) {
+      return make_error(EAGAIN, "cannot start the thread that ends stop leases: {}", error.what());
+    }
+  }
+  // Releases the descriptors of processes that were killed while stopped.
+  std::erase_if(stops_, [](const auto& entry) { return !entry.second.process->send_signal(0); });
+  const bool was_recorded = stops_.erase(process->get_key()) != 0;
+  stops_.emplace(process->get_key(), std::move(stop));
+  // Before the signal, so that a crash leaves no stop unrecorded.
+  if (was_recorded || lease_expiry == kNever) save_stop_record();
+  Status status =
+      send_and_log_signal(*process, signal_number, lease_expiry == kNever ? "on request" : "with a lease");
+  if (!status && !was_recorded) {
+    stops_.erase(process->get_key());
+    save_stop_record();
+  }
+  has_new_lease_ = true;
+  lease_added_.notify_one();
   return status;
+}
+
+Status ProcessController::send_other_signal(const Process& process, int signal_number) {
+  const std::lock_guard lock(mutex_);
+  Status status = send_and_log_signal(process, signal_number, "on request");
+  if (!status || (signal_number != SIGCONT && signal_number != SIGKILL)) return status;
+  if (const auto stop = stops_.extract(process.get_key()); stop && !stop.mapped().lease) save_stop_record();
+  return {};
+}
+
+bool ProcessController::extend_stop(const Process& process, TimePoint expiry) {
+  const std::lock_guard lock(mutex_);
+  const auto position = stops_.find(process.get_key());
+  if (position == stops_.end()) return false;
+  std::optional<StopLease>& lease = position->second.lease;
+  if (lease && expiry == kNever) {
+    lease.reset();
+    save_stop_record();
+  }
+  if (lease) lease->extend_to(expiry);
+  return true;
+}
+
+void ProcessController::expire_leases(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    TimePoint next_expiry = kNever;
+    std::erase_if(stops_, [&](const auto& entry) {
+      const auto& [process, lease] = entry.second;
+      if (!lease) return false;
+      if (lease->get_expiry() > Clock::now()) {
+        next_expiry = std::min(next_expiry, lease->get_expiry());
+        return false;
+      }
+      std::ignore = send_and_log_signal(*process, SIGCONT, "at the end of its lease");
+      return true;
+    });
+    lease_added_.wait_until(lock, stop_token, next_expiry,
+                            [this] { return std::exchange(has_new_lease_, false); });
+  }
 }
 
 void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [key, process] : stopped_processes_) std::ignore = process->send_signal(SIGCONT);
-  stopped_processes_.clear();
+  for (const auto& [key, stop] : stops_)
+    std::ignore = send_and_log_signal(*stop.process, SIGCONT, "at shutdown");
+  stops_.clear();
   save_stop_record();
   stop_record_.reset();
   is_shut_down_ = true;
@@ -114,24 +201,24 @@ void ProcessController::resume_stopped_processes() {
 
 void ProcessController::attach_stop_record(StopRecord record) {
   const std::lock_guard lock(mutex_);
-  for (const uint64_t key : record.load_keys()) {
-    const auto process = Process::open(extract_pid(key));
-    if (process && (*process)->get_key() == key) stopped_processes_.emplace(key, *process);
-  }
+  for (const ProcessPointer& process : record.open_processes())
+    stops_.emplace(process->get_key(), Stop{process});
   stop_record_ = std::move(record);
 }
 
-void ProcessController::delete_stop_record() {
+void ProcessController::leave_processes_stopped() {
   const std::lock_guard lock(mutex_);
-  if (stop_record_) std::ignore = stop_record_->save_keys({});
+  stops_.clear();
+  save_stop_record();
   stop_record_.reset();
 }
 
 void ProcessController::save_stop_record() {
   if (!stop_record_) return;
   std::vector<uint64_t> keys;
-  keys.reserve(stopped_processes_.size());
-  for (const auto& [key, process] : stopped_processes_) keys.push_back(key);
+  for (const auto& [key, stop] : stops_) {
+    if (!stop.lease) keys.push_back(key);  // A lease ends with this process.
+  }
   std::ignore = stop_record_->save_keys(keys);  // A full or read-only /tmp must not prevent a stop.
 }
 

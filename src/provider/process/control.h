@@ -1,10 +1,12 @@
 // The commands of a real process's `ctl` file.
 #pragma once
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
+#include <thread>
 
-#include "provider/process/process.h"
+#include "provider/process/stop_lease.h"
 #include "provider/process/stop_record.h"
 
 namespace tgfs::process {
@@ -19,17 +21,31 @@ class ProcessController {
   void resume_stopped_processes();
   // Adopts the processes in `record`, and saves later changes to it.
   void attach_stop_record(StopRecord record);
-  void delete_stop_record();
+  // Makes every stop permanent: nothing resumes those processes when this process exits.
+  void leave_processes_stopped();
 
  private:
-  Status stop_process(const ProcessPointer& process);
-  Status send_signal(const ProcessPointer& process, int signal_number);
+  struct Stop {
+    ProcessPointer process;
+    std::optional<StopLease> lease;
+  };
+
+  // `lease_expiry` is kNever for a stop without a lease.
+  Status stop_process(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
+  Status send_stop_signal(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
+  Status send_other_signal(const Process& process, int signal_number);
+  // Makes an existing stop last at least until `expiry`. Returns whether this controller holds one.
+  bool extend_stop(const Process& process, TimePoint expiry);
+  void expire_leases(const std::stop_token& stop_token);
   void save_stop_record();  // Requires `mutex_`.
 
   std::mutex mutex_;
   bool is_shut_down_ = false;
-  std::map<uint64_t, ProcessPointer> stopped_processes_;  // By process key.
+  std::map<uint64_t, Stop> stops_;  // By process key.
   std::optional<StopRecord> stop_record_;
+  bool has_new_lease_ = false;
+  std::condition_variable_any lease_added_;
+  std::jthread lease_thread_;  // Started by the first lease.
 };
 
 }  // namespace tgfs::process

@@ -144,7 +144,7 @@ class ProcfsProvider : public RealProcessProvider {
   }
 
   void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }
-  void leave_processes_stopped() override { state_->controller.delete_stop_record(); }
+  void leave_processes_stopped() override { state_->controller.leave_processes_stopped(); }
   void attach_stop_record(std::string_view server_id) override {
     state_->controller.attach_stop_record(process::StopRecord(server_id));
   }

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <csignal>
+
 #include "base/common/digest.h"
 
 namespace tgfs::process {
@@ -41,6 +43,22 @@ Status StopRecord::save_keys(std::span<const uint64_t> keys) const {
   if (Status status = write_all(file->get(), bytes); !status) return status;
   if (ftruncate(file->get(), static_cast<off_t>(keys.size_bytes())) != 0) return make_system_error(path_);
   return {};
+}
+
+std::vector<ProcessPointer> StopRecord::open_processes() const {
+  std::vector<ProcessPointer> processes;
+  for (const uint64_t key : load_keys()) {
+    const auto process = Process::open(extract_pid(key));
+    if (process && (*process)->get_key() == key) processes.push_back(*process);
+  }
+  return processes;
+}
+
+void StopRecord::discard(bool should_resume) const {
+  if (should_resume) {
+    for (const ProcessPointer& process : open_processes()) std::ignore = process->send_signal(SIGCONT);
+  }
+  std::ignore = save_keys({});
 }
 
 }  // namespace tgfs::process

@@ -31,11 +31,17 @@ SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uin
       pid_(pid),
       delay_ms_(context.table->get_delay_ms(*context.job, rank)) {}
 
-void SimulatedProcess::apply_command(const ControlCommand& command) {
+Status SimulatedProcess::apply_command(const ControlCommand& command) {
   switch (command.kind) {
     case ControlCommand::Kind::kStep:
       ++step_count_;
-      return;
+      return {};
+    case ControlCommand::Kind::kRenew:
+      if (!is_stopped()) return make_no_lease_error();
+      [[fallthrough]];
+    case ControlCommand::Kind::kStopFor:
+      extend_stop(Clock::now() + command.lease_duration);
+      break;
     case ControlCommand::Kind::kStop:
       apply_signal(SIGSTOP);
       break;
@@ -52,13 +58,24 @@ void SimulatedProcess::apply_command(const ControlCommand& command) {
       break;
   }
   record_command(command.line);
+  return {};
+}
+
+bool SimulatedProcess::is_stopped() const {
+  return state_ == State::kStopped && Clock::now() < history_->stop_expiry;
+}
+
+void SimulatedProcess::extend_stop(TimePoint expiry) {
+  if (!history_) history_ = std::make_unique<History>();
+  history_->stop_expiry = is_stopped() ? std::max(history_->stop_expiry, expiry) : expiry;
+  state_ = State::kStopped;
 }
 
 void SimulatedProcess::apply_signal(int signal_number) {
   switch (signal_number) {
     case SIGSTOP:
     case SIGTSTP:
-      state_ = State::kStopped;
+      extend_stop(kNever);
       break;
     case SIGCONT:
       state_ = State::kRunning;
@@ -129,8 +146,8 @@ Bytes SimulatedProcess::read_status() const {
   fmt::memory_buffer text;
   fmt::format_to(fmt::appender(text),
                  FMT_COMPILE("job: {}\nrank: {}\nnode: sim{}\npid: {}\nstate: {}\nstep_count: {}\n"),
-                 job.name, rank_, context_->node_index, pid_,
-                 state_ == State::kStopped ? "stopped" : "running", step_count_);
+                 job.name, rank_, context_->node_index, pid_, is_stopped() ? "stopped" : "running",
+                 step_count_);
   for (const FieldRule& field : job.fields) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("{}: {}\n"), field.name,
                    field.base + field.compute_remainder(rank_));

@@ -34,7 +34,7 @@ class SimulatedProcess {
   Duration get_delay() const { return std::chrono::milliseconds(delay_ms_); }
   bool has_exited() const { return state_ == State::kExited; }
 
-  void apply_command(const ControlCommand& command);
+  Status apply_command(const ControlCommand& command);
   void resume_if_stopped();
 
   Bytes read_stack() const;
@@ -53,9 +53,12 @@ class SimulatedProcess {
   struct History {
     std::string lines;  // A line that is a number stands for so many `step` commands.
     uint64_t step_count = 0;
+    TimePoint stop_expiry = kNever;  // Of the last stop.
   };
 
   void apply_signal(int signal_number);
+  bool is_stopped() const;
+  void extend_stop(TimePoint expiry);
   void record_command(std::string_view line);
 
   const JobContext* context_;

@@ -53,8 +53,8 @@ class ProcessFile final : public Entry {
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (process_->has_exited()) return make_exited_error();
     if (definition_->read != nullptr) return Entry::write(request, blocking);
-    return parse_control_command(request.data).map([&](const ControlCommand& command) {
-      process_->apply_command(command);
+    return parse_control_command(request.data).and_then([&](const ControlCommand& command) {
+      return process_->apply_command(command);
     });
   }
 

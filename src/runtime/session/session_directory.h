@@ -20,10 +20,11 @@ std::string resolve_session_path(const std::string& option);
 
 // The files that let a restarted front end continue its session.
 enum class SavedState : uint8_t {
-  kAddress,     // The HOST:PORT that daemons join.
-  kEpoch,       // The number of front ends that have started here.
-  kRoster,      // FrontEndConfig::saved_roster.
-  kMountPoint,  // The absolute path of the FUSE mount, if there is one.
+  kAddress,       // The HOST:PORT that daemons join.
+  kEpoch,         // The number of front ends that have started here.
+  kRoster,        // FrontEndConfig::saved_roster.
+  kMountPoint,    // The absolute path of the FUSE mount, if there is one.
+  kRemovedNodes,  // The nodes that joined and that `tgfs remove` took off the roster, one a line.
 };
 
 // Held by the front end for its lifetime.

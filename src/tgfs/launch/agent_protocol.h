@@ -16,7 +16,8 @@
 namespace tgfs {
 
 struct AgentRequest {
-  bool should_stop = false;  // Ends the session's daemons instead of starting them.
+  bool should_stop = false;    // Ends the session's daemons instead of starting them.
+  bool should_resume = false;  // With `should_stop`: resumes the processes that they left stopped.
   std::string session_tag;
   std::string key_text;
   std::vector<std::string> node_arguments;
@@ -28,8 +29,8 @@ struct AgentRequest {
   HostList delegated_hosts;  // The hosts that the agent reaches with ssh.
   HostList relay_hosts;
 
-  TGFS_FIELDS(should_stop, session_tag, key_text, node_arguments, relay_arguments, remote, fan_out, timeout,
-              host, delegated_hosts, relay_hosts)
+  TGFS_FIELDS(should_stop, should_resume, session_tag, key_text, node_arguments, relay_arguments, remote,
+              fan_out, timeout, host, delegated_hosts, relay_hosts)
 };
 
 struct HostReport {

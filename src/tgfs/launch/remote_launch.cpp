@@ -97,11 +97,13 @@ Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, con
   return outcome->errors;
 }
 
-Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts) {
+Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
+                           bool should_resume) {
   // An allocation that srun made for the session ends with srun.
   if (plan.kind != SessionKind::kSsh && (plan.kind != SessionKind::kSrun || plan.remote.slurm_job.empty()))
     return {};
   const AgentRequest request{.should_stop = true,
+                             .should_resume = should_resume,
                              .session_tag = get_session_tag(session),
                              .remote = plan.remote,
                              .fan_out = plan.fan_out,

@@ -13,6 +13,7 @@ Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, con
                                             const std::string& join_address, Duration timeout);
 
 // Kills the daemons that `start_remote_daemons` started on `hosts`, as far as those hosts answer.
-Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts);
+Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
+                           bool should_resume);
 
 }  // namespace tgfs

@@ -29,7 +29,9 @@ Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
 Result<ExitStatus> run_remove(const CommandContext& context, const std::string& names) {
   Result<AdminClient> client = AdminClient::connect(context.session_directory);
   if (!client) return forward_error(client);
-  return convert_status(client->remove_daemons(names));
+  const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
+  if (!session) return forward_error(session);
+  return convert_status(remove_daemons(*session, *client, names));
 }
 
 }  // namespace

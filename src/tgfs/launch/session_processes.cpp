@@ -1,9 +1,7 @@
 #include "tgfs/launch/session_processes.h"
 
-#include <poll.h>
 #include <spawn.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -14,12 +12,14 @@
 #include "base/common/time.h"
 #include "provider/process/polling.h"
 #include "provider/process/process.h"
-#include "provider/process/procfs.h"
+#include "provider/process/stop_record.h"
 
 namespace tgfs {
 namespace {
 
 using namespace std::chrono_literals;
+using process::Process;
+using process::ProcessPointer;
 
 constexpr const char* kReaperName = "tgfs-reaper";
 constexpr Duration kRescanInterval = 200ms;
@@ -34,35 +34,21 @@ struct SessionProcess {
   ProcessKind kind;
 };
 
-// Refers to one process, even after its PID is reused. Check the process's identity after construction.
-class ProcessHandle {
- public:
-  explicit ProcessHandle(pid_t pid) : descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {
-    if (!descriptor_ && errno == ENOSYS) process_ = process::Process::open(pid).value_or(nullptr);
-  }
+// Both do nothing without a process. Check its identity after pinning it.
+void send_signal(const Result<ProcessPointer>& process, int number) {
+  if (process) std::ignore = (*process)->send_signal(number);
+}
 
-  void send_signal(int number) const {
-    if (descriptor_) syscall(SYS_pidfd_send_signal, descriptor_.get(), number, nullptr, 0);
-    if (process_) std::ignore = process_->send_signal(number);
-  }
+void wait_for_exit(const Result<ProcessPointer>& process, TimePoint deadline) {
+  process::wait_until(deadline - Clock::now(), [&] {
+    const auto stat = process.and_then(&Process::read_stat);
+    return !stat || stat->is_zombie();
+  });
+}
 
-  void wait_for_exit(TimePoint deadline) const {
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-    pollfd request{descriptor_.get(), POLLIN};
-    if (descriptor_ && timeout > 0ms) poll(&request, 1, static_cast<int>(timeout.count()));
-    if (!process_) return;
-    process::wait_until(timeout, [this] {
-      const auto stat = process_->read_stat();
-      return !stat || stat->is_zombie();
-    });
-  }
-
- private:
-  FileDescriptor descriptor_;
-  process::ProcessPointer process_;  // Replaces `descriptor_` before Linux 5.3.
-};
-
-std::string format_tag_variable(const std::string& tag) { return "TGFS_SESSION_TAG=" + tag; }
+std::string format_tag_variable(const std::string& tag) {
+  return fmt::format("{}={}", process::kSessionTagVariable, tag);
+}
 
 std::string read_process_file(pid_t pid, std::string_view name) {
   return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
@@ -90,8 +76,8 @@ std::vector<SessionProcess> find_session_processes(const std::string& tag) {
 }
 
 void signal_session_process(const std::string& tag, const SessionProcess& process, int number) {
-  const ProcessHandle handle(process.pid);
-  if (classify_process(tag, process.pid) == process.kind) handle.send_signal(number);
+  const auto pinned = Process::open(process.pid);
+  if (classify_process(tag, process.pid) == process.kind) send_signal(pinned, number);
 }
 
 int choose_exit_signal(ProcessKind kind, Duration elapsed) {
@@ -163,11 +149,17 @@ Status end_session_processes(const std::string& tag) {
     }
     const TimePoint deadline = Clock::now() + kRescanInterval;
     for (const SessionProcess& process : processes) {
-      ProcessHandle(process.pid).wait_for_exit(deadline);
+      wait_for_exit(Process::open(process.pid), deadline);
       signal_session_process(tag, process, choose_exit_signal(process.kind, Clock::now() - start_time));
     }
   }
   return {};
+}
+
+Status end_session_on_host(const std::string& tag, bool should_resume) {
+  Status status = end_session_processes(tag);
+  process::StopRecord(tag).discard(should_resume);
+  return status;
 }
 
 void cancel_job_steps(const std::string& tag) {
@@ -182,7 +174,7 @@ void kill_session_process(const std::string& tag, pid_t pid) {
 
 std::optional<pid_t> find_live_front_end(const SessionDirectory& session) {
   if (const auto pid = session.find_front_end_pid())
-    ProcessHandle(*pid).wait_for_exit(Clock::now() + kRescanInterval);
+    wait_for_exit(Process::open(*pid), Clock::now() + kRescanInterval);
   return session.find_front_end_pid();
 }
 
@@ -198,10 +190,10 @@ Status check_front_end_is_local(const SessionDirectory& session) {
 void kill_front_end(const SessionDirectory& session) {
   const std::optional<pid_t> pid = find_live_front_end(session);
   if (!pid) return;
-  const ProcessHandle handle(*pid);
+  const auto front_end = Process::open(*pid);
   if (session.find_front_end_pid() != pid) return;
-  handle.send_signal(SIGKILL);
-  handle.wait_for_exit(Clock::now() + kExitTimeout);
+  send_signal(front_end, SIGKILL);
+  wait_for_exit(front_end, Clock::now() + kExitTimeout);
 }
 
 }  // namespace tgfs

@@ -32,6 +32,8 @@ bool has_session_processes(const std::string& tag);
 bool continue_session_processes(const std::string& tag);
 // Kills the processes that have `tag` and do not exit promptly, and returns when their PIDs are free.
 Status end_session_processes(const std::string& tag);
+// The same, and then with `should_resume` resumes the processes that a killed node server left stopped.
+Status end_session_on_host(const std::string& tag, bool should_resume);
 
 // Makes each srun that has `tag` end its job step.
 void cancel_job_steps(const std::string& tag);

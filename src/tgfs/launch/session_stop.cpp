@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/common/lines.h"
 #include "base/sets/name_set.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/launch/daemon_start.h"
@@ -21,6 +22,17 @@ struct ShutdownOutcome {
   HostList unconfirmed_nodes;
 };
 
+bool has_joined(const DaemonStatus& daemon) {
+  return daemon.identity.role != Role::kFrontEnd && daemon.identity.incarnation != 0;
+}
+
+// A removed node cannot confirm the shutdown, and may have stopped processes before it died.
+void add_removed_nodes(std::string_view names, ShutdownOutcome& outcome) {
+  for (const std::string_view name : split_fields(names, '\n')) {
+    if (outcome.joined_nodes.emplace(name).second) outcome.unconfirmed_nodes.emplace_back(name);
+  }
+}
+
 // Ends the daemons through the tree. With `should_wait`, first lets those that were out of contact come up.
 Result<ShutdownOutcome> request_shutdown(const SessionDirectory& session, bool should_resume,
                                          bool should_wait) {
@@ -32,7 +44,7 @@ Result<ShutdownOutcome> request_shutdown(const SessionDirectory& session, bool s
   ShutdownOutcome outcome;
   size_t joined_daemon_count = 0;
   for (const DaemonStatus& daemon : *topology) {
-    if (daemon.identity.role == Role::kFrontEnd || daemon.identity.incarnation == 0) continue;
+    if (!has_joined(daemon)) continue;
     ++joined_daemon_count;
     if (daemon.identity.role == Role::kNode) outcome.joined_nodes.insert(daemon.identity.name);
   }
@@ -72,6 +84,8 @@ HostList select_joined_hosts(HostList hosts, const Result<ShutdownOutcome>& outc
 Result<std::string> stop_session(const SessionDirectory& session, bool should_resume) {
   const LaunchPlan plan = load_plan(session).value_or(LaunchPlan{});
   const std::string tag = get_session_tag(session);
+  // The front end clears the state when it shuts down.
+  const std::string removed_nodes = session.load_state(SavedState::kRemovedNodes).value_or("");
   const bool was_any_stopped = continue_session_processes(tag);
   Result<ShutdownOutcome> outcome =
       request_shutdown(session, should_resume, was_any_stopped && plan.kind != SessionKind::kSimulated);
@@ -79,12 +93,14 @@ Result<std::string> stop_session(const SessionDirectory& session, bool should_re
     if (const Status status = check_front_end_is_local(session); !status) return forward_error(status);
     outcome = shut_down_with_new_front_end(session, plan, should_resume);
   }
+  if (outcome) add_removed_nodes(removed_nodes, *outcome);
 
   kill_front_end(session);
   // Each step runs even if an earlier one has failed.
-  for (const Status& status : {remove_stale_mount(session),
-                               stop_remote_daemons(session, plan, select_joined_hosts(plan.hosts, outcome)),
-                               end_session_processes(tag)}) {
+  for (const Status& status :
+       {remove_stale_mount(session),
+        stop_remote_daemons(session, plan, select_joined_hosts(plan.hosts, outcome), should_resume),
+        end_session_on_host(tag, should_resume)}) {
     if (!status) return forward_error(status);
   }
   session.clear_state();
@@ -95,6 +111,22 @@ Result<std::string> stop_session(const SessionDirectory& session, bool should_re
                       outcome.error().message);
   }
   return plan.kind == SessionKind::kSimulated ? "" : fold_names(outcome->unconfirmed_nodes);
+}
+
+Status remove_daemons(const SessionDirectory& session, AdminClient& client, const std::string& names) {
+  const auto topology = client.get_topology();
+  if (!topology) return forward_error(topology);
+  if (Status removed = client.remove_daemons(names); !removed) return removed;
+  const Result<NameSet> removed_names = NameSet::parse(names);
+  if (!removed_names) return forward_error(removed_names);
+  Result<std::string> lines = session.load_state(SavedState::kRemovedNodes);
+  if (!lines) return forward_error(lines);
+  for (const DaemonStatus& daemon : *topology) {
+    if (has_joined(daemon) && daemon.identity.role == Role::kNode &&
+        removed_names->contains(daemon.identity.name))
+      *lines += daemon.identity.name + '\n';
+  }
+  return session.save_state(SavedState::kRemovedNodes, *lines);
 }
 
 Status remove_stale_mount(const SessionDirectory& session) {

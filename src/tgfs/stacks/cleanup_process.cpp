@@ -1,5 +1,6 @@
 #include "tgfs/stacks/cleanup_process.h"
 
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -20,11 +21,12 @@ void handle_termination(int signal_number) {
   std::raise(signal_number);
 }
 
-[[noreturn]] void run_child(const FileDescriptor& pipe, const std::function<Status()>& action) {
+[[noreturn]] void run_child(const FileDescriptor& pipe, const std::function<Status()>& action,
+                            const PeriodicTask& task) {
   setsid();  // Leaves the terminal's foreground process group.
   for (const int signal_number : kTerminationSignals) std::signal(signal_number, SIG_IGN);
-  char byte = 0;
-  TEMP_FAILURE_RETRY(read(pipe.get(), &byte, 1));
+  pollfd request{pipe.get(), POLLIN};
+  while (TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(task.interval.count()))) == 0) task.run();
   const Status status = action();
   if (!status) print_diagnostic(status.error().message);
   _exit(status ? 0 : 1);
@@ -32,7 +34,8 @@ void handle_termination(int signal_number) {
 
 }  // namespace
 
-Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::function<Status()>& action) {
+Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::function<Status()>& action,
+                                                              const PeriodicTask& task) {
   auto pipe = create_pipe();
   if (!pipe) return forward_error(pipe);
   auto& [read_end, write_end] = *pipe;
@@ -41,7 +44,7 @@ Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::functio
   if (pid == 0) {
     // The child keeps the write ends of earlier objects, so their actions wait for its exit.
     write_end.reset();
-    run_child(read_end, action);
+    run_child(read_end, action, task);
   }
   auto process = std::make_unique<CleanupProcess>();
   process->pid_ = pid;

@@ -5,8 +5,15 @@
 #include <memory>
 
 #include "base/common/file_descriptor.h"
+#include "base/common/time.h"
 
 namespace tgfs::stacks {
+
+// Runs in a cleanup process at each `interval` until its action starts.
+struct PeriodicTask {
+  std::function<void()> run;
+  std::chrono::milliseconds interval{-1};  // Never, by default.
+};
 
 // A child process that runs an action when this process closes a pipe or dies, even by SIGKILL. On SIGINT,
 // SIGTERM and SIGHUP, this process waits for the actions before it exits. Actions run in the reverse order of
@@ -14,7 +21,8 @@ namespace tgfs::stacks {
 class CleanupProcess {
  public:
   // The child prints the error that `action` returns.
-  static Result<std::unique_ptr<CleanupProcess>> start(const std::function<Status()>& action);
+  static Result<std::unique_ptr<CleanupProcess>> start(const std::function<Status()>& action,
+                                                       const PeriodicTask& task = {});
   ~CleanupProcess() { finish(); }
 
   // Runs the action, unless it has run. Returns whether it succeeded. Async-signal-safe.

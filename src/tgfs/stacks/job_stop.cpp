@@ -6,6 +6,12 @@
 namespace tgfs::stacks {
 namespace {
 
+// A node that misses `resume` ends the stop by itself after this time. Two successive renewals can take their
+// whole timeout before the lease of a healthy node expires.
+constexpr std::string_view kLeaseDuration = "10s";
+constexpr auto kRenewalInterval = std::chrono::seconds(2);
+constexpr std::string_view kRenewalTimeout = "2s";
+
 Status send_command(client::Session& session, const std::string& control_path, std::string_view command) {
   auto file = session.open_file(control_path, O_RDWR);
   if (!file) return forward_error(file);
@@ -26,16 +32,27 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
     take_snapshot();  // Every rank is already stopped.
     return true;
   }
-  const std::string control_path = fmt::format("{}/@all:format=json:timeout={}/ctl", *group, options.timeout);
+  const auto get_control_path = [&](std::string_view timeout) {
+    return fmt::format("{}/@all:format=json:timeout={}/ctl", *group, timeout);
+  };
   // The cleanup process inherits the connection, which keeps the group alive. The group's order of operations
-  // puts `resume` after a `stop` that is still in progress.
-  const auto cleanup = CleanupProcess::start([&] {
+  // puts `renew` and `resume` after a `stop_for` that is still in progress.
+  const auto send_from_child = [&](std::string_view timeout, std::string_view command) {
     return client::Session::connect(session_directory).and_then([&](client::Session&& own_session) {
-      return send_command(own_session, control_path, "resume");
+      return send_command(own_session, get_control_path(timeout), command);
     });
-  });
+  };
+  Status renewed;
+  const auto renew_lease = [&] {
+    const Status status = send_from_child(kRenewalTimeout, fmt::format("renew {}", kLeaseDuration));
+    if (renewed) renewed = status;
+  };
+  const auto cleanup = CleanupProcess::start(
+      [&] { return send_from_child(options.timeout, "resume").and_then([&] { return renewed; }); },
+      {renew_lease, kRenewalInterval});
   if (!cleanup) return forward_error(cleanup);
-  const Status stopped = send_command(session, control_path, "stop");
+  const Status stopped =
+      send_command(session, get_control_path(options.timeout), fmt::format("stop_for {}", kLeaseDuration));
   if (!stopped) print_diagnostic(stopped.error().message);
   take_snapshot();
   return (*cleanup)->finish() && stopped;

@@ -51,6 +51,35 @@ TEST_F(ControlTest, RefusesStopAfterFinalResume) {
   EXPECT_NE(target.get_state(), 'T');
 }
 
+TEST_F(ControlTest, EndsLeaseUnlessRenewedOrMadePermanent) {
+  const Target renewed = start_target("sleep");
+  const Target permanent = start_target("sleep");
+  const Target expiring = start_target("sleep");
+  ASSERT_EQ(write_path(renewed.get_path("ctl"), "stop_for 2s"), "ok");
+  ASSERT_EQ(write_path(renewed.get_path("ctl"), "renew 1h"), "ok");
+  ASSERT_EQ(write_path(permanent.get_path("ctl"), "stop_for 2s"), "ok");
+  ASSERT_EQ(write_path(permanent.get_path("ctl"), "stop"), "ok");
+  ASSERT_EQ(write_path(permanent.get_path("ctl"), "stop_for 1ms"), "ok");
+  ASSERT_EQ(write_path(expiring.get_path("ctl"), "stop_for 2s"), "ok");
+  EXPECT_TRUE(expiring.wait_for_state('S'));
+  EXPECT_THAT(write_path(expiring.get_path("ctl"), "renew 1h"), StartsWith("ENOLCK"));
+  EXPECT_EQ(renewed.get_state(), 'T');
+  EXPECT_EQ(permanent.get_state(), 'T');
+}
+
+TEST_F(ControlTest, EndsLeaseWhenProviderIsKilled) {
+  const Target leased = start_target("sleep");
+  const Target permanent = start_target("sleep");
+  const auto stop_and_die = [&] {
+    write_path(permanent.get_path("ctl"), "stop_for 1h");
+    write_path(permanent.get_path("ctl"), "stop");
+    if (write_path(leased.get_path("ctl"), "stop_for 1h") == "ok") raise(SIGKILL);
+  };
+  EXPECT_EXIT(stop_and_die(), testing::KilledBySignal(SIGKILL), "");
+  EXPECT_TRUE(leased.wait_for_state('S'));
+  EXPECT_EQ(permanent.get_state(), 'T');
+}
+
 TEST_F(ControlTest, RefusesCommandsToZombie) {
   const Target target = start_target("sleep");
   ASSERT_EQ(write_path(target.get_path("ctl"), "signal TERM"), "ok");
@@ -82,7 +111,8 @@ TEST_F(ControlTest, NeverSignalsDaemon) {
 
 TEST_F(ControlTest, RefusesInvalidCommands) {
   const Target target = start_target("sleep");
-  for (const char* command : {"step", "mark a", "halt", "signal NONE"}) {
+  for (const char* command :
+       {"step", "mark a", "halt", "signal NONE", "stop_for", "stop_for 5", "renew -1s"}) {
     EXPECT_THAT(write_path(target.get_path("ctl"), command), StartsWith("EINVAL"));
   }
   EXPECT_THAT(write_path(target.get_path("stack"), "stop"), StartsWith("EACCES"));
