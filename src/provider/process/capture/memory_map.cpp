@@ -17,7 +17,9 @@ struct MappingQuery {
   uint64_t name_address, build_id_address;
 };
 constexpr uint64_t kMappingQueryRequest = _IOWR('f', 17, MappingQuery);
+constexpr uint64_t kWritableFlag = 2;
 constexpr uint64_t kExecutableFlag = 4;
+constexpr uint64_t kSharedFlag = 8;
 constexpr uint64_t kCoveringOrNextFlag = 0x10;
 
 // Parses `START-END PERMISSIONS OFFSET MAJOR:MINOR INODE   PATH`.
@@ -30,7 +32,10 @@ Mapping parse_mapping(std::string_view line) {
   Mapping mapping;
   mapping.start = parse_leading_number(take_field('-'), 16);
   mapping.end = parse_leading_number(take_field(' '), 16);
-  mapping.is_executable = take_field(' ').find('x') != std::string_view::npos;
+  const std::string_view permissions = take_field(' ');
+  mapping.is_executable = permissions.find('x') != std::string_view::npos;
+  mapping.is_writable = permissions.find('w') != std::string_view::npos;
+  mapping.is_shared = permissions.ends_with('s');
   mapping.file_offset = parse_leading_number(take_field(' '), 16);
   const uint64_t device_major = parse_leading_number(take_field(':'), 16);
   mapping.device = makedev(device_major, parse_leading_number(take_field(' '), 16));
@@ -53,7 +58,9 @@ Result<Mapping> run_query(const FileDescriptor& maps_file, uint64_t address, uin
                  .device = makedev(query.device_major, query.device_minor),
                  .inode = query.inode,
                  .is_executable = (query.flags & kExecutableFlag) != 0,
-                 .path = name.data()};
+                 .path = name.data(),
+                 .is_writable = (query.flags & kWritableFlag) != 0,
+                 .is_shared = (query.flags & kSharedFlag) != 0};
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ struct Mapping {
   uint64_t inode = 0;  // 0 for anonymous memory.
   bool is_executable = false;
   std::string path;
+  bool is_writable = false;
+  bool is_shared = false;
 
   bool operator==(const Mapping&) const = default;
   bool contains_address(uint64_t address) const { return start <= address && address < end; }

@@ -115,14 +115,15 @@ void PythonCapture::insert_frames(CapturedThread& thread) const {
 
 Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelection selection,
                                                                    const FramesHook& frames_hook,
-                                                                   const SnapshotHook& snapshot_hook) {
+                                                                   const SnapshotHook& snapshot_hook,
+                                                                   const CaptureOptions& options) {
   const SnapshotHook hook = [&](const ThreadSnapshot& snapshot) {
     record_frames(snapshot.thread_id, frames_hook);
     if (snapshot_hook) snapshot_hook(snapshot);
   };
   const auto needs_retry = [&](const CapturedThread& thread) { return is_inconsistent(thread); };
   for (int attempt = 1;; ++attempt) {
-    auto threads = process::capture_threads(process_, address_space_, selection, hook);
+    auto threads = process::capture_threads(process_, address_space_, selection, hook, options);
     if (!threads || attempt == kMaxAttemptCount || std::ranges::none_of(*threads, needs_retry))
       return threads;
     thread_states_.reset();

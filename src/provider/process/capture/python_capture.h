@@ -34,13 +34,14 @@ class PythonCapture {
   // native.
   Result<std::vector<CapturedThread>> capture_threads(ThreadSelection selection,
                                                       const FramesHook& frames_hook = {},
-                                                      const SnapshotHook& snapshot_hook = {});
+                                                      const SnapshotHook& snapshot_hook = {},
+                                                      const CaptureOptions& options = {});
 
   std::optional<python::Gil> read_gil();
-
- private:
+  // Returns the ID that the thread has in the process's own PID namespace.
   pid_t get_namespace_thread_id(pid_t thread_id);
 
+ private:
   const Process& process_;
   AddressSpace& address_space_;
   std::optional<python::Installation> installation_;

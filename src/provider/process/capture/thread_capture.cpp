@@ -1,5 +1,12 @@
 #include "provider/process/capture/thread_capture.h"
 
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <cstring>
+
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/capture/tracer.h"
 #include "provider/process/polling.h"
@@ -16,13 +23,31 @@ unwind::Registers convert_registers(const user_regs_struct& source) {
           source.r12, source.r13, source.r14, source.r15, source.rip};
 }
 
+// The thread is in a ptrace stop of the calling thread.
+std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
+  user_fpregs_struct registers{};
+  iovec buffer{&registers, sizeof(registers)};
+  if (ptrace(PTRACE_GETREGSET, thread_id, NT_PRFPREG, &buffer) != 0) return {};
+  std::vector<uint64_t> words(sizeof(registers.xmm_space) / sizeof(uint64_t));
+  std::memcpy(words.data(), registers.xmm_space, sizeof(registers.xmm_space));
+  return words;
+}
+
+// After a stop, the kernel continues these calls with their remaining time.
+bool is_exactly_resumable(const std::optional<BlockedContext>& context) {
+  const uint64_t number = context ? context->system_call.value_or(SYS_read) : SYS_read;
+  return number == SYS_nanosleep || number == SYS_clock_nanosleep || number == SYS_futex ||
+         number == SYS_restart_syscall;
+}
+
 // Unwinds a blocked thread without waking it. Returns nothing if the thread ran meanwhile. The stack is
 // incomplete if a frame needs a register that no inner frame has saved.
 std::optional<unwind::Stack> unwind_blocked_thread(const Process& process, pid_t thread_id,
                                                    const ThreadStatus& status, const BlockedContext& context,
-                                                   AddressSpace& address_space, const SnapshotHook& hook) {
+                                                   AddressSpace& address_space, const SnapshotHook& hook,
+                                                   const unwind::UnwindOptions& options) {
   StackWindow window(address_space.get_memory());
-  unwind::Stack stack = unwind::unwind_stack(context.registers, window, address_space);
+  unwind::Stack stack = unwind::unwind_stack(context.registers, window, address_space, options);
   if (hook) hook({thread_id, context.registers, std::nullopt, context});
   if (read_blocked_context(process, thread_id) != context ||
       read_thread_status(process, thread_id) != status) {
@@ -33,7 +58,8 @@ std::optional<unwind::Stack> unwind_blocked_thread(const Process& process, pid_t
 
 // Copies the top of the stack during the stop, and unwinds after it. A larger stack takes a second stop.
 Result<unwind::Stack> stop_and_unwind(const Process& process, pid_t thread_id, AddressSpace& address_space,
-                                      const std::function<void(const user_regs_struct&)>& on_stop) {
+                                      const std::function<void(const user_regs_struct&)>& on_stop,
+                                      const unwind::UnwindOptions& options) {
   StackWindow window(address_space.get_memory());
   user_regs_struct copied_registers{};
   const Status copied = run_with_thread_stopped(process, thread_id, [&](const user_regs_struct& registers) {
@@ -43,14 +69,15 @@ Result<unwind::Stack> stop_and_unwind(const Process& process, pid_t thread_id, A
   });
   if (!copied) return forward_error(copied);
   window.set_frozen(true);
-  unwind::Stack stack = unwind::unwind_stack(convert_registers(copied_registers), window, address_space);
+  unwind::Stack stack =
+      unwind::unwind_stack(convert_registers(copied_registers), window, address_space, options);
   if (stack.is_complete || !window.has_missed()) return stack;
 
   window.set_frozen(false);
   const Status unwound = run_with_thread_stopped(process, thread_id, [&](const user_regs_struct& registers) {
     window.load_at(registers.rsp);
     on_stop(registers);
-    stack = unwind::unwind_stack(convert_registers(registers), window, address_space);
+    stack = unwind::unwind_stack(convert_registers(registers), window, address_space, options);
   });
   if (!unwound) return forward_error(unwound);
   return stack;
@@ -89,7 +116,8 @@ Status run_with_retries(const Process& process, pid_t thread_id, const CaptureAt
 }
 
 Result<CapturedThread> capture_thread(const Process& process, pid_t thread_id, AddressSpace& address_space,
-                                      const SnapshotHook& hook) {
+                                      const SnapshotHook& hook, const CaptureOptions& options) {
+  const unwind::UnwindOptions unwind_options{.keeps_registers = options.keeps_registers};
   CapturedThread thread;
   std::optional<unwind::Stack> stack;
   const SnapshotHook record_snapshot = [&](const ThreadSnapshot& snapshot) {
@@ -98,15 +126,17 @@ Result<CapturedThread> capture_thread(const Process& process, pid_t thread_id, A
   };
   const auto attempt = [&](const ThreadStatus& status,
                            const std::optional<BlockedContext>& context) -> Status {
-    stack = context
-                ? unwind_blocked_thread(process, thread_id, status, *context, address_space, record_snapshot)
-                : std::nullopt;
-    if (stack && stack->is_complete) return {};
+    stack = context ? unwind_blocked_thread(process, thread_id, status, *context, address_space,
+                                            record_snapshot, unwind_options)
+                    : std::nullopt;
+    const bool needs_registers = options.thread_id && is_exactly_resumable(context);
+    if (stack && stack->is_complete && !needs_registers) return {};
     const auto on_stop = [&](const user_regs_struct& registers) {
-      record_snapshot({thread_id, convert_registers(registers), registers.fs_base, context});
+      record_snapshot({thread_id, convert_registers(registers), registers.fs_base, context,
+                       options.keeps_registers ? read_vector_registers(thread_id) : std::vector<uint64_t>()});
     };
     return check_can_stop(process, thread_id, status)
-        .and_then([&] { return stop_and_unwind(process, thread_id, address_space, on_stop); })
+        .and_then([&] { return stop_and_unwind(process, thread_id, address_space, on_stop, unwind_options); })
         .map([&](unwind::Stack&& stopped_stack) { stack = std::move(stopped_stack); });
   };
   const Status result = run_with_retries(process, thread_id, attempt);
@@ -132,13 +162,15 @@ Result<AddressSpace> open_address_space(const Process& process, ModuleCache& mod
 }
 
 Result<std::vector<CapturedThread>> capture_threads(const Process& process, AddressSpace& address_space,
-                                                    ThreadSelection selection, const SnapshotHook& hook) {
-  const auto thread_ids =
-      selection == ThreadSelection::kAll ? process.list_threads() : std::vector{process.get_pid()};
+                                                    ThreadSelection selection, const SnapshotHook& hook,
+                                                    const CaptureOptions& options) {
+  const auto thread_ids = selection == ThreadSelection::kAll && !options.thread_id
+                              ? process.list_threads()
+                              : std::vector{options.thread_id.value_or(process.get_pid())};
   if (!thread_ids) return forward_error(thread_ids);
   std::vector<CapturedThread> threads;
   for (size_t index = 0; index < thread_ids->size(); ++index) {
-    auto thread = capture_thread(process, (*thread_ids)[index], address_space, hook);
+    auto thread = capture_thread(process, (*thread_ids)[index], address_space, hook, options);
     if (!thread && thread.error().code == ESRCH && selection == ThreadSelection::kAll) continue;
     if (!thread) return forward_error(thread);
     thread->index = index;
