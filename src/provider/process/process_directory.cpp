@@ -2,6 +2,7 @@
 
 #include "provider/entry/basic_entries.h"
 #include "provider/process/capture/inspection.h"
+#include "provider/process/variables.h"
 
 namespace tgfs::process {
 namespace {
@@ -19,27 +20,40 @@ struct FileType {
   }
 };
 
-template <ThreadSelection kSelection, FrameStyle kStyle>
+template <ThreadSelection kSelection, FrameStyle kStyle,
+          InterpreterView kView = InterpreterView::kPythonFrames>
 Result<std::string> generate_stacks(ProviderState& state, const Process& process) {
-  return read_stacks(process, state.modules, kSelection, kStyle);
+  return read_stacks(process, state.modules, kSelection, kStyle, kView);
 }
 
-// In the order of the listing.
+template <ThreadSelection kSelection, FrameStyle kStyle>
+constexpr auto kGenerateNativeStacks = generate_stacks<kSelection, kStyle, InterpreterView::kNativeFrames>;
+
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
     {"ctl", [](ProviderState&, const Process&) { return Result<std::string>(); },
      [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
        return state.controller.apply_command(process, data);
      }},
+    {"native_stack", kGenerateNativeStacks<ThreadSelection::kMain, FrameStyle::kFunction>},
+    {"native_stack_source", kGenerateNativeStacks<ThreadSelection::kMain, FrameStyle::kSource>},
+    {"native_thread_stacks", kGenerateNativeStacks<ThreadSelection::kAll, FrameStyle::kFunction>},
+    {"native_thread_stacks_source", kGenerateNativeStacks<ThreadSelection::kAll, FrameStyle::kSource>},
     {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
     {"stack", generate_stacks<ThreadSelection::kMain, FrameStyle::kFunction>},
     {"stack_source", generate_stacks<ThreadSelection::kMain, FrameStyle::kSource>},
     {"status",
      [](ProviderState& state, const Process& process) {
-       return read_status(process, state.node_name, state.scanner, state.cpu_usage);
+       return read_status(process, state.node_name, state.scanner, state.cpu_usage)
+           .map([&](std::string&& text) {
+             return text +
+                    state.python_status.read_fields(process, {state.shared_from_this(), &state.modules});
+           });
      }},
     {"thread_stacks", generate_stacks<ThreadSelection::kAll, FrameStyle::kFunction>},
     {"thread_stacks_source", generate_stacks<ThreadSelection::kAll, FrameStyle::kSource>},
+    {"variables",
+     [](ProviderState& state, const Process& process) { return read_variables(process, state.modules); }},
 });
 
 class ProcessFile : public Entry {
@@ -69,7 +83,49 @@ class ProcessFile : public Entry {
   const FileType& type_;
 };
 
+class GlobalFile : public Entry {
+ public:
+  GlobalFile(std::shared_ptr<ProviderState> state, ProcessPointer process, std::string_view name)
+      : state_(std::move(state)), process_(std::move(process)), name_(name) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  uint64_t get_ordering_key() const override { return process_->get_key(); }
+
+  Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    auto content = read_global_variable(*process_, state_->modules, name_);
+    if (!content) return forward_error(content);
+    return select_range(make_bytes(std::move(*content)), range);
+  }
+
+ private:
+  std::shared_ptr<ProviderState> state_;
+  ProcessPointer process_;
+  std::string name_;
+};
+
+// Has a file of every name and lists none, so that only a read examines the process.
+class GlobalsDirectory : public Directory {
+ public:
+  GlobalsDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process)
+      : state_(std::move(state)), process_(std::move(process)) {}
+
+  uint64_t get_ordering_key() const override { return process_->get_key(); }
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
+    return std::make_shared<GlobalFile>(state_, process_, name);
+  }
+  Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
+    return std::vector<DirectoryEntry>();
+  }
+
+ private:
+  std::shared_ptr<ProviderState> state_;
+  ProcessPointer process_;
+};
+
 constexpr std::string_view kChildrenName = "children";
+constexpr std::string_view kGlobalsName = "globals";
 
 class ProcessDirectory : public Directory {
  public:
@@ -83,6 +139,7 @@ class ProcessDirectory : public Directory {
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
+    if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(state_, process_);
     for (const FileType& type : kFileTypes) {
       if (type.name == name) return std::make_shared<ProcessFile>(state_, process_, type);
     }
@@ -91,10 +148,12 @@ class ProcessDirectory : public Directory {
 
   Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
     std::vector<DirectoryEntry> entries;
-    entries.reserve(kFileTypes.size() + 1);
+    entries.reserve(kFileTypes.size() + 2);
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
       entries.push_back({std::string(type.name), type.get_attributes()});
+    entries.push_back({std::string(kGlobalsName), kDirectoryAttributes});
+    sort_listing(entries);
     return entries;
   }
 

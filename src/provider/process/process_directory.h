@@ -4,17 +4,19 @@
 #include "provider/entry/entry.h"
 #include "provider/process/capture/module_cache.h"
 #include "provider/process/control.h"
+#include "provider/process/python_status.h"
 #include "provider/process/status.h"
 
 namespace tgfs::process {
 
 // The state that all entries of a provider share.
-struct ProviderState {
+struct ProviderState : std::enable_shared_from_this<ProviderState> {
   std::string node_name;
   ProcessScanner scanner;
   ProcessController controller;
   CpuUsageTracker cpu_usage;
   ModuleCache modules;
+  PythonStatusReader python_status;
 };
 
 EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process);

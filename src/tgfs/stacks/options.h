@@ -20,6 +20,7 @@ struct Options {
   Duration interval = std::chrono::milliseconds(200);
   uint32_t sample_count = 1;
   bool shows_lines = false;
+  bool shows_native_frames = false;
   bool shows_threads = false;
   bool stops_job = false;
   std::vector<std::string> launch_arguments;  // For `tgfs up`.

@@ -17,8 +17,8 @@ std::string make_stack_path(const Options& options) {
   std::string selection = options.format_selection(options.ranks);
   // A cut at the node would drop the later threads too.
   if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
-  return fmt::format("{}:format=json/{}{}", selection, options.shows_threads ? "thread_stacks" : "stack",
-                     options.shows_lines ? "_source" : "");
+  return fmt::format("{}:format=json/{}{}{}", selection, options.shows_native_frames ? "native_" : "",
+                     options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
 }
 
 }  // namespace

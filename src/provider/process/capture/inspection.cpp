@@ -33,16 +33,27 @@ std::string format_registers(const user_regs_struct& source) {
   return text;
 }
 
+Result<std::vector<CapturedThread>> capture_with_python_frames(const Process& process,
+                                                               AddressSpace& address_space,
+                                                               ModuleCache& modules,
+                                                               ThreadSelection selection) {
+  PythonCapture python_capture(process, address_space, modules.python_installations);
+  auto threads = python_capture.capture_threads(selection);
+  if (!threads) return threads;
+  for (CapturedThread& thread : *threads) python_capture.insert_frames(thread);
+  return threads;
+}
+
 }  // namespace
 
 Result<std::string> read_stacks(const Process& process, ModuleCache& modules, ThreadSelection selection,
-                                unwind::FrameStyle style) {
+                                unwind::FrameStyle style, InterpreterView view) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
-  PythonCapture python_capture(process, *address_space, modules.python_installations);
-  auto threads = python_capture.capture_threads(selection);
+  const auto threads = view == InterpreterView::kNativeFrames
+                           ? capture_threads(process, *address_space, selection)
+                           : capture_with_python_frames(process, *address_space, modules, selection);
   if (!threads) return forward_error(threads);
-  for (CapturedThread& thread : *threads) python_capture.insert_frames(thread);
   if (selection == ThreadSelection::kMain)
     return modules.symbolizer.format_stack(threads->front().stack, style);
   std::string text;

@@ -5,8 +5,12 @@
 
 namespace tgfs::process {
 
+// Which frames show a Python program.
+enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
+
 Result<std::string> read_stacks(const Process& process, ModuleCache& modules, ThreadSelection selection,
-                                unwind::FrameStyle style);
+                                unwind::FrameStyle style,
+                                InterpreterView view = InterpreterView::kPythonFrames);
 
 // Of the main thread.
 Result<std::string> read_registers(const Process& process);

@@ -36,17 +36,23 @@ void append_stack(python::Stack& stack, python::Stack&& other) {
 
 PythonCapture::PythonCapture(const Process& process, AddressSpace& address_space,
                              python::InstallationFinder& finder)
-    : process_(process), address_space_(address_space) {
+    : process_(process), address_space_(address_space), finder_(finder) {
+  discover_installation();
+}
+
+bool PythonCapture::discover_installation() {
+  if (installation_) return false;
   // The executable has the lowest address. It comes first, because a statically linked interpreter is the one
   // that runs even if an extension module has also loaded libpython.
   bool is_first = true;
-  for (const auto& file : address_space.list_files([&](std::string_view path) {
-         return (path.starts_with('/') && std::exchange(is_first, false)) ||
-                python::is_interpreter_path(path);
-       })) {
-    installation_ = finder.find_installation(address_space.get_memory(), file);
-    if (installation_) break;
+  const auto is_candidate = [&](std::string_view path) {
+    return (path.starts_with('/') && std::exchange(is_first, false)) || python::is_interpreter_path(path);
+  };
+  for (const auto& file : address_space_.list_files(is_candidate)) {
+    installation_ = finder_.find_installation(address_space_.get_code_memory(), file);
+    if (installation_) return true;
   }
+  return false;
 }
 
 const python::Interpreter* PythonCapture::find_interpreter() const {
@@ -124,8 +130,9 @@ Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelecti
   const auto needs_retry = [&](const CapturedThread& thread) { return is_inconsistent(thread); };
   for (int attempt = 1;; ++attempt) {
     auto threads = process::capture_threads(process_, address_space_, selection, hook, options);
-    if (!threads || attempt == kMaxAttemptCount || std::ranges::none_of(*threads, needs_retry))
-      return threads;
+    if (!threads || attempt == kMaxAttemptCount) return threads;
+    // The list of files dates from the previous read. Unwinding refreshes it after an exec or a dlopen.
+    if (!discover_installation() && std::ranges::none_of(*threads, needs_retry)) return threads;
     thread_states_.reset();
   }
 }

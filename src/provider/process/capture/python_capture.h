@@ -18,6 +18,8 @@ class PythonCapture {
   PythonCapture(const Process& process, AddressSpace& address_space, python::InstallationFinder& finder);
 
   const std::optional<python::Installation>& get_installation() const { return installation_; }
+  // Searches the process's files again. Returns whether it has found an installation only now.
+  bool discover_installation();
   // Returns null without a supported interpreter.
   const python::Interpreter* find_interpreter() const;
 
@@ -44,6 +46,7 @@ class PythonCapture {
  private:
   const Process& process_;
   AddressSpace& address_space_;
+  python::InstallationFinder& finder_;
   std::optional<python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
   std::optional<bool> is_in_other_namespace_;

@@ -1,0 +1,42 @@
+#include "provider/process/python_status.h"
+
+#include <algorithm>
+
+#include "provider/process/capture/python_capture.h"
+
+namespace tgfs::process {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::milliseconds(250);
+
+std::string format_fields(const Process& process, ModuleCache& modules) {
+  auto address_space = open_address_space(process, modules);
+  if (!address_space) return "";
+  PythonCapture capture(process, *address_space, modules.python_installations);
+  capture.discover_installation();  // After an exec, the first search only refreshes the list of files.
+  const auto& installation = capture.get_installation();
+  if (!installation) return "";
+  if (!installation->interpreter)
+    return fmt::format("python: unsupported ({})\n", installation->interpreter.error().message);
+
+  std::string text = fmt::format("python: {}\n", python::format_version(installation->interpreter->version));
+  const auto gil = capture.read_gil();
+  if (!gil || !gil->holder_id) return text + "gil_holder: none\n";
+  const auto thread_ids = process.list_threads().value_or(std::vector<pid_t>());
+  const auto holder = std::ranges::find(thread_ids, *gil->holder_id);
+  if (holder == thread_ids.end()) return text + "gil_holder: none\n";
+  return text +
+         fmt::format("gil_holder: thread {}\ngil_holder_id: {}\n", holder - thread_ids.begin(), *holder);
+}
+
+}  // namespace
+
+std::string PythonStatusReader::read_fields(const Process& process, std::shared_ptr<ModuleCache> modules) {
+  const auto read = [key = process.get_key(), modules = std::move(modules)] {
+    const auto owned = Process::open(extract_pid(key));
+    return owned && (*owned)->get_key() == key ? format_fields(**owned, *modules) : std::string();
+  };
+  return calls_.run_call(process.get_key(), kTimeout, read).value_or("");
+}
+
+}  // namespace tgfs::process
