@@ -23,13 +23,17 @@ struct FileDefinition {
   }
 };
 
-constexpr std::array<FileDefinition, 9> kFiles{
+constexpr std::array<FileDefinition, 13> kFiles{
     {{"stack", &SimulatedProcess::read_stack},
      {"ctl", nullptr},
      {"status", &SimulatedProcess::read_status},
      {"stack_source", &SimulatedProcess::read_stack_source},
      {"thread_stacks", &SimulatedProcess::read_thread_stacks},
      {"thread_stacks_source", &SimulatedProcess::read_thread_stacks_source},
+     {"native_stack", &SimulatedProcess::read_stack},
+     {"native_stack_source", &SimulatedProcess::read_stack_source},
+     {"native_thread_stacks", &SimulatedProcess::read_thread_stacks},
+     {"native_thread_stacks_source", &SimulatedProcess::read_thread_stacks_source},
      {"registers", &SimulatedProcess::read_registers},
      {"cmdline", &SimulatedProcess::read_command_line},
      {"history", &SimulatedProcess::read_history}}};

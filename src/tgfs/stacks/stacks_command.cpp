@@ -93,6 +93,8 @@ void add_sampling_options(CLI::App& command, Options& options) {
   };
   command.add_flag("-l,--lines", options.shows_lines, "Shows source lines and inlined calls.");
   command.add_flag("-t,--threads", options.shows_threads, "Shows all threads, not only the main thread.");
+  command.add_flag("--native", options.shows_native_frames,
+                   "Shows a Python interpreter's own frames instead of the Python frames.");
   command.add_flag("--stop", options.stops_job,
                    "Stops the ranks during the read, and resumes them afterwards.");
   add_option("--ranks", "SET", options.ranks, "The ranks, such as 0-15,32.")->check(check_ranks);
