@@ -26,6 +26,7 @@ class GroupManager final : public GroupService {
   Result<GroupHandle> open_subgroup(GroupHandle parent, const Path& path) override;
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
+  Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
   void read_group(GroupHandle handle, Callback<Report> on_done) override;
   void read_file(GroupHandle handle, const ByteRange& range, Callback<Bytes> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;

@@ -71,6 +71,8 @@ class GroupService {
   virtual void close_group(GroupHandle handle) = 0;
   // Returns the folded names of the members.
   virtual std::string format_members(GroupHandle handle) = 0;
+  // Returns what the open of the group did not decide.
+  virtual Undecided get_undecided(GroupHandle handle) = 0;
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
   // Returns the unfiltered bytes of a group's only member, or that member's error.

@@ -53,9 +53,8 @@ Result<ExitStatus> run_diff(client::Session& session, const DiffArguments& argum
   const std::vector<ContentClass> versions = report->get_classes();
   if (const Status status = print_differences(versions, report->get_member_count(), arguments); !status)
     return forward_error(status);
-  print_problems(report->problems);
-  if (versions.size() > 1 && arguments.should_fail_on_difference) return ExitStatus::kError;
-  return get_exit_status(report->problems.empty());
+  const ExitStatus status = conclude_report(*report);
+  return versions.size() > 1 && arguments.should_fail_on_difference ? ExitStatus::kError : status;
 }
 
 }  // namespace

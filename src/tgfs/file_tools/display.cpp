@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include "base/common/text.h"
-#include "tgfs/command/command.h"
 
 namespace tgfs::tools {
 
@@ -41,6 +40,11 @@ void print_problems(std::span<const Problem> problems) {
     print_diagnostic(fmt::format("{}: {} ({})", problem.members, escape_control_characters(problem.message),
                                  problem.error_name));
   }
+}
+
+ExitStatus conclude_report(const GroupReport& report) {
+  print_problems(report.problems);
+  return get_exit_status(report.problems.empty());
 }
 
 }  // namespace tgfs::tools

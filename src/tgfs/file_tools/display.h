@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tgfs/command/command.h"
 #include "tgfs/file_tools/group_report.h"
 
 namespace tgfs::tools {
@@ -21,5 +22,8 @@ std::string abbreviate_members(std::string_view members);
 
 // Prints to standard error.
 void print_problems(std::span<const Problem> problems);
+
+// Prints the problems of `report`, and returns the exit status that they imply.
+ExitStatus conclude_report(const GroupReport& report);
 
 }  // namespace tgfs::tools

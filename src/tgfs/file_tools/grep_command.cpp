@@ -56,8 +56,7 @@ Result<ExitStatus> run_grep(client::Session& session, const GrepArguments& argum
   if (const Status status = format_matches(*report, arguments).and_then(write_output); !status)
     return forward_error(status);
   explain_size_limit(*report);
-  print_problems(report->problems);
-  return get_exit_status(report->problems.empty());
+  return conclude_report(*report);
 }
 
 }  // namespace

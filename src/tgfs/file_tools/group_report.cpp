@@ -2,10 +2,27 @@
 
 #include <absl/strings/escaping.h>
 
-#include <algorithm>
+#include "base/sets/name_table.h"
 
 namespace tgfs::tools {
 namespace {
+
+std::vector<NameRun> parse_runs(const std::string& set) {
+  return NameSet::parse(set).map(&NameSet::get_runs).value_or(std::vector<NameRun>());
+}
+
+// Adds `problem` for those of its names that no earlier problem has.
+void add_unexplained_names(GroupReport& report, Problem problem) {
+  if (problem.members.empty()) return;
+  std::vector<NameRun> explained;
+  for (const Problem& earlier : report.problems)
+    std::ranges::move(parse_runs(earlier.members), std::back_inserter(explained));
+  if (!explained.empty()) {
+    const NameTable names(NameTable(std::move(explained)).find_missing(parse_runs(problem.members)));
+    problem.members = names.format_names(RangeSet::from_range(0, names.size()));
+  }
+  if (!problem.members.empty()) report.problems.push_back(std::move(problem));
+}
 
 Result<GroupReport> parse_report(std::string_view text) try {
   GroupReport report{nlohmann::json::parse(text), {}};
@@ -14,15 +31,11 @@ Result<GroupReport> parse_report(std::string_view text) try {
     const char* key = error.value("members", "").empty() ? "nodes" : "members";
     report.problems.push_back({error.at(key), error.at("error"), error.at("message")});
   }
-  const auto add_if_unexplained = [&](Problem problem) {
-    if (problem.members.empty() ||
-        std::ranges::count(report.problems, problem.members, &Problem::members) > 0)
-      return;
-    report.problems.push_back(std::move(problem));
-  };
-  add_if_unexplained({report.get_members("omitted"), "EMSGSIZE", "omitted: the result exceeds max_bytes"});
-  add_if_unexplained({report.document.at("missing_nodes"), "EHOSTUNREACH", "missing from the group"});
-  add_if_unexplained({report.document.at("missing_members"), "ENOENT", "not found"});
+  add_unexplained_names(report,
+                        {report.get_members("omitted"), "EMSGSIZE", "omitted: the result exceeds max_bytes"});
+  add_unexplained_names(report,
+                        {report.document.at("missing_nodes"), "EHOSTUNREACH", "missing from the group"});
+  add_unexplained_names(report, {report.document.at("missing_members"), "ENOENT", "not found"});
   return report;
 } catch (const nlohmann::json::exception& error) {
   return make_error(EBADMSG, "invalid result: {}", error.what());

@@ -25,7 +25,7 @@ struct ContentClass {
 
 struct GroupReport {
   nlohmann::json document;
-  std::vector<Problem> problems;
+  std::vector<Problem> problems;  // Names every member that is not `ok`, and everything that is missing.
 
   uint64_t get_member_count() const { return document.at("member_count"); }
   // `outcome` is "ok", "failed", "timed_out", "unknown" or "omitted".

@@ -40,19 +40,27 @@ uint32_t get_row_count(const TopArguments& arguments) {
   return terminal.ws_row - kReservedTerminalLineCount;
 }
 
+std::string format_status_path(const TopArguments& arguments, std::string_view options) {
+  const Selection& selection = arguments.selection;
+  if (arguments.job.empty()) return selection.format_nodes(options) + "/proc/@all/status";
+  const std::string job = escape_literal_path(arguments.job);
+  // Only the merged directory of a job knows which ranks are missing.
+  if (selection.nodes == "all")
+    return fmt::format("jobs/{}/@all{}{}/status", job, selection.format_options(), options);
+  return fmt::format("{}/jobs/{}/@all/status", selection.format_nodes(options), job);
+}
+
 // Opens the group anew, so that it has the processes that have started since the last sample.
 Result<GroupReport> read_sample(client::Session& session, const TopArguments& arguments,
                                 const std::string& sort_field) {
   const std::string options =
       fmt::format(":filter=top:k={}{}{}", get_row_count(arguments), format_option("field", sort_field),
                   format_option("fields", fmt::format("{}", fmt::join(get_field_names(sort_field), ","))));
-  const std::string directory = arguments.job.empty() ? "proc" : "jobs/" + escape_literal_path(arguments.job);
-  Result<client::File> group = session.open_file(
-      fmt::format("{}/{}/@all/status", arguments.selection.format_nodes(options), directory));
+  Result<client::File> group = session.open_file(format_status_path(arguments, options));
   if (!group) return forward_error(group);
   Result<GroupReport> report = read_report(*group);
-  // A process that exited after the open is no fault.
-  if (report)
+  // A process that exited after the open is no fault, unless it was a rank of the job.
+  if (report && arguments.job.empty())
     std::erase_if(report->problems, [](const Problem& problem) { return problem.error_name == "ESRCH"; });
   return report;
 }
@@ -90,8 +98,8 @@ Result<ExitStatus> run_top(client::Session& session, const TopArguments& argumen
                                  format_table(build_table(report->document.at("result"), sort_field))));
     if (!status) return forward_error(status);
     for (Problem& problem : report->problems) problem.members = abbreviate_members(problem.members);
-    print_problems(report->problems);
-    if (iteration == iteration_count) return get_exit_status(report->problems.empty());
+    const ExitStatus exit_status = conclude_report(*report);
+    if (iteration == iteration_count) return exit_status;
     std::this_thread::sleep_for(arguments.interval);
   }
 }

@@ -29,6 +29,8 @@ Result<Listing> list_group(NamedGroup& group) {
     listing.entries.push_back(
         {absl::StrReplaceAll(name, {{"%", "%25"}, {"/", "%2F"}}), kDirectoryAttributes});
   }
+  if (Undecided undecided = group.get_undecided(); undecided.missing_nodes.count > 0)
+    listing.undecided = std::move(undecided);
   return listing;
 }
 
@@ -65,7 +67,8 @@ Result<GroupsSubtree::Target> GroupsSubtree::resolve_path(const Path& path) cons
     const Result<NameSet> members = group->get_members();
     if (!members) return forward_error(members);
     if (!members->contains(first.text))
-      return make_error(ENOENT, "group '{}' has no member '{}'", found->first, first.text);
+      return make_no_match_error(fmt::format("group '{}' has no member '{}'", found->first, first.text),
+                                 group->get_undecided());
   }
   return Target{TargetKind::kMemberPath, group, std::move(member_path)};
 }

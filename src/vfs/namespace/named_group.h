@@ -19,6 +19,7 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   // The calls below require a fixed membership. A `member_path` is relative to the group's directory: its
   // first component is a selector or a member's name.
   Result<NameSet> get_members();
+  Undecided get_undecided() const { return group_->get_service().get_undecided(group_->get_handle()); }
   // Returns the distributed path that `member_path` stands for. A selector stands for the whole selection.
   Path get_source_path(const Path& member_path) const;
   Result<ScopedGroup> open_subgroup(const Path& member_path) const;

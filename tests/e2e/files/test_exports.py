@@ -157,7 +157,7 @@ def test_truncated_log_keeps_the_later_output_of_its_writer(cluster, directories
     assert [(path / "log").read_text() for path in directories.paths] == ["new\n"] + 7 * [""]
 
 
-def test_single_file_of_a_view_opens_in_time_while_nodes_hang(start_cluster, directories, tmp_path):
+def test_single_file_of_a_view_is_refused_in_time_while_nodes_hang(start_cluster, directories, tmp_path):
     server = start_cluster(generate_workload(1, 1))
     (directories.paths[0] / "core").write_text("only here")
     directories.paths[1].rmdir()
@@ -170,7 +170,9 @@ def test_single_file_of_a_view_opens_in_time_while_nodes_hang(start_cluster, dir
     try:
         start = time.monotonic()
         late_pause.start()
-        assert cluster.run("read", "views/dumps/core").stdout == "only here"
+        process = cluster.run("read", "views/dumps/core", check=False)
+        assert (process.returncode, process.stdout) == (1, "")
+        assert "missing nodes: sim1" in process.stderr
         assert time.monotonic() - start < 6  # The stat and the open share one timeout of 5 s.
     finally:
         late_pause.join()

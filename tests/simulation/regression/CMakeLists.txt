@@ -1,1 +1,1 @@
-tgfs_add_unit_test(race tgfs_simulator)
+tgfs_add_unit_test(race tgfs_simulator tgfs_namespace)

@@ -51,9 +51,8 @@ class GroupFile:
                 raise
             has_failed = True
         report = self.read_json()
-        if has_failed:
-            check_equal("the status of a failed write", report["status"], "partial")
-        else:
+        check_equal("the status of the write", report["status"], "partial" if has_failed else "complete")
+        if not has_failed:
             outcomes = [outcome for outcome, members in report["members"].items() if members]
             check_equal("the list of outcomes of a successful write", outcomes, ["ok"])
         return report

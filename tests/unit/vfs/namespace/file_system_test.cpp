@@ -27,6 +27,7 @@ class FakeGroupService final : public GroupService {
   Result<GroupHandle> open_subgroup(GroupHandle, const Path&) override { return add_handle(); }
   void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
   std::string format_members(GroupHandle) override { return "0-3"; }
+  Undecided get_undecided(GroupHandle) override { return undecided; }
   void read_group(GroupHandle, Callback<Report> on_done) override {
     run_or_defer([on_done] { on_done(Report{}); });
   }

@@ -1,0 +1,77 @@
+// The file operations over a simulated session in which some node does not answer.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "race_fixture.h"
+#include "vfs/namespace/file_system.h"
+
+namespace tgfs::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class UndecidedTest : public RaceTest {
+ protected:
+  void SetUp() override {
+    RaceTest::SetUp();
+    model_.on_write = [this](const ModelProcess& /*process*/, OperationIndex /*index*/) { ++effect_count_; };
+    file_system_.emplace(cluster_.get_front_end().get_group_service());
+  }
+
+  template <typename Value, typename Call>
+  Result<Value> run_call(const Call& call) {
+    std::optional<Result<Value>> result;
+    call([&result](Result<Value> value) { result = std::move(value); });
+    EXPECT_TRUE(scheduler_.run_until([&] { return result.has_value(); }, 1min));
+    return std::move(result).value();
+  }
+  Result<OpenFilePointer> open_file(std::string_view path, int flags = O_RDONLY) {
+    return run_call<OpenFilePointer>([&](auto on_done) { file_system_->open_file(path, flags, on_done); });
+  }
+  Result<FileStatus> stat_path(std::string_view path) {
+    return run_call<FileStatus>([&](auto on_done) { file_system_->stat_path(path, on_done); });
+  }
+  std::string read_file(const OpenFilePointer& file) {
+    return join_chunks(run_call<Chunks>([&](auto on_done) { file->read(0, UINT64_MAX, on_done); }).value());
+  }
+  Status write_mark(const OpenFilePointer& file) {
+    return run_call<void>([&](auto on_done) { file->write(0, "mark 0", on_done); });
+  }
+
+  std::optional<FileSystem> file_system_;
+  int effect_count_ = 0;
+};
+
+TEST_F(UndecidedTest, NotFoundNeedsTheAnswerOfEveryNode) {
+  EXPECT_EQ(stat_path("jobs/sim/99").error().code, ENOENT);
+  EXPECT_EQ(open_file("jobs/other/@all/stack").error().code, ENOENT);
+  pause_daemon(kNode1);
+  EXPECT_EQ(stat_path("jobs/sim/2").error().code, EHOSTUNREACH);
+  EXPECT_EQ(open_file("jobs/other/@all/stack").error().code, EHOSTUNREACH);
+  EXPECT_EQ(read_file(open_file("jobs/sim/@:partial").value()), "missing_nodes: sim1\n");
+  EXPECT_EQ(stat_path("jobs/sim/0/stack").value().attributes.type, FileType::kFile);
+}
+
+TEST_F(UndecidedTest, MemberWithoutAnAnswerForWhereIsNamedAndCountsAgainstTheQuorum) {
+  get_process(5).stuck_until = scheduler_.get_time() + 1min;
+  const Error error = open_file("jobs/sim/@all:where=stack~fsync/status").error();
+  EXPECT_EQ(error.code, EHOSTUNREACH);
+  EXPECT_THAT(error.message, HasSubstr("5 on sim2: where= could not be evaluated"));
+  EXPECT_THAT(open_file("nodes/@all:where=stack~main:quorum=100%/jobs/sim/@all/ctl").error().message,
+              HasSubstr("15 of 16 members"));
+}
+
+TEST_F(UndecidedTest, PartialWriteFailsAndOnlyItsDescriptorAllowsAnother) {
+  pause_daemon(kNode1);
+  const OpenFilePointer control = open_file("jobs/sim/@all/ctl", O_RDWR).value();
+  EXPECT_EQ(write_mark(control).error().code, EIO);
+  EXPECT_THAT(read_file(open_file("results/last").value()), HasSubstr("missing_nodes: sim1"));
+  EXPECT_EQ(write_mark(control).error().code, EIO);
+  EXPECT_EQ(effect_count_, 14);
+  read_file(control);
+  EXPECT_EQ(write_mark(control).error().code, EIO);
+  EXPECT_EQ(effect_count_, 28);
+}
+
+}  // namespace
+}  // namespace tgfs::simulation
