@@ -6,6 +6,7 @@ from tgfs_history.call_checks import check_deadlines, check_errors
 from tgfs_history.effect_checks import MarkChecker, check_signal_counts
 from tgfs_history.events import Event, History, Violation
 from tgfs_history.liveness_checks import check_absences, check_completeness
+from tgfs_history.probe_checks import check_probes
 from tgfs_history.rank_sets import RankMasks
 from tgfs_history.result_checks import check_memberships, check_result
 
@@ -27,6 +28,7 @@ def check_history(history: History, tolerance_s: float = 0, expect_complete: boo
     violations += check_memberships(events, masks)
     violations += check_deadlines(history, tolerance_s)
     violations += check_errors(history)
+    violations += check_probes(history, masks)
     violations += (
         check_signal_counts(history) if history.signal_counts else MarkChecker(events, masks).check_marks()
     )

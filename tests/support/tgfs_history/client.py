@@ -15,6 +15,7 @@ from tgfs_history.events import Event
 from tgfs_history.interfaces import File, Interface, LibraryInterface, MountInterface
 from tgfs_history.mark_encoder import MarkEncoder
 from tgfs_history.options import Job, RecorderOptions
+from tgfs_history.probes import Prober
 from tgfs_history.rank_sets import count_ranks
 from tgfs_history.signal_counter import SIGNAL_COMMANDS
 from tgfs_testing import Json
@@ -57,9 +58,9 @@ class Client:
                 self._open_file(file_name, "all", max(self._options.timeouts_s))
             for descriptor in reversed(self._descriptors):
                 self._run_operation(descriptor)
-            actions = (self._use_descriptor, self._open_plain_file, self._open_named_file, self._select_group)
+            actions = (self._use_descriptor, self._open_plain_file, self._open_named_file, self._select_group, self._run_probe)
             while time.monotonic() < end_time:
-                self._random.choices(actions, weights=(30, 5, 4, 1))[0]()
+                self._random.choices(actions, weights=(30, 5, 4, 1, 8))[0]()
                 time.sleep(self._random.uniform(0, 2 * self._options.interval_s))
             for descriptor in self._descriptors:
                 if descriptor.open_event.path.endswith("/history"):
@@ -159,6 +160,12 @@ class Client:
             event.end = time.monotonic()
             with contextlib.closing(self._interface.open_file(f"{directory}/members", os.O_RDONLY)) as file:
                 event.members = file.read_bytes().decode().strip()
+
+    def _run_probe(self) -> None:
+        probe = Prober(self._interface, self._options, self._job, self._random).choose_probe()
+        answer_errors = (errno.EHOSTUNREACH, errno.ENOENT, errno.EISDIR, errno.EIO)
+        with self._record_call("probe", *answer_errors, command=probe.__name__) as event:
+            probe(event)
 
     def _use_descriptor(self) -> None:
         if self._descriptors:

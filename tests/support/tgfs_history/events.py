@@ -15,7 +15,8 @@ SIGNAL_COUNTS_FILE_NAME = "signal_counts.json"
 class Event:
     """One call of one client.
 
-    `kind` is connect, manage (mkdir, rmdir, listing or close), select, open, read or write.
+    `kind` is connect, manage (mkdir, rmdir, listing or close), select, open, read, write or probe. A probe
+    has its name in `command`, its right answer in `selection`, and its answer in `members`.
     `report` is the JSON result. In a read of `history`, each `content` is replaced by the identifier of a
     list of marks, and `new_contents` defines each new identifier as (that of a prefix, the further marks).
     """
@@ -34,6 +35,8 @@ class Event:
     error: str = ""  # The name of the errno value.
     message: str = ""
     members: str = ""  # The `members` file after a select.
+    is_partial: bool = False  # Of a probe.
+    missing_nodes: str = ""  # Those that a probe names. The mount names none in an error.
     report: Json = field(default_factory=dict)
     new_contents: dict[str, tuple[str, list[str]]] = field(default_factory=dict)
 
@@ -55,6 +58,11 @@ class Fault:
     target: str
     start: float
     end: float
+    applied_times: tuple[float, float] = (0, 0)  # The fault was in effect at least between these.
+
+    def is_silent_during(self, event: Event) -> bool:
+        start, end = self.applied_times
+        return self.kind in ("kill", "pause") and start < event.start and event.end < end
 
 
 @dataclass(frozen=True)

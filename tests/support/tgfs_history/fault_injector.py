@@ -51,5 +51,7 @@ class FaultInjector:
         with self._daemon_locks[name]:
             start = time.monotonic()
             with self._target.inject_fault(kind, name, generator):
+                applied_time = time.monotonic()
                 time.sleep(generator.choice(self._durations_s) * generator.uniform(0.8, 1.2))
-            self._faults.append(Fault(kind, role, name, start, time.monotonic()))
+                applied_times = (applied_time, time.monotonic())
+            self._faults.append(Fault(kind, role, name, start, time.monotonic(), applied_times))

@@ -24,6 +24,14 @@ class MountInterface:
     def list_names(self, path: str) -> list[str]:
         return os.listdir(self._mount / path)
 
+    def list_with_status(self, path: str) -> tuple[list[str], bool, str]:
+        """Return the names, whether they are partial, and no nodes: reading `@:partial` lists again."""
+        names = self.list_names(path)
+        return [name for name in names if name != "@:partial"], "@:partial" in names, ""
+
+    def stat(self, path: str) -> None:
+        (self._mount / path).stat()
+
     def mkdir(self, path: str) -> None:
         (self._mount / path).mkdir()
 
@@ -41,6 +49,10 @@ class LibraryInterface(tgfs.Session):
 
     def list_names(self, path: str) -> list[str]:
         return [entry.name for entry in self.list_directory(path).entries]
+
+    def list_with_status(self, path: str) -> tuple[list[str], bool, str]:
+        listing = self.list_directory(path)
+        return listing.names, not listing.is_complete, str(listing.missing_nodes)
 
 
 Interface = MountInterface | LibraryInterface

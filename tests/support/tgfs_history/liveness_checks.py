@@ -12,7 +12,9 @@ NETWORK_RECOVERY_S = 15
 
 def check_completeness(history: History) -> Iterator[Violation]:
     for event in history.events:
-        if event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
+        if event.is_partial:
+            yield Violation("liveness", f"{event}: the answer is partial: missing {event.missing_nodes}")
+        elif event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
             cause = event.message or event.report["errors"] or f"missing {event.report['missing_nodes']}"
             yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")
 
@@ -33,6 +35,9 @@ def check_absences(history: History) -> Iterator[Violation]:
         if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group):
             group_opens[event.group] = event
     for event in history.events:
+        for node in expand_names(event.missing_nodes):
+            if not any(_explains_absence(fault, node, event, event) for fault in history.faults):
+                yield Violation("liveness", f"{event}: the healthy node {node} is missing")
         if not event.report:
             continue
         group_open = group_opens[event.group]

@@ -5,7 +5,12 @@ import random
 import threading
 from collections.abc import Iterator, Sequence
 
+from tgfs_history.probes import PAIRS_NAME
 from tgfs_testing import SimulatedCluster, generate_workload, is_fuse_available
+from tgfs_testing.exports import NodeDirectories
+
+NODE_COUNT = 27
+PAIR_COUNT = NODE_COUNT - 1
 
 
 class LocalSystem:
@@ -17,17 +22,28 @@ class LocalSystem:
     def __init__(self, stack: contextlib.ExitStack, seed: int) -> None:
         # Slow ranks keep operations pending in the relays, so that more faults interrupt one.
         placement = ("block", "cyclic")[seed % 2]
-        workload = generate_workload(27, 4, placement=placement, delays_ms={5: 10, 70: 20})
+        workload = generate_workload(NODE_COUNT, 4, placement=placement, delays_ms={5: 10, 70: 20})
         self.session = stack.enter_context(contextlib.closing(SimulatedCluster(workload)))
+        self._up_arguments = ["--fan-out", "3", *self._create_pairs()]
         self.has_mount = is_fuse_available()
         self._front_end_lock = threading.RLock()  # `tgfs sim start` needs a running front end.
         self._start_daemon("front_end")
         self.roles = {name: daemon.role for name, daemon in self._daemons.items()}
 
+    def _create_pairs(self) -> list[str]:
+        """Give the nodes N and N + 1 the file N, and return the options that export it."""
+        directories = NodeDirectories(self.session.directory, NODE_COUNT)
+        for index in range(PAIR_COUNT):
+            for node in (index, index + 1):
+                (directories.paths[node] / str(index)).write_text(f"{node}\n")
+        views = self.session.directory / "views.toml"
+        views.write_text(f'[views.{PAIRS_NAME}]\nsubtree = "files/{PAIRS_NAME}"\n')
+        return ["--export", f"{PAIRS_NAME}={directories.template}", "--views", str(views)]
+
     def _start_daemon(self, name: str) -> None:
         with self._front_end_lock:
             if name == "front_end":
-                self.session.start_workload("--fan-out", 3, mount=self.has_mount)
+                self.session.start_workload(*self._up_arguments, mount=self.has_mount)
             else:
                 self.session.start_daemons(name)
             self._daemons = self.session.get_topology()

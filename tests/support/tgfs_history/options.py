@@ -14,6 +14,7 @@ class RecorderOptions:
     mount: Path | None = None
     job: str = "sim"
     has_real_processes: bool = False
+    pair_count: int = 0  # See probes.PAIRS_NAME.
     duration_s: float = 30
     client_count: int = 4
     interval_s: float = 0.05  # The mean delay between the calls of one client.

@@ -13,14 +13,15 @@ def check_result(event: Event, masks: RankMasks) -> Iterator[Violation]:
         yield Violation("promise 1", f"{event}: a rank has two outcomes")
     if sum(map(count_ranks, outcomes.values())) != report["member_count"]:
         yield Violation("promise 1", f"{event}: the outcomes do not add up to member_count")
-    if masks.get_union(*(error["members"] for error in report["errors"])) != absent:
+    explained = masks.get_union(*(error["members"] for error in report["errors"]))
+    if explained & ~masks.get_union(report["missing_members"]) != absent:
         yield Violation("promise 1", f"{event}: `errors` does not name exactly the members that are not ok")
     is_partial = absent or report["missing_members"] or report["missing_nodes"]
     if report["status"] != ("partial" if is_partial else "complete"):
         yield Violation("promise 5", f"{event}: the status `{report['status']}` contradicts the outcomes")
     if event.kind == "read":
         yield from _check_filter_output(event, masks)
-    elif bool(absent) != (event.error == "EIO"):
+    elif bool(is_partial) != (event.error == "EIO"):
         yield Violation("promise 2", f"{event}: the return value contradicts the report")
     elif outcomes["timed_out"] or outcomes["omitted"]:
         yield Violation("promise 2", f"{event}: an outcome is none of ok, failed and unknown")

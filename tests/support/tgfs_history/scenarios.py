@@ -8,7 +8,7 @@ import shutil
 from tgfs_history.events import FAULTS_FILE_NAME, SIGNAL_COUNTS_FILE_NAME
 from tgfs_history.fault_injector import ROLE_WEIGHTS, FaultInjector
 from tgfs_history.host_system import HostSystem
-from tgfs_history.local_system import LocalSystem
+from tgfs_history.local_system import PAIR_COUNT, LocalSystem
 from tgfs_history.options import RecorderOptions
 from tgfs_history.recorder import run_clients
 from tgfs_testing import Session, wait_until
@@ -40,6 +40,7 @@ def record_scenario(scenario: str, options: RecorderOptions) -> None:
             session=session.session_directory,
             mount=session.mount if system.has_mount else None,
             has_real_processes=system.has_real_processes,
+            pair_count=PAIR_COUNT if isinstance(system, LocalSystem) else 0,
         )
         roles = ["relay"] if scenario == "relays" else list(ROLE_WEIGHTS)
         _wait_until_complete(session)

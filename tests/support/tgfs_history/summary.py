@@ -26,7 +26,7 @@ def _format_row(label: str, events: list[Event]) -> str:
         kinds["read"],
         kinds["write"],
         sum(report["status"] == "partial" for report in reports),
-        sum(event.error not in ("", "EIO", "ENOENT") for event in events),
+        sum(event.error not in ("", "EIO", "ENOENT", "EISDIR") for event in events),
         *(max((count_ranks(ranks[name]) for ranks in outcomes), default=0) for name in COLUMNS_OF_MAXIMA),
         f"{latencies_ms[len(latencies_ms) // 2]:.1f}",
         f"{latencies_ms[-1]:.1f}",
@@ -47,6 +47,9 @@ def format_timeline(history: History, period_s: float) -> Iterator[str]:
 def format_verdict(history: History, violations: list[Violation]) -> Iterator[str]:
     if faults := collections.Counter(f"{fault.kind} {fault.role}" for fault in history.faults):
         yield "faults: " + ", ".join(f"{count} {name}" for name, count in sorted(faults.items()))
+    probes = [event for event in history.events if event.kind == "probe"]
+    undecided_count = sum(event.is_partial or event.error == "EHOSTUNREACH" for event in probes)
+    yield f"probes: {len(probes)}, of which {undecided_count} were undecided"
     for promise in sorted({violation.promise for violation in violations}):
         messages = [violation.message for violation in violations if violation.promise == promise]
         yield f"{promise}: {len(messages)} violations"

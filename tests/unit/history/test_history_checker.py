@@ -44,7 +44,7 @@ class ForgedHistory(History):
 
     def write_mark(self, group, mark, **outcomes):
         report = self.create_report(**outcomes)
-        error = "EIO" if report["errors"] else ""
+        error = "EIO" if report["status"] == "partial" else ""
         return self.add_event("write", group, command=f"mark {mark}", report=report, error=error)
 
     def read_sum(self, group, value, **outcomes):
@@ -245,3 +245,30 @@ def test_signal_counts_must_agree_with_the_reports(history, rank, legal_counts):
     for count in range(3):
         history.signal_counts[rank]["signal RTMIN+1"] = count
         assert (check_history(history) == []) == (count in legal_counts)
+
+
+@pytest.mark.parametrize(
+    ("command", "fields", "text"),
+    [
+        ("list_ranks", {"selection": "0-7", "members": "0-5"}, "left out 6"),
+        ("read_where", {"selection": "3", "members": "3-4"}, "returned 4"),
+        ("read_where", {"selection": "3", "error": "ENOENT"}, "failed with ENOENT"),
+        ("look_up_rank", {"selection": "3", "error": "ENOENT"}, "failed with ENOENT"),
+        ("read_view", {}, "one node's bytes"),
+        ("look_up_absent_rank", {"error": "ENOENT"}, "although sim1 gave none"),
+        ("run_top", {"is_partial": True, "missing_nodes": "sim2"}, "does not name sim1"),
+    ],
+)
+def test_probe_that_hides_what_is_undecided_is_rejected(history, command, fields, text):
+    probe = history.add_event("probe", command=command, **fields)
+    start, end = probe.start - 1, probe.end + 1
+    history.faults.append(Fault("pause", "node", "sim1", start, end, (start, end)))
+    history.expect_violation("undecided", text)
+    probe.members, probe.error, probe.missing_nodes = "", "EHOSTUNREACH", "sim1"
+    assert check_history(history) == []
+
+
+def test_successful_write_with_a_missing_rank_is_rejected(history):
+    history.open_group("c")
+    history.write_mark("c", 1, ok="0-6", missing="7").error = ""
+    history.expect_violation("promise 2", "the return value contradicts the report")
