@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <tuple>
 
+#include "base/common/child_process.h"
 #include "base/common/text.h"
 #include "runtime/session/job_signals.h"
 
@@ -18,8 +19,7 @@ namespace {
 [[noreturn]] void exit_with_child_readiness(pid_t child, const FileDescriptor& pipe) {
   char byte = 0;
   if (read(pipe.get(), &byte, 1) == 1) _exit(EXIT_SUCCESS);
-  int status = 0;
-  waitpid(child, &status, 0);
+  const int status = wait_for_child(child);
   if (WIFSIGNALED(status))
     print_error(fmt::format("ended by signal {} before it was ready", WTERMSIG(status)));
   _exit(EXIT_FAILURE);
@@ -70,13 +70,12 @@ Status Startup::detach() {
   if (!pipe) return forward_error(pipe);
   auto& [read_end, write_end] = *pipe;
   parent_pipe_ = std::move(write_end);
-  const pid_t child = fork();
-  if (child < 0) return make_system_error("cannot fork");
-  if (child > 0) {
+  const Result<pid_t> child = fork_child({.has_own_session = true});
+  if (!child) return forward_error(child);
+  if (*child > 0) {
     parent_pipe_.reset();
-    exit_with_child_readiness(child, read_end);
+    exit_with_child_readiness(*child, read_end);
   }
-  setsid();
   is_detached_ = true;
   return {};
 }

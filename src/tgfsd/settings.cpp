@@ -5,6 +5,7 @@
 #include "base/common/host_name.h"
 #include "runtime/session/host_logs.h"
 #include "runtime/transport/host_address.h"
+#include "runtime/transport/key_grant.h"
 
 namespace tgfs {
 namespace {
@@ -117,7 +118,12 @@ class SettingsLoader {
   Status create_tls_context() {
     const auto key = obtain_key();
     if (!key) return forward_error(key);
-    return TlsContext::create(*key).map([this](auto context) { settings_.tls_context = std::move(context); });
+    return TlsContext::create(*key).map([this](auto context) {
+      if (is_front_end())
+        context->set_grant_lookup(
+            std::bind_front(find_key_grant, get_key_grants_path(settings_.session->get_path())));
+      settings_.tls_context = std::move(context);
+    });
   }
 
   Status open_log() {

@@ -1,7 +1,6 @@
 #include "tgfsd/supervisor.h"
 
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -9,6 +8,7 @@
 #include <csignal>
 #include <set>
 
+#include "base/common/child_process.h"
 #include "base/common/codec.h"
 
 namespace tgfs {
@@ -64,16 +64,13 @@ Status ProcessSupervisor::open_descriptors() {
 
 Status ProcessSupervisor::fork_daemon(const std::string& name,
                                       const std::function<void(ReadinessCallback)>& run_daemon) {
-  const pid_t supervisor_pid = getpid();
-  const pid_t pid = fork();
-  if (pid < 0)
-    return make_system_error(fmt::format("cannot fork {} (see kernel.pid_max and `ulimit -u`)", name));
-  if (pid > 0) {
-    running_pids_.insert(pid);
-    starting_pids_.insert(pid);
+  const Result<pid_t> pid = fork_child({.parent_death_signal = SIGTERM});
+  if (!pid) return make_error(pid.error().code, "{}: {}", name, pid.error().message);
+  if (*pid > 0) {
+    running_pids_.insert(*pid);
+    starting_pids_.insert(*pid);
     return {};
   }
-  if (prctl(PR_SET_PDEATHSIG, SIGTERM) != 0 || getppid() != supervisor_pid) _exit(EXIT_FAILURE);
   signal_descriptor_.reset();
   report_receiver_.reset();
   run_daemon([this, &name](const Result<std::string>& address) {
@@ -107,7 +104,7 @@ void ProcessSupervisor::end_daemons() {
     handle_events(kTerminationTimeout / 10);
   }
   for (const pid_t pid : running_pids_) kill(pid, SIGKILL);
-  for (const pid_t pid : std::exchange(running_pids_, {})) waitpid(pid, nullptr, 0);
+  for (const pid_t pid : std::exchange(running_pids_, {})) wait_for_child(pid);
 }
 
 void ProcessSupervisor::handle_events(Duration timeout) {

@@ -115,7 +115,7 @@ def test_lookups_do_not_mask_the_error_of_an_open(cluster):
 
 
 def test_listings(cluster):
-    assert os.listdir(cluster.mount) == ["groups", "jobs", "nodes", "results", "views"]
+    assert os.listdir(cluster.mount) == ["groups", "jobs", "log", "nodes", "results", "views"]
     assert os.listdir(cluster.mount / "views") == []
     assert os.listdir(cluster.mount / "jobs/sim") == [str(rank) for rank in range(512)]
     assert {"ctl", "stack", "status"} <= set(os.listdir(cluster.mount / "jobs/sim/@all"))

@@ -2,13 +2,13 @@
 
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstdlib>
 #include <filesystem>
 
 #include "base/common/file_descriptor.h"
+#include "runtime/session/host_logs.h"
 #include "runtime/session/private_file.h"
 
 namespace tgfs {
@@ -74,9 +74,14 @@ Result<SessionDirectory> SessionDirectory::open(const std::string& option) {
   const auto status = get_owned_status(path, stat);
   if (!status) return forward_error(status);
   if (!S_ISDIR(status->st_mode)) return make_error(ENOTDIR, "session directory {} is not a directory", path);
-  if ((status->st_mode & S_IWOTH) != 0) {
-    return make_error(EACCES, "session directory {} has mode {:04o}, which lets other users write to it",
-                      path, status->st_mode & ALLPERMS);
+  // Whoever can write to the directory can replace the socket and the key. The mode's group bits also bound
+  // an ACL.
+  if ((status->st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    return make_error(
+        EACCES,
+        "session directory {0} has mode {1:04o}, which lets other users write to it; name a new "
+        "directory, such as {0}/tgfs",
+        path, status->st_mode & ALLPERMS);
   }
   if (const Status checked = check_no_foreign_files(path); !checked) return forward_error(checked);
   return SessionDirectory(std::move(path));
@@ -91,7 +96,6 @@ Result<SessionDirectory> SessionDirectory::create(const std::string& option) {
   }
   auto directory = open(path);
   if (!directory) return directory;
-  if (chmod(path.c_str(), S_IRWXU) != 0) return make_system_error("cannot set mode 0700 on " + path);
   if (mkdir(directory->get_log_directory().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_system_error("cannot create " + directory->get_log_directory());
   }
@@ -103,9 +107,7 @@ SessionDirectory::SessionDirectory(std::string path)
       handle_(std::make_shared<FileDescriptor>(::open(path_.c_str(), O_PATH | O_CLOEXEC))) {}
 
 std::string SessionDirectory::get_log_path(std::string_view name) const {
-  std::string file_name(name);
-  std::replace(file_name.begin(), file_name.end(), '/', '_');
-  return fmt::format("{}/{}.log", get_log_directory(), file_name);
+  return build_log_path(get_log_directory(), name);
 }
 
 Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_lock() const {

@@ -35,9 +35,10 @@ class SessionLock {
 
 class SessionDirectory {
  public:
-  // Both take the value of `--session`, and return EACCES for a directory that another user owns or that is
-  // world-writable, and EEXIST for one that no session has used but that has a file such as `key`. `open`
-  // returns ENOENT for a missing directory; `create` makes it and its parents, and sets mode 0700.
+  // Both take the value of `--session`, and return EACCES for a directory that another user owns or can write
+  // to, and EEXIST for one that no session has used but that has a file such as `key`. `open` returns ENOENT
+  // for a missing directory; `create` makes it, with mode 0700, and its parents. An existing one keeps its
+  // mode.
   static Result<SessionDirectory> open(const std::string& option);
   static Result<SessionDirectory> create(const std::string& option);
 

@@ -9,7 +9,6 @@
 namespace tgfs {
 namespace {
 
-constexpr std::array<unsigned char, 4> kPskIdentity = {'t', 'g', 'f', 's'};
 constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
 
@@ -17,10 +16,7 @@ const TlsContext& get_context(const SSL* connection) {
   return *static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
 }
 
-// The server's callback. The identity is irrelevant: the PSK binder proves that the client has the key.
-int find_psk_session(SSL* connection, const unsigned char* /*identity*/, size_t /*identity_size*/,
-                     SSL_SESSION** result) {
-  const SessionKey& key = get_context(connection).get_key();
+int create_psk_session(SSL* connection, const SessionKey& key, SSL_SESSION** result) {
   std::unique_ptr<SSL_SESSION, decltype(&SSL_SESSION_free)> session(SSL_SESSION_new(), SSL_SESSION_free);
   if (!session || SSL_SESSION_set1_master_key(session.get(), key.data(), key.size()) != 1 ||
       SSL_SESSION_set_cipher(session.get(), SSL_CIPHER_find(connection, kCipherSuiteId.data())) != 1 ||
@@ -31,12 +27,24 @@ int find_psk_session(SSL* connection, const unsigned char* /*identity*/, size_t 
   return 1;
 }
 
+// The server's callback. Only a grant has an identity of its own: otherwise the PSK binder alone proves that
+// the client has the key.
+int find_psk_session(SSL* connection, const unsigned char* identity, size_t identity_size,
+                     SSL_SESSION** result) {
+  const TlsContext& context = get_context(connection);
+  const std::optional<SessionKey> grant = context.find_grant({identity, identity_size});
+  // Invariant: a grant never yields a link. The mark stays, whichever identity the client offers next.
+  if (grant && SSL_set_app_data(connection, connection) != 1) return 0;
+  return create_psk_session(connection, grant.value_or(context.get_key()), result);
+}
+
 // The client's callback.
 int use_psk_session(SSL* connection, const EVP_MD* /*digest*/, const unsigned char** identity,
                     size_t* identity_size, SSL_SESSION** result) {
-  *identity = kPskIdentity.data();
-  *identity_size = kPskIdentity.size();
-  return find_psk_session(connection, *identity, *identity_size, result);
+  const TlsContext& context = get_context(connection);
+  *identity = context.get_identity().data();
+  *identity_size = context.get_identity().size();
+  return create_psk_session(connection, context.get_key(), result);
 }
 
 int select_protocol(SSL* connection, const unsigned char** selected, unsigned char* selected_size,
@@ -51,6 +59,11 @@ int select_protocol(SSL* connection, const unsigned char** selected, unsigned ch
 }
 
 }  // namespace
+
+// OpenSSL is linked statically, so the host's openssl.cnf may be for another version.
+void initialize_openssl() { OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr); }
+
+bool is_key_request(const SSL* connection) { return SSL_get_app_data(connection) != nullptr; }
 
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const SessionKey& key,
                                                        std::string_view protocol_name) {
@@ -69,8 +82,7 @@ TlsContext::TlsContext(const SessionKey& key, std::string_view protocol_name)
 TlsContext::~TlsContext() { SSL_CTX_free(context_); }
 
 bool TlsContext::configure_context() {
-  // OpenSSL is linked statically, so the host's openssl.cnf may be for another version.
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
+  initialize_openssl();
   context_ = SSL_CTX_new(TLS_method());
   if (context_ == nullptr) return false;
   SSL_CTX_set_app_data(context_, this);

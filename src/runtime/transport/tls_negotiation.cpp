@@ -8,7 +8,7 @@
 namespace tgfs {
 
 TlsNegotiation::TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side)
-    : socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
+    : context_(&context), socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
   if (!connection_ || SSL_set_fd(connection_.get(), socket_.get()) != 1) throw std::bad_alloc();
   if (side == TlsSide::kServer) {
     SSL_set_accept_state(connection_.get());
@@ -27,7 +27,12 @@ Result<TlsState> TlsNegotiation::continue_handshake() {
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(connection_.get(), &protocol, &protocol_size);
   if (protocol_size == 0) return make_version_error();
-  return TlsState::kComplete;
+  if (!is_key_request(connection_.get())) return TlsState::kComplete;
+  // The socket's buffer is empty, so it takes the record.
+  const std::string key = format_key(context_->get_key());
+  const int size = SSL_write(connection_.get(), key.data(), static_cast<int>(key.size()));
+  if (size <= 0) std::ignore = classify_tls_failure(connection_.get(), size);  // The host asks again.
+  return make_error(ECANCELED, "the connection only fetched the session key");
 }
 
 // OpenSSL treats an external PSK as a resumed session.

@@ -21,6 +21,7 @@ class TlsNegotiation {
   int get_descriptor() const { return socket_.get(); }
 
   // Fails with EKEYREJECTED if the peer has another key, and EPROTONOSUPPORT if it has another protocol name.
+  // A server answers a key request (key_grant.h), and then fails with ECANCELED.
   Result<TlsState> continue_handshake();
   // Whether the peer's first message was made with the session key. It could still be a replay.
   bool has_valid_hello() const;
@@ -28,6 +29,7 @@ class TlsNegotiation {
   TlsStream take_stream();
 
  private:
+  const TlsContext* context_;
   FileDescriptor socket_;
   SslPointer connection_;
 };

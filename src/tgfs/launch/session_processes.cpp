@@ -1,6 +1,5 @@
 #include "tgfs/launch/session_processes.h"
 
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -8,11 +7,13 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/common/child_process.h"
 #include "base/common/host_name.h"
 #include "base/common/time.h"
 #include "provider/process/polling.h"
 #include "provider/process/process.h"
 #include "provider/process/stop_record.h"
+#include "runtime/session/job_signals.h"
 
 namespace tgfs {
 namespace {
@@ -109,9 +110,8 @@ Status run_reaper(const std::vector<std::string>& arguments) {
   if (prctl(PR_SET_NAME, kReaperName) != 0 || prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || chdir("/") != 0) {
     return make_system_error("cannot become a subreaper");
   }
-  errno = posix_spawnp(nullptr, arguments.front().c_str(), nullptr, nullptr,
-                       make_pointer_array(arguments).data(), environ);
-  if (errno != 0) return make_system_error("cannot run " + arguments.front());
+  ignore_job_signals();
+  if (const Result<pid_t> pid = start_program(arguments); !pid) return forward_error(pid);
   closefrom(STDIN_FILENO);
   wait_for_all_children();
   return {};

@@ -3,13 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
 
+#include "base/common/child_process.h"
 #include "tgfs/launch/interruption.h"
 
 namespace tgfs {
@@ -17,53 +17,7 @@ namespace {
 
 constexpr int kPollIntervalMilliseconds = 10;
 
-std::vector<std::string> build_environment(const std::string& added_variable) {
-  const std::string prefix = added_variable.substr(0, added_variable.find('=')) + '=';
-  std::vector<std::string> variables;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    if (!std::string_view(*variable).starts_with(prefix)) variables.emplace_back(*variable);
-  }
-  if (!added_variable.empty()) variables.push_back(added_variable);
-  return variables;
-}
-
-Result<pid_t> spawn_process(const SubprocessOptions& options, int input, int output) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  const std::vector<std::string> environment = build_environment(options.environment_variable);
-  pid_t pid = 0;
-  const int code =
-      posix_spawnp(&pid, options.arguments.front().c_str(), &actions, &attributes,
-                   make_pointer_array(options.arguments).data(), make_pointer_array(environment).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (code != 0) return make_error(code, "cannot run {}: {}", options.arguments.front(), std::strerror(code));
-  return pid;
-}
-
 }  // namespace
-
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 Result<std::unique_ptr<Subprocess>> Subprocess::start(const SubprocessOptions& options) {
   std::unique_ptr<Subprocess> process(new Subprocess);
@@ -77,7 +31,10 @@ Result<std::unique_ptr<Subprocess>> Subprocess::start(const SubprocessOptions& o
   const Result<FileDescriptor> child_output = process->open_output(options.log_file);
   if (!child_output) return forward_error(child_output);
 
-  const Result<pid_t> pid = spawn_process(options, child_input.get(), child_output->get());
+  const Result<pid_t> pid = start_program(
+      options.arguments, {.child = {.has_own_session = true},
+                          .streams = {child_input.get(), child_output->get(), child_output->get()},
+                          .environment_variable = options.environment_variable});
   if (!pid) return forward_error(pid);
   process->pid_ = *pid;
   return process;
@@ -102,7 +59,7 @@ Result<FileDescriptor> Subprocess::open_output(const std::string& log_file) {
 Subprocess::~Subprocess() {
   if (pid_ == 0 || is_persistent_) return;
   kill(-pid_, SIGKILL);
-  waitpid(pid_, nullptr, 0);
+  wait_for_child(pid_);
 }
 
 void Subprocess::send_input(std::string_view data) {

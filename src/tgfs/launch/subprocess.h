@@ -59,7 +59,4 @@ class Subprocess {
   std::string partial_line_;
 };
 
-// Returns the null-terminated array that `exec` takes. It points into `strings`.
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings);
-
 }  // namespace tgfs

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/common/child_process.h"
 #include "tgfs/command/command.h"
 
 namespace tgfs::stacks {
@@ -23,7 +24,6 @@ void handle_termination(int signal_number) {
 
 [[noreturn]] void run_child(const FileDescriptor& pipe, const std::function<Status()>& action,
                             const PeriodicTask& task) {
-  setsid();  // Leaves the terminal's foreground process group.
   for (const int signal_number : kTerminationSignals) std::signal(signal_number, SIG_IGN);
   pollfd request{pipe.get(), POLLIN};
   while (TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(task.interval.count()))) == 0) task.run();
@@ -39,15 +39,16 @@ Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::functio
   auto pipe = create_pipe();
   if (!pipe) return forward_error(pipe);
   auto& [read_end, write_end] = *pipe;
-  const pid_t pid = fork();
-  if (pid < 0) return make_system_error("fork");
-  if (pid == 0) {
+  // The child leaves the terminal's foreground process group.
+  const Result<pid_t> pid = fork_child({.has_own_session = true});
+  if (!pid) return forward_error(pid);
+  if (*pid == 0) {
     // The child keeps the write ends of earlier objects, so their actions wait for its exit.
     write_end.reset();
     run_child(read_end, action, task);
   }
   auto process = std::make_unique<CleanupProcess>();
-  process->pid_ = pid;
+  process->pid_ = *pid;
   process->pipe_ = std::move(write_end);
   process->previous_ = latest_process;
   latest_process = process.get();
@@ -60,7 +61,7 @@ Result<std::unique_ptr<CleanupProcess>> CleanupProcess::start(const std::functio
 bool CleanupProcess::finish() {
   if (latest_process == this) {
     pipe_.reset();
-    TEMP_FAILURE_RETRY(waitpid(pid_, &exit_status_, 0));
+    exit_status_ = wait_for_child(pid_);
     latest_process = previous_;
   }
   return exit_status_ == 0;

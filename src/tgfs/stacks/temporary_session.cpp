@@ -1,10 +1,11 @@
 #include "tgfs/stacks/temporary_session.h"
 
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <filesystem>
 
+#include "base/common/child_process.h"
+#include "base/common/file_descriptor.h"
 #include "tgfs/command/command.h"
 
 namespace tgfs::stacks {
@@ -13,19 +14,13 @@ namespace {
 // Runs this program with `arguments`. Its diagnostics are shown, and its standard output is discarded.
 Status run_subcommand(const std::string& name, const std::string& session_directory,
                       std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), {"tgfs", name, "--session", session_directory});
-  std::vector<char*> pointers(arguments.size() + 1);
-  for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
-  const pid_t pid = fork();
-  if (pid < 0) return make_system_error("fork");
-  if (pid == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGTERM);  // An interrupted `tgfs up` ends the daemons that it has started.
-    dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDOUT_FILENO);
-    execv("/proc/self/exe", pointers.data());
-    _exit(static_cast<int>(ExitStatus::kError));
-  }
-  int wait_status = 0;
-  TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0));
+  arguments.insert(arguments.begin(), {"/proc/self/exe", name, "--session", session_directory});
+  const FileDescriptor null_device(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  // An interrupted `tgfs up` ends the daemons that it has started.
+  const auto pid = start_program(
+      arguments, {.child = {.parent_death_signal = SIGTERM}, .streams = {-1, null_device.get(), -1}});
+  if (!pid) return forward_error(pid);
+  const int wait_status = wait_for_child(*pid);
   const auto status =
       WIFEXITED(wait_status) ? static_cast<ExitStatus>(WEXITSTATUS(wait_status)) : ExitStatus::kError;
   if (status == ExitStatus::kComplete || status == ExitStatus::kPartial) return {};

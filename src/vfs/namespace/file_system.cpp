@@ -1,29 +1,37 @@
 #include "vfs/namespace/file_system.h"
 
+#include "base/common/event_log.h"
 #include "protocol/overlay/layout.h"
 #include "vfs/namespace/distributed_subtree.h"
+#include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/groups_subtree.h"
 #include "vfs/namespace/partial_listing.h"
 
 namespace tgfs {
 namespace {
 
+constexpr size_t kMaxLoggedPathBytes = 512;
+
+// The root, and its file `log`: the front end's own log.
 class RootDirectory final : public Subtree {
  public:
-  void stat_path(const Path& /*path*/, Callback<FileStatus> on_done) override {
-    on_done(FileStatus{kDirectoryAttributes});
+  void stat_path(const Path& path, Callback<FileStatus> on_done) override {
+    on_done(FileStatus{path.components.empty() ? kDirectoryAttributes : kReadOnlyFileAttributes});
   }
 
-  void list_directory(const Path& /*path*/, Callback<Listing> on_done) override {
+  void list_directory(const Path& path, Callback<Listing> on_done) override {
+    if (!path.components.empty()) return on_done(make_path_error(ENOTDIR, path));
     Listing listing;
-    for (const char* name : {"groups", "jobs", "nodes", "results", "views"}) {
-      listing.entries.push_back({name, kDirectoryAttributes});
+    for (const std::string name : {"groups", "jobs", "log", "nodes", "results", "views"}) {
+      listing.entries.push_back({name, name == "log" ? kReadOnlyFileAttributes : kDirectoryAttributes});
     }
     on_done(std::move(listing));
   }
 
-  void open_file(const Path& path, int /*flags*/, Callback<OpenFilePointer> on_done) override {
-    on_done(make_path_error(EISDIR, path));
+  void open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) override {
+    if (path.components.empty()) return on_done(make_path_error(EISDIR, path));
+    if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
+    on_done(create_generated_file([] { return Chunks{make_bytes(read_event_log())}; }));
   }
 };
 
@@ -57,6 +65,7 @@ Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {
   if (path->components.empty()) return Route{root_.get(), std::move(*path)};
   if (is_distributed_path(*path)) return Route{distributed_.get(), std::move(*path)};
   if (const PathComponent& first = path->components.front(); !first.is_selector) {
+    if (first.text == "log" && path->components.size() == 1) return Route{root_.get(), std::move(*path)};
     if (first.text == "groups") return Route{groups_.get(), std::move(*path)};
     if (first.text == "results") return Route{&context_->results, std::move(*path)};
   }
@@ -101,6 +110,12 @@ void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done
 
 void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                            Duration lookup_duration) {
+  on_done = [excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
+             report = std::move(on_done)](Result<OpenFilePointer> file) {
+    if (!file && file.error().code != ENOENT)
+      log_event("refused to open {}: {}", excerpt, file.error().message);
+    report(std::move(file));
+  };
   if ((flags & O_EXCL) != 0) return on_done(make_error(EINVAL, "the flag O_EXCL is not supported"));
   if (const auto directory = find_partial_entry_directory(path)) {
     if (is_opened_for_writing(flags)) return on_done(make_error(EACCES, "'{}' is not writable", path));

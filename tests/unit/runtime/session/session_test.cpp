@@ -45,6 +45,14 @@ TEST_F(SessionTest, RefusesMissingOrWorldWritableDirectory) {
   EXPECT_EQ(SessionDirectory::create(path_).error().code, EACCES);
 }
 
+TEST_F(SessionTest, NeverChangesTheModeOfAnExistingDirectory) {
+  for (const mode_t mode : {0755, 02750, 02775}) {
+    chmod(path_.c_str(), mode);
+    EXPECT_EQ(SessionDirectory::create(path_).has_value(), (mode & S_IWGRP) == 0);
+    EXPECT_EQ(fs::status(path_).permissions(), static_cast<fs::perms>(mode));
+  }
+}
+
 TEST_F(SessionTest, ClearingKeepsOnlyTheEpoch) {
   EXPECT_EQ(session_.increment_epoch(), 1U);
   ASSERT_TRUE(load_or_create_key(session_.get_key_path()));

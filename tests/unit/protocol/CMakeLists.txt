@@ -1,0 +1,1 @@
+tgfs_add_subdirectories(.)
