@@ -48,7 +48,7 @@ Status run_daemon(const DaemonOptions& options) {
   // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.
   FileDescriptor name_lock;
   const DaemonConfig& config = settings->config;
-  const auto provider = create_real_process_provider(config.identity.name);
+  const auto provider = create_real_process_provider(config.identity.name, options.slurm_job);
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
     if (address) {
       const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);

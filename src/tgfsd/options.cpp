@@ -45,6 +45,7 @@ void visit_options(const Visitor& visit) {
   visit("--export", &Options::exports, "NAME=DIR[:rw]", "Node: presents DIR as files/NAME. Repeatable.");
   visit("--views", &Options::views_file, "FILE", "Node: the TOML file that defines views/.");
   visit("--views-text", &Options::views_text, "TOML", "Node: the content of such a file.");
+  visit("--slurm-job", &Options::slurm_job, "ID", "Node: leaves the jobs of other Slurm jobs out of jobs/.");
   visit("--workload", &Options::workload_file, "FILE", "Simulation: the workload file.");
   visit("--simulate", &Options::simulated_node_count, "NODES",
         "Simulation: the built-in hung job on this many nodes.");

@@ -57,6 +57,7 @@ struct DaemonOptions {
   std::vector<std::string> exports;  // --export NAME=DIR[:rw], repeatable
   std::string views_file;            // --views
   std::string views_text;            // --views-text, for a host that does not have the file.
+  std::string slurm_job;             // --slurm-job
 
   // The simulation (daemon/simulation_plan.h).
   std::string workload_file;          // --workload

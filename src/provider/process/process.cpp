@@ -1,5 +1,6 @@
 #include "provider/process/process.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -14,17 +15,36 @@ Error translate_error(const Error& error) {
 
 }  // namespace
 
-Result<ProcessPointer> Process::open(pid_t pid) {
+Result<std::shared_ptr<Process>> Process::open_directory(pid_t pid) {
   auto process = std::make_shared<Process>();
   const std::string path = fmt::format("/proc/{}", pid);
   process->directory_.reset(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!process->directory_) return tl::unexpected(translate_error(make_system_error(path).value()));
-  const auto stat = process->read_stat();
+  process->pid_ = pid;
+  return process;
+}
+
+Result<ProcessPointer> Process::open(pid_t pid) {
+  const auto process = open_directory(pid);
+  if (!process) return forward_error(process);
+  const auto stat = (*process)->read_stat();
   if (!stat) return forward_error(stat);
   if (stat->is_kernel_thread) return make_error(ESRCH, "PID {} is a kernel thread", pid);
-  process->pid_ = pid;
-  process->key_ = make_process_key(pid, *stat);
-  return process;
+  (*process)->key_ = make_process_key(pid, *stat);
+  return *process;
+}
+
+Result<ProcessPointer> Process::reopen(uint64_t key, uint64_t inode) {
+  const auto process = open_directory(extract_pid(key));
+  if (!process) return forward_error(process);
+  // The kernel also renumbers the directory of a live process, after evicting it from its cache.
+  if (struct stat status{}; fstat((*process)->directory_.get(), &status) != 0 || status.st_ino != inode) {
+    const auto stat = (*process)->read_stat();
+    if (!stat) return forward_error(stat);
+    if (make_process_key((*process)->pid_, *stat) != key) return make_exited_error();
+  }
+  (*process)->key_ = key;
+  return *process;
 }
 
 std::string Process::get_pinned_path(std::string_view name) const {

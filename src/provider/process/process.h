@@ -17,6 +17,9 @@ class Process {
  public:
   // Returns ESRCH for a missing process or a kernel thread.
   static Result<ProcessPointer> open(pid_t pid);
+  // Returns ESRCH unless the PID still belongs to the process with `key`. While /proc/PID has the number
+  // `inode`, reads no file of the process, and so cannot block.
+  static Result<ProcessPointer> reopen(uint64_t key, uint64_t inode);
 
   pid_t get_pid() const { return pid_; }
   uint64_t get_key() const { return key_; }
@@ -35,6 +38,8 @@ class Process {
   bool is_tgfs_daemon() const;
 
  private:
+  static Result<std::shared_ptr<Process>> open_directory(pid_t pid);
+
   pid_t pid_ = 0;
   uint64_t key_ = 0;
   FileDescriptor directory_;

@@ -56,6 +56,16 @@ constexpr auto kFileTypes = std::to_array<FileType>({
      [](ProviderState& state, const Process& process) { return read_variables(process, state.modules); }},
 });
 
+// A process can stay in its exit for long, while it closes a file on a hung file system.
+tl::unexpected<Error> explain_read_error(const Process& process, const Error& error) {
+  if (error.code != ESRCH) return tl::unexpected(error);
+  const auto stat = process.read_stat();
+  if (!stat || !stat->is_exiting || stat->is_zombie()) return tl::unexpected(error);
+  if (stat->state == 'Z')
+    return make_error(ESRCH, "the main thread has exited; thread_stacks shows the others");
+  return make_error(ESRCH, "process is exiting");
+}
+
 class ProcessFile : public Entry {
  public:
   ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, const FileType& type)
@@ -67,7 +77,7 @@ class ProcessFile : public Entry {
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     auto content = type_.generate_content(*state_, *process_);
-    if (!content) return forward_error(content);
+    if (!content) return explain_read_error(*process_, content.error());
     return select_range(make_bytes(std::move(*content)), range);
   }
 
@@ -130,9 +140,11 @@ constexpr std::string_view kGlobalsName = "globals";
 class ProcessDirectory : public Directory {
  public:
   // `children/` holds all descendants, so the directories in it have none of their own.
-  ProcessDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process, bool has_children_directory)
+  ProcessDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process, SnapshotPointer snapshot,
+                   bool has_children_directory)
       : state_(std::move(state)),
         process_(std::move(process)),
+        snapshot_(std::move(snapshot)),
         has_children_directory_(has_children_directory) {}
 
   uint64_t get_ordering_key() const override { return process_->get_key(); }
@@ -160,25 +172,28 @@ class ProcessDirectory : public Directory {
  private:
   Result<EntryPointer> open_children_directory(Blocking blocking) const {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    const auto descendants = state_->scanner.list_descendants(*process_);
+    const auto descendants =
+        snapshot_ ? snapshot_->list_descendants(*process_) : state_->scanner.list_descendants(*process_);
     if (!descendants) return forward_error(descendants);
     std::vector<NamedEntry> children;
     for (const ProcessPointer& descendant : *descendants) {
-      children.push_back(
-          {std::to_string(children.size()), std::make_shared<ProcessDirectory>(state_, descendant, false)});
+      children.push_back({std::to_string(children.size()),
+                          std::make_shared<ProcessDirectory>(state_, descendant, nullptr, false)});
     }
     return make_fixed_directory(std::move(children));
   }
 
   std::shared_ptr<ProviderState> state_;
   ProcessPointer process_;
+  SnapshotPointer snapshot_;
   bool has_children_directory_;
 };
 
 }  // namespace
 
-EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process) {
-  return std::make_shared<ProcessDirectory>(std::move(state), std::move(process), true);
+EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process,
+                                    SnapshotPointer snapshot) {
+  return std::make_shared<ProcessDirectory>(std::move(state), std::move(process), std::move(snapshot), true);
 }
 
 }  // namespace tgfs::process

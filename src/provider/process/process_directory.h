@@ -11,6 +11,9 @@ namespace tgfs::process {
 
 // The state that all entries of a provider share.
 struct ProviderState : std::enable_shared_from_this<ProviderState> {
+  ProviderState(std::string name, std::string slurm_job)
+      : node_name(std::move(name)), scanner(node_name, std::move(slurm_job)) {}
+
   std::string node_name;
   ProcessScanner scanner;
   ProcessController controller;
@@ -19,6 +22,9 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
   PythonStatusReader python_status;
 };
 
-EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process);
+// `children/` comes from `snapshot`, which saves a scan for each rank of a job, or from a new scan if it is
+// null.
+EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process,
+                                    SnapshotPointer snapshot);
 
 }  // namespace tgfs::process

@@ -11,6 +11,8 @@
 namespace tgfs::process {
 
 Result<ProcessStat> parse_process_stat(std::string_view text) {
+  constexpr uint64_t kExitingFlag = 0x4;            // PF_EXITING
+  constexpr uint64_t kForkedFlag = 0x40;            // PF_FORKNOEXEC
   constexpr uint64_t kKernelThreadFlag = 0x200000;  // PF_KTHREAD
   // The command may itself contain spaces and parentheses.
   const size_t command_start = text.find('(') + 1;
@@ -24,7 +26,10 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
   return ProcessStat{.command = std::string(text.substr(command_start, command_end - command_start)),
                      .state = fields[0][0],
                      .parent_pid = static_cast<pid_t>(get_number(4)),
+                     .session_id = static_cast<pid_t>(get_number(6)),
                      .is_kernel_thread = (get_number(9) & kKernelThreadFlag) != 0,
+                     .is_forked = (get_number(9) & kForkedFlag) != 0,
+                     .is_exiting = (get_number(9) & kExitingFlag) != 0,
                      .cpu_ticks = get_number(14) + get_number(15),
                      .thread_count = get_number(20),
                      .start_ticks = get_number(22),
@@ -33,17 +38,25 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .environment_address = get_number(50)};
 }
 
-Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor) {
+Result<std::vector<std::pair<pid_t, uint64_t>>> list_id_entries(const char* path, int directory_descriptor) {
   FileDescriptor descriptor(openat(directory_descriptor, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor ? fdopendir(descriptor.get()) : nullptr,
                                                       closedir);
   if (!directory) return make_system_error(path);
   descriptor.release();
-  std::vector<pid_t> ids;
+  std::vector<std::pair<pid_t, uint64_t>> entries;
   while (const dirent* entry = readdir(directory.get())) {
-    if (const auto id = parse_numeric_name(entry->d_name)) ids.push_back(static_cast<pid_t>(*id));
+    if (const auto id = parse_numeric_name(entry->d_name)) entries.emplace_back(*id, entry->d_ino);
   }
-  std::sort(ids.begin(), ids.end());
+  std::ranges::sort(entries);
+  return entries;
+}
+
+Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor) {
+  const auto entries = list_id_entries(path, directory_descriptor);
+  if (!entries) return forward_error(entries);
+  std::vector<pid_t> ids;
+  for (const auto& [id, inode] : *entries) ids.push_back(id);
   return ids;
 }
 

@@ -17,7 +17,10 @@ struct ProcessStat {
   std::string command;
   char state = 0;
   pid_t parent_pid = 0;
+  pid_t session_id = 0;
   bool is_kernel_thread = false;
+  bool is_forked = false;   // It has not called exec since it was forked.
+  bool is_exiting = false;  // Also true of a zombie.
   uint64_t cpu_ticks = 0;
   uint64_t thread_count = 0;
   uint64_t start_ticks = 0;
@@ -33,6 +36,9 @@ Result<ProcessStat> parse_process_stat(std::string_view text);
 
 // Returns the process or thread IDs in the directory at `path`, in ascending order.
 Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor = AT_FDCWD);
+// The same with the inode number of each entry.
+Result<std::vector<std::pair<pid_t, uint64_t>>> list_id_entries(const char* path,
+                                                                int directory_descriptor = AT_FDCWD);
 
 // Whether the effective user of `pid` is this process's.
 bool is_owned_by_current_user(pid_t pid);

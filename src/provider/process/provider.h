@@ -16,10 +16,12 @@ class RealProcessProvider : public ProcessProvider {
 };
 
 // Presents the current user's processes as `proc/PID/` and `jobs/JOB/RANK/`. `node_name` appears in `status`.
+// A nonempty `slurm_job` leaves out the jobs that belong to another Slurm job.
 // Does no I/O and starts no thread. Entries may outlive the provider.
 //
 // Reads use ptrace on the calling thread, so no other thread may wait for an unspecified child
 // (`waitpid(-1)`, which libev's default loop calls).
-std::unique_ptr<RealProcessProvider> create_real_process_provider(std::string node_name);
+std::unique_ptr<RealProcessProvider> create_real_process_provider(std::string node_name,
+                                                                  std::string slurm_job = {});
 
 }  // namespace tgfs

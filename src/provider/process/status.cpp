@@ -54,7 +54,7 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   const auto append_field = [&](std::string_view name, const auto& value) {
     text += fmt::format("{}: {}\n", name, value);
   };
-  if (const auto identity = scanner.find_rank(process.get_pid(), *stat)) {
+  if (const auto identity = scanner.find_rank(process)) {
     append_field("job", identity->job_name);
     append_field("rank", identity->rank);
   }

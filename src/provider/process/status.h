@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "provider/process/identity/process_table.h"
+#include "provider/process/identity/scanner.h"
 
 namespace tgfs::process {
 

@@ -11,8 +11,8 @@ constexpr size_t kMaxChainLength = 1024;
 
 class SymbolFinder {
  public:
-  SymbolFinder(Memory& memory, const LoadedFile& file, std::string_view name)
-      : memory_(memory), file_(file), name_(name) {}
+  SymbolFinder(Memory& memory, const ElfImage& image, uint64_t load_bias, std::string_view name)
+      : memory_(memory), image_(image), load_bias_(load_bias), name_(name) {}
 
   std::optional<uint64_t> find_address() {
     read_table_addresses();
@@ -23,16 +23,15 @@ class SymbolFinder {
 
  private:
   void read_table_addresses() {
-    const ElfImage& image = file_.code->get_image();
-    const Elf64_Phdr* segment = image.find_segment(PT_DYNAMIC);
+    const Elf64_Phdr* segment = image_.find_segment(PT_DYNAMIC);
     if (segment == nullptr) return;
     std::vector<Elf64_Dyn> tags(std::min(segment->p_filesz / sizeof(Elf64_Dyn), kMaxTagCount));
-    memory_.read_bytes(file_.load_bias + segment->p_vaddr, std::as_writable_bytes(std::span(tags)));
+    memory_.read_bytes(load_bias_ + segment->p_vaddr, std::as_writable_bytes(std::span(tags)));
     for (const Elf64_Dyn& tag : tags) {
       if (tag.d_tag == DT_NULL) break;
       // glibc relocates these addresses in memory, except in the vDSO. musl does not.
-      const bool is_relocated = image.find_loaded_segment(tag.d_un.d_ptr - file_.load_bias) != nullptr;
-      const uint64_t address = tag.d_un.d_ptr + (is_relocated ? 0 : file_.load_bias);
+      const bool is_relocated = image_.find_loaded_segment(tag.d_un.d_ptr - load_bias_) != nullptr;
+      const uint64_t address = tag.d_un.d_ptr + (is_relocated ? 0 : load_bias_);
       if (tag.d_tag == DT_SYMTAB) symbols_ = address;
       if (tag.d_tag == DT_STRTAB) strings_ = address;
       if (tag.d_tag == DT_GNU_HASH) gnu_hash_ = address;
@@ -50,7 +49,7 @@ class SymbolFinder {
     std::string text(name_.size() + 1, '?');
     memory_.read_bytes(strings_ + symbol->st_name, std::as_writable_bytes(std::span(text)));
     if (text != name_ + '\0') return std::nullopt;
-    return file_.load_bias + symbol->st_value;
+    return load_bias_ + symbol->st_value;
   }
 
   std::optional<uint64_t> search_gnu_hash() {
@@ -81,7 +80,8 @@ class SymbolFinder {
   }
 
   Memory& memory_;
-  const LoadedFile& file_;
+  const ElfImage& image_;
+  const uint64_t load_bias_;
   const std::string name_;
   uint64_t symbols_ = 0;
   uint64_t strings_ = 0;
@@ -92,7 +92,12 @@ class SymbolFinder {
 }  // namespace
 
 std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& file, std::string_view name) {
-  return SymbolFinder(memory, file, name).find_address();
+  return find_dynamic_symbol(memory, file.code->get_image(), file.load_bias, name);
+}
+
+std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const ElfImage& image, uint64_t load_bias,
+                                            std::string_view name) {
+  return SymbolFinder(memory, image, load_bias, name).find_address();
 }
 
 }  // namespace tgfs::unwind

@@ -7,5 +7,7 @@ namespace tgfs::unwind {
 
 // Returns the run-time address of the symbol `name` that `file` defines. Reads a few pages, and no file.
 std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& file, std::string_view name);
+std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const ElfImage& image, uint64_t load_bias,
+                                            std::string_view name);
 
 }  // namespace tgfs::unwind

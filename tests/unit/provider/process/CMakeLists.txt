@@ -14,3 +14,4 @@ tgfs_add_unit_test(process tgfs_process)
 add_dependencies(process_test stack_target stack_target_library)
 target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:stack_target>"
                                                 TARGET_LIBRARY="$<TARGET_FILE:stack_target_library>")
+add_subdirectory(identity)

@@ -1,0 +1,46 @@
+#include "provider/process/identity/evidence.h"
+
+#include <algorithm>
+
+namespace tgfs::process {
+
+ProcessTree::ProcessTree(std::vector<EvidencePointer> processes) : processes_(std::move(processes)) {
+  std::ranges::sort(processes_, {}, &ProcessEvidence::get_key);
+  for (const EvidencePointer& process : processes_) nodes_[process->pid].process = process.get();
+  for (const EvidencePointer& process : processes_) {
+    const ProcessEvidence* parent = find_process(process->stat.parent_pid);
+    // Invariant: the links form a forest. PID reuse between two reads could otherwise close a cycle.
+    const ProcessEvidence* ancestor = parent;
+    while (ancestor != nullptr && ancestor != process.get()) ancestor = find_parent(*ancestor);
+    if (parent == nullptr || ancestor != nullptr) continue;
+    nodes_[process->pid].parent = parent;
+    nodes_[parent->pid].children.push_back(process.get());
+  }
+}
+
+const ProcessEvidence* ProcessTree::find_process(pid_t pid) const {
+  const auto node = nodes_.find(pid);
+  return node == nodes_.end() ? nullptr : node->second.process;
+}
+
+const ProcessEvidence* ProcessTree::find_parent(const ProcessEvidence& process) const {
+  return nodes_.at(process.pid).parent;
+}
+
+const ProcessTree::Processes& ProcessTree::get_children(pid_t pid) const {
+  static const Processes kNoProcesses;
+  const auto node = nodes_.find(pid);
+  return node == nodes_.end() ? kNoProcesses : node->second.children;
+}
+
+ProcessTree::Processes ProcessTree::list_descendants(pid_t pid) const {
+  Processes descendants = get_children(pid);
+  for (size_t index = 0; index < descendants.size(); ++index) {
+    const Processes& children = get_children(descendants[index]->pid);
+    descendants.insert(descendants.end(), children.begin(), children.end());
+  }
+  std::ranges::sort(descendants, {}, &ProcessEvidence::get_key);
+  return descendants;
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,72 @@
+// What is known about each process. The choice of ranks is a function of this and of its previous result.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "provider/process/identity/launchers.h"
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+// Whether the process's memory, which holds its variables, could be read.
+enum class Access : uint8_t { kReadable, kNotDumpable, kBlocked, kExiting, kOtherUser };
+
+enum class ProgramKind : uint8_t {
+  kOther,
+  kWrapper,  // Runs another program as its child, like a shell or `time`.
+  kUtility,  // Runs beside a program, like `tee`.
+};
+
+enum class CommunicationLibrary : uint8_t { kNone, kMpi, kOther };
+
+struct ProcessEvidence {
+  pid_t pid = 0;
+  ProcessStat stat;
+  Access access = Access::kBlocked;
+  std::vector<std::string> arguments;
+  uint64_t signature = 0;  // Equal for command lines that differ only in numbers.
+  ProgramKind kind = ProgramKind::kOther;
+  std::optional<LauncherProgram> launcher;
+  // These stay when the process overwrites its variables or becomes unreadable.
+  std::vector<RankClaim> initial_claims;  // From the variables that the program started with.
+  std::vector<RankClaim> added_claims;    // From those that it has set since.
+  std::string slurm_job;
+  CommunicationLibrary library = CommunicationLibrary::kNone;
+  bool is_waiting_for_child = false;
+  uint64_t network_namespace = 0;
+  uint64_t environ_address = 0;  // Of libc's `environ`; 0 if unknown.
+
+  uint64_t get_key() const { return make_process_key(pid, stat); }
+  bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
+};
+
+using EvidencePointer = std::shared_ptr<const ProcessEvidence>;
+
+// The current user's processes and their ancestors.
+class ProcessTree {
+ public:
+  using Processes = std::vector<const ProcessEvidence*>;
+
+  explicit ProcessTree(std::vector<EvidencePointer> processes);
+
+  // In the order of their start, as are all lists of processes.
+  const std::vector<EvidencePointer>& get_processes() const { return processes_; }
+  // Each returns null if the tree has no such process.
+  const ProcessEvidence* find_process(pid_t pid) const;
+  const ProcessEvidence* find_parent(const ProcessEvidence& process) const;
+  const Processes& get_children(pid_t pid) const;
+  Processes list_descendants(pid_t pid) const;
+
+ private:
+  struct Node {
+    const ProcessEvidence* process = nullptr;
+    const ProcessEvidence* parent = nullptr;
+    Processes children;
+  };
+
+  std::vector<EvidencePointer> processes_;
+  std::map<pid_t, Node> nodes_;
+};
+
+}  // namespace tgfs::process

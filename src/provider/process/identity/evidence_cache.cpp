@@ -1,0 +1,222 @@
+#include "provider/process/identity/evidence_cache.h"
+
+#include <sys/syscall.h>
+
+#include <ctime>
+#include <set>
+
+#include "provider/process/identity/probe.h"
+
+namespace tgfs::process {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The longest time for which a process that runs is not read again.
+constexpr Duration kMaxEvidenceAge = milliseconds(100);
+// The same for a process with a communication library, which has become what it will stay.
+constexpr Duration kMaxRankEvidenceAge = milliseconds(1000);
+// A probe is abandoned once it has slept for the first time, or has waited for a core for the second.
+constexpr Duration kBlockedProbeTimeout = milliseconds(200);
+constexpr Duration kRunnableProbeTimeout = milliseconds(3000);
+constexpr Duration kProbePollInterval = milliseconds(20);
+
+// Returns nothing if the process does not exist.
+std::optional<Duration> read_cpu_time(pid_t pid) {
+  // The clock ID of clock_getcpuclockid(3), which would cost a second system call.
+  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(pid) << 3U | 2U);
+  timespec time{};
+  if (clock_gettime(clock, &time) != 0) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// True from the start of an exit. `statm` takes no lock, and is several times cheaper than `stat`.
+bool has_released_memory(pid_t pid) {
+  const FileDescriptor file(open(fmt::format("/proc/{}/statm", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  char first_digit = '0';
+  return read(file.get(), &first_digit, 1) != 1 || first_digit == '0';
+}
+
+// The last field of /proc/loadavg. Returns 0 if it is unavailable.
+uint64_t read_last_allocated_pid(FileDescriptor& file) {
+  if (!file) file.reset(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> buffer{};
+  const std::string_view text(buffer.data(),
+                              std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)));
+  return parse_leading_number(text.substr(text.rfind(' ') + 1));
+}
+
+bool is_absence(const Error& error) { return error.code == ENOENT || error.code == ESRCH; }
+
+}  // namespace
+
+Result<bool> EvidenceCache::refresh_evidence() {
+  now_ = Clock::now();
+  if (const Status listed = refresh_listing(); !listed) return forward_error(listed);
+  mark_active_processes();
+  // The first round finds the relatives of new processes, which the second reads again.
+  for (int round = 0; round < 2; ++round) {
+    start_probes();
+    if (const Status probed = finish_probes(); !probed) return forward_error(probed);
+  }
+  return std::exchange(has_changed_, false);
+}
+
+Status EvidenceCache::refresh_listing() {
+  const uint64_t last_pid = read_last_allocated_pid(load_average_file_);
+  const bool has_new_pid = last_pid == 0 || last_pid != last_allocated_pid_;
+  if (!has_new_pid && now_ < listing_expiry_time_) return {};
+  const auto listing = list_id_entries("/proc");
+  if (!listing) return forward_error(listing);
+  // A PID is allocated before /proc shows it, so the first listing after an allocation is never reused.
+  listing_expiry_time_ = has_new_pid ? now_ : now_ + kMaxEvidenceAge;
+  last_allocated_pid_ = last_pid;
+
+  auto position = entries_.begin();
+  const auto erase_entry = [&] {
+    set_evidence(position->first, position->second, nullptr);
+    position = entries_.erase(position);
+  };
+  for (const auto& [pid, inode] : *listing) {
+    while (position != entries_.end() && position->first < pid) erase_entry();
+    if (position == entries_.end() || position->first != pid) position = entries_.try_emplace(position, pid);
+    // The number also changes when the kernel evicts the inode, so the evidence stays for the probe to check.
+    if (CacheEntry& entry = position->second; std::exchange(entry.inode, inode) != inode) {
+      entry.is_due = true;
+      entry.change_time = now_;
+      entry.probe.reset();
+    }
+    ++position;
+  }
+  while (position != entries_.end()) erase_entry();
+  return {};
+}
+
+void EvidenceCache::mark_changed(pid_t pid) {
+  const auto found = entries_.find(pid);
+  if (found == entries_.end()) return;
+  // Evidence from this refresh is newer than the change.
+  found->second.is_due |= found->second.read_time != now_;
+  found->second.change_time = now_;
+}
+
+void EvidenceCache::mark_relatives_changed(pid_t pid, pid_t parent_pid) {
+  mark_changed(parent_pid);
+  for (const auto& [other_pid, entry] : entries_) {
+    if (entry.evidence && entry.evidence->stat.parent_pid == pid) mark_changed(other_pid);
+  }
+}
+
+void EvidenceCache::set_evidence(pid_t pid, CacheEntry& entry, EvidencePointer evidence) {
+  const EvidencePointer old = std::exchange(entry.evidence, std::move(evidence));
+  if (old == entry.evidence) return;
+  has_changed_ = true;
+  const bool has_exited = old && (!entry.evidence || old->get_key() != entry.evidence->get_key() ||
+                                  entry.evidence->stat.is_zombie());
+  if (has_exited) mark_relatives_changed(pid, old->stat.parent_pid);
+  if (!old && entry.evidence->has_claims()) mark_changed(entry.evidence->stat.parent_pid);
+}
+
+void EvidenceCache::mark_active_processes() {
+  for (auto& [pid, entry] : entries_) {
+    if (entry.is_due || entry.probe) continue;
+    const ProcessEvidence* evidence = entry.is_own ? entry.evidence.get() : nullptr;
+    // A quarter of the time without a change lets a starting process be read often, and all in O(log t)
+    // reads.
+    const bool is_settled = evidence != nullptr && evidence->library != CommunicationLibrary::kNone;
+    const bool is_old =
+        now_ - entry.read_time >=
+        std::min((now_ - entry.change_time) / 4, is_settled ? kMaxRankEvidenceAge : kMaxEvidenceAge);
+    if (!is_old && !entry.evidence) continue;
+    const auto cpu_time = read_cpu_time(pid);
+    if (cpu_time == entry.cpu_time || (cpu_time && pid == getpid())) continue;
+    entry.is_due =
+        is_old || !cpu_time || (evidence != nullptr && evidence->has_claims() && has_released_memory(pid));
+  }
+}
+
+void EvidenceCache::start_probes() {
+  for (auto& [pid, entry] : entries_) {
+    if (!entry.is_due || entry.probe) continue;
+    entry.is_due = false;
+    entry.cpu_time = read_cpu_time(pid);
+    entry.read_time = now_;
+    // A launcher's child changes its user between fork and exec.
+    entry.is_own = is_owned_by_current_user(pid);
+    if (!entry.is_own) {
+      set_evidence(pid, entry, nullptr);
+      continue;
+    }
+    if (!entry.output) entry.output = std::make_shared<ProbeOutput>();
+    auto run_probe = [pid = pid, previous = entry.evidence, output = entry.output, node_name = node_name_] {
+      output->thread_id = static_cast<pid_t>(syscall(SYS_gettid));
+      return probe_process(pid, previous, node_name, [&](const ProcessEvidence& evidence) {
+        const std::lock_guard lock(output->mutex);
+        output->evidence = std::make_shared<const ProcessEvidence>(evidence);
+      });
+    };
+    entry.output->thread_id = 0;
+    entry.probe = probes_.start_call({pid, entry.inode}, std::move(run_probe));
+  }
+}
+
+// On a node whose cores are all busy, a probe can be late without being blocked. Abandoning it would report a
+// healthy rank as absent.
+std::optional<Status> EvidenceCache::wait_for_probe(const CacheEntry& entry) {
+  for (Duration timeout = kBlockedProbeTimeout;; timeout += kProbePollInterval) {
+    auto status = entry.probe->wait_for_result(timeout);
+    if (status || timeout >= kRunnableProbeTimeout) return status;
+    if (const pid_t thread_id = entry.output->thread_id; thread_id != 0) {
+      const auto stat =
+          read_file(fmt::format("/proc/self/task/{}/stat", thread_id)).and_then(parse_process_stat);
+      if (stat && stat->state != 'R') return entry.probe->wait_for_result(timeout + kProbePollInterval);
+    }
+  }
+}
+
+Status EvidenceCache::finish_probes() {
+  Status result;
+  for (auto& [pid, entry] : entries_) {
+    if (!entry.probe) continue;
+    // A probe from an earlier refresh has had its time.
+    const auto status = entry.read_time == now_ ? wait_for_probe(entry) : entry.probe->wait_for_result({});
+    std::unique_lock lock(entry.output->mutex);
+    EvidencePointer evidence = entry.output->evidence;
+    lock.unlock();
+    if (status) {
+      entry.probe.reset();
+      entry.is_due |= entry.read_time != now_;
+      // Any error but an exit, such as EMFILE, must not hide a rank.
+      if (!*status && !is_absence(status->error())) {
+        entry.is_due = true;
+        result = *status;
+        continue;
+      }
+      if (!*status) evidence = nullptr;
+    } else if (!evidence) {
+      evidence = entry.evidence ? entry.evidence : read_basic_evidence(pid, Access::kBlocked);
+    }
+    set_evidence(pid, entry, std::move(evidence));
+  }
+  return result;
+}
+
+ProcessTree EvidenceCache::build_tree() {
+  std::vector<EvidencePointer> processes;
+  std::set<pid_t> other_users_pids;
+  for (const auto& [pid, entry] : entries_) {
+    if (entry.is_own && entry.evidence) processes.push_back(entry.evidence);
+  }
+  // Of other users' processes, only the ancestors matter: slurmstepd and palsd run as root.
+  for (size_t index = 0; index < processes.size(); ++index) {
+    const auto parent = entries_.find(processes[index]->stat.parent_pid);
+    if (parent == entries_.end() || parent->second.is_own || !other_users_pids.insert(parent->first).second)
+      continue;
+    EvidencePointer& evidence = parent->second.evidence;
+    if (!evidence) evidence = read_basic_evidence(parent->first, Access::kOtherUser);
+    if (evidence) processes.push_back(evidence);
+  }
+  return ProcessTree(std::move(processes));
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,344 @@
+#include "provider/process/identity/job.h"
+
+#include "base/common/text.h"
+#include "provider/process/identity/role.h"
+
+namespace tgfs::process {
+namespace {
+
+using Processes = ProcessTree::Processes;
+
+// The ranks of a job made by hand start within this many clock ticks of each other.
+constexpr uint64_t kMaxStartSpreadTicks = 500;
+
+// A process that can be a rank.
+struct Candidate {
+  const Task* task = nullptr;
+  const ProcessEvidence* process = nullptr;
+
+  uint32_t get_rank() const { return task->claim.rank; }
+};
+using Candidates = std::vector<Candidate>;
+
+std::string describe_process(const ProcessEvidence& process) {
+  return fmt::format("PID {} ({})", process.pid, escape_control_characters(process.stat.command));
+}
+
+std::string describe_candidates(const Candidates& candidates) {
+  constexpr size_t kMaxNamedCount = 8;
+  std::vector<std::string> descriptions;
+  for (const Candidate& candidate : candidates) {
+    if (descriptions.size() < kMaxNamedCount) descriptions.push_back(describe_process(*candidate.process));
+  }
+  if (candidates.size() > kMaxNamedCount)
+    descriptions.push_back(fmt::format("{} more", candidates.size() - kMaxNamedCount));
+  return fmt::format("{}", fmt::join(descriptions, ", "));
+}
+
+std::optional<Error> explain_access(const ProcessEvidence& process) {
+  const auto explain = [&](int code, std::string_view state) {
+    return Error{code, fmt::format("{} may be a rank, but {}", describe_process(process), state)};
+  };
+  if (process.access == Access::kNotDumpable) return explain(EPERM, "it is not dumpable");
+  if (process.access == Access::kBlocked) return explain(ETIMEDOUT, "reading its memory blocks");
+  if (process.access == Access::kExiting) return explain(ESRCH, "it is exiting");
+  return std::nullopt;
+}
+
+class RankIdentifier {
+ public:
+  RankIdentifier(const ProcessTree& tree, const std::vector<const Task*>& tasks, const Job& previous)
+      : tree_(tree), tasks_(tasks), previous_(previous) {}
+
+  std::optional<Job> identify_all() && {
+    if (!collect_candidates()) return std::nullopt;
+    reject_candidates([&](const Candidate& candidate) { return is_orphan(candidate); });
+    reject_candidates([&](const Candidate& candidate) { return is_unlike_other_ranks(candidate); });
+    std::map<uint32_t, Candidates> candidates_by_rank;
+    for (const Candidate& candidate : candidates_)
+      candidates_by_rank[candidate.get_rank()].push_back(candidate);
+    for (auto& [rank, candidates] : candidates_by_rank) decide_rank(rank, candidates);
+    job_.is_listed = !candidates_.empty();
+    add_exited_ranks(candidates_by_rank);
+    add_unreadable_siblings();
+    remember_processes();
+    return std::move(job_);
+  }
+
+ private:
+  const RankMemory* find_memory(uint32_t rank) const {
+    const auto found = previous_.memory.find(rank);
+    return found == previous_.memory.end() ? nullptr : &found->second;
+  }
+
+  bool is_pinned(const Candidate& candidate) const {
+    const RankMemory* memory = find_memory(candidate.get_rank());
+    return memory != nullptr && memory->process_key == candidate.process->get_key();
+  }
+
+  template <typename Predicate>
+  bool has_candidate(Predicate predicate) const {
+    return std::ranges::any_of(candidates_, predicate);
+  }
+
+  // Whether a candidate for another rank than that of `candidate` satisfies `predicate`.
+  template <typename Predicate>
+  bool has_peer(const Candidate& candidate, Predicate predicate) const {
+    return has_candidate(
+        [&](const Candidate& peer) { return peer.get_rank() != candidate.get_rank() && predicate(peer); });
+  }
+
+  std::set<uint64_t> find_working_signatures() const {
+    std::map<uint64_t, int> balances;
+    for (const Task* task : tasks_) {
+      // Only the outermost process of each program counts, not its forked workers.
+      for (const pid_t pid : task->member_pids) {
+        const ProcessEvidence& process = *tree_.find_process(pid);
+        if (process.stat.is_forked || process.stat.is_zombie()) continue;
+        balances[process.signature] += process.is_waiting_for_child ? -1 : 1;
+      }
+    }
+    std::set<uint64_t> signatures;
+    for (const auto& [signature, balance] : balances) {
+      if (balance >= 0) signatures.insert(signature);
+    }
+    return signatures;
+  }
+
+  // Returns false if every task that its parent still has is a launcher.
+  bool collect_candidates() {
+    const std::set<uint64_t> working_signatures = find_working_signatures();
+    bool has_launching_task = false;
+    bool has_working_task = false;
+    for (const Task* task : tasks_) {
+      const RankMemory* memory = find_memory(task->claim.rank);
+      Processes processes = find_rank_candidates(
+          tree_, *task, {memory != nullptr ? memory->process_key : 0, &working_signatures});
+      const bool is_launcher = processes.front()->launcher.has_value();
+      if (is_launcher && task->is_adopted() && processes.front()->launcher->launcher == Launcher::kTgfs)
+        continue;
+      const bool is_communicating = task->claim.launcher == Launcher::kTorchrun ||
+                                    processes.front()->library == CommunicationLibrary::kMpi;
+      const bool is_launching = is_launcher || (task->has_inner_job && !is_communicating);
+      has_launching_task |= is_launching;
+      has_working_task |= !is_launching && !task->is_adopted();
+      // A task that launches another job stays a rank of a job whose other tasks don't.
+      if (is_launcher) processes = {task->root};
+      for (const ProcessEvidence* process : processes) candidates_.push_back({task, process});
+    }
+    return !candidates_.empty() && (has_working_task || !has_launching_task);
+  }
+
+  // Decides for all candidates before it removes any, so that their order does not matter.
+  template <typename Predicate>
+  void reject_candidates(Predicate is_rejected) {
+    Candidates kept;
+    for (const Candidate& candidate : candidates_)
+      (is_rejected(candidate) ? rejected_[candidate.get_rank()] : kept).push_back(candidate);
+    candidates_ = std::move(kept);
+  }
+
+  bool is_orphan(const Candidate& candidate) const {
+    const Task& task = *candidate.task;
+    const ProcessEvidence& root = *task.root;
+    if (task.parentage == Parentage::kLauncher) return false;
+    if (task.is_adopted() && previous_.worker_keys.contains(root.get_key())) return true;
+    // Each torchrun agent counts its own restarts, so only orphans and siblings are compared by attempt.
+    if (has_candidate([&](const Candidate& other) {
+          return other.task->claim.attempt > task.claim.attempt &&
+                 (task.is_adopted() || other.task->root->stat.parent_pid == root.stat.parent_pid);
+        })) {
+      return true;
+    }
+    if (!task.is_adopted() || is_pinned(candidate)) return false;
+    if (task.claim.is_from_launcher &&
+        (task.parentage == Parentage::kAdopted || task.claim.launcher != Launcher::kTorchrun)) {
+      return true;
+    }
+    if (has_candidate([](const Candidate& other) { return other.task->parentage == Parentage::kLauncher; }))
+      return true;
+    if (!root.stat.is_forked || task.parentage != Parentage::kAdopted) return false;
+    // It has its variables from the process that forked it, which has exited. That is a rank only in a job
+    // whose ranks all became daemons, each with a session of its own.
+    const bool is_daemon = root.stat.session_id == root.pid;
+    return !is_daemon ||
+           has_candidate([](const Candidate& other) { return !other.task->root->stat.is_forked; });
+  }
+
+  bool is_unlike_other_ranks(const Candidate& candidate) const {
+    const ProcessEvidence& process = *candidate.process;
+    if (process.library == CommunicationLibrary::kMpi) return false;
+    const auto is_alike = [&](const Candidate& peer) { return peer.process->signature == process.signature; };
+    if (candidate.task->is_adopted() && !is_pinned(candidate)) {
+      // A worker that called exec resembles the workers of other ranks, or at least no rank with a parent.
+      if (has_peer(candidate, [&](const Candidate& peer) { return has_worker_like(peer, process); }))
+        return true;
+      if (has_peer(candidate, [](const Candidate& peer) { return !peer.task->is_adopted(); }) &&
+          !has_peer(candidate,
+                    [&](const Candidate& peer) { return !peer.task->is_adopted() && is_alike(peer); })) {
+        return true;
+      }
+    }
+    return process.access == Access::kReadable && process.library == CommunicationLibrary::kNone &&
+           is_wrapper_remainder(candidate);
+  }
+
+  bool has_worker_like(const Candidate& rank, const ProcessEvidence& process) const {
+    if (rank.process->signature == process.signature) return false;
+    return std::ranges::any_of(tree_.list_descendants(rank.process->pid), [&](const ProcessEvidence* worker) {
+      return worker->signature == process.signature;
+    });
+  }
+
+  // Whether the task's wrapper is before or after the program that it runs for the other ranks.
+  bool is_wrapper_remainder(const Candidate& candidate) const {
+    const ProcessEvidence& process = *candidate.process;
+    const ProcessEvidence& root = *candidate.task->root;
+    const bool is_program = process.kind == ProgramKind::kOther;
+    const RankMemory* memory = find_memory(candidate.get_rank());
+    if (memory != nullptr && memory->root_key == root.get_key() && memory->signature != process.signature &&
+        !is_pinned(candidate) && !is_alive(memory->process_key)) {
+      const bool is_newer = process.get_key() > memory->process_key;
+      if (process.kind == ProgramKind::kWrapper || (!is_program && !is_newer)) return true;
+      if (has_peer(candidate,
+                   [&](const Candidate& peer) { return peer.process->signature == memory->signature; }))
+        return true;
+    }
+    return has_peer(candidate, [&](const Candidate& peer) {
+      const ProcessEvidence& other = *peer.process;
+      if (peer.task->root->signature != root.signature || &other == peer.task->root) return false;
+      if (other.signature == process.signature) return false;
+      return other.library != CommunicationLibrary::kNone ||
+             (!is_program && other.kind == ProgramKind::kOther);
+    });
+  }
+
+  bool is_alive(uint64_t process_key) const {
+    const ProcessEvidence* process = tree_.find_process(extract_pid(process_key));
+    return process != nullptr && process->get_key() == process_key && !process->stat.is_zombie();
+  }
+
+  void decide_rank(uint32_t rank, Candidates& candidates) {
+    narrow_candidates(candidates, [](const Candidate& candidate) { return !candidate.task->is_adopted(); });
+    narrow_candidates(candidates, [](const Candidate& candidate) {
+      return candidate.process->library != CommunicationLibrary::kNone;
+    });
+    // A launcher of an unknown name may have set a rank's variables in its own environment.
+    narrow_candidates(candidates, [](const Candidate& candidate) {
+      return std::ranges::count(candidate.task->root->added_claims, candidate.task->claim) == 0 ||
+             candidate.task->claim.launcher <= Launcher::kTorch;
+    });
+    // A second process that runs the same program may be this rank of another job with the same name.
+    if (const auto pinned =
+            std::ranges::find_if(candidates, [&](const auto& other) { return is_pinned(other); });
+        pinned != candidates.end()) {
+      const Candidate winner = *pinned;
+      narrow_candidates(candidates, [&](const Candidate& other) {
+        if (other.process->signature == winner.process->signature) return true;
+        return other.task != winner.task && !other.task->is_adopted();
+      });
+    }
+    if (candidates.size() > 1) narrow_by_decided_peers(candidates);
+    for (const Candidate& candidate : candidates)
+      job_.description.size = std::max(job_.description.size, candidate.task->claim.job_size);
+    if (candidates.size() > 1) {
+      add_absent_rank(rank, ENOTUNIQ, "is ambiguous: it can be {}", describe_candidates(candidates));
+      if (const RankMemory* memory = find_memory(rank)) job_.memory[rank] = *memory;
+      return;
+    }
+    const auto& [task, process] = candidates.front();
+    job_.rank_pids[rank] = process->pid;
+    job_.memory[rank] = {process->get_key(), task->root->get_key(), process->signature};
+  }
+
+  // Prefers the program that another rank is known to run.
+  void narrow_by_decided_peers(Candidates& candidates) const {
+    if (std::ranges::all_of(candidates, [](const Candidate& other) {
+          return !other.task->is_adopted() && other.process == other.task->root;
+        })) {
+      return;
+    }
+    narrow_candidates(candidates, [&](const Candidate& candidate) {
+      return has_peer(candidate, [&](const Candidate& peer) {
+        return peer.process->signature == candidate.process->signature &&
+               std::ranges::count(candidates_, peer.get_rank(), &Candidate::get_rank) == 1;
+      });
+    });
+  }
+
+  template <typename... Arguments>
+  void add_absent_rank(uint32_t rank, int code, fmt::format_string<Arguments...> format,
+                       Arguments&&... arguments) {
+    const std::string cause = fmt::format(format, std::forward<Arguments>(arguments)...);
+    job_.description.absent_ranks.push_back({rank, {code, fmt::format("rank {} {}", rank, cause)}});
+  }
+
+  void add_exited_ranks(const std::map<uint32_t, Candidates>& present_ranks) {
+    // If no rank of the previous result has survived, the present ranks are those of a new run.
+    const bool is_same_run =
+        present_ranks.empty() || std::ranges::any_of(previous_.memory, [&](const auto& entry) {
+          return is_alive(entry.second.root_key);
+        });
+    const auto is_absent = [&](uint32_t rank) {
+      return !present_ranks.contains(rank) && (job_.description.size == 0 || rank < job_.description.size);
+    };
+    for (const auto& [rank, memory] : previous_.memory) {
+      if (!is_same_run || !is_absent(rank)) continue;
+      job_.memory[rank] = memory;
+      if (!rejected_.contains(rank))
+        add_absent_rank(rank, ESRCH, "has exited: it was PID {}", extract_pid(memory.process_key));
+    }
+    for (const auto& [rank, candidates] : rejected_) {
+      if (!is_absent(rank)) continue;
+      add_absent_rank(rank, ESRCH, "has exited or has not started; its variables remain only in {}",
+                      describe_candidates(candidates));
+    }
+  }
+
+  // A process that was never readable has no claim. Beside a rank, it may be one.
+  void add_unreadable_siblings() {
+    std::set<pid_t> visited_parents;
+    for (const Candidate& candidate : candidates_) {
+      const ProcessEvidence& root = *candidate.task->root;
+      if (!visited_parents.insert(root.stat.parent_pid).second) continue;
+      for (const ProcessEvidence* sibling : tree_.get_children(root.stat.parent_pid)) {
+        const auto [first_start, last_start] = std::minmax(sibling->stat.start_ticks, root.stat.start_ticks);
+        const bool is_related = candidate.task->parentage == Parentage::kLauncher ||
+                                sibling->stat.start_ticks == 0 ||
+                                last_start - first_start <= kMaxStartSpreadTicks;
+        if (!is_related || sibling->has_claims() || sibling->launcher || sibling->stat.is_zombie()) continue;
+        if (auto cause = explain_access(*sibling))
+          job_.description.absent_ranks.push_back({std::nullopt, std::move(*cause)});
+      }
+    }
+  }
+
+  void remember_processes() {
+    for (const Task* task : tasks_) {
+      job_.root_keys.insert(task->root->get_key());
+      if (previous_.worker_keys.contains(task->root->get_key()))
+        job_.worker_keys.insert(task->root->get_key());
+      const auto rank = job_.rank_pids.find(task->claim.rank);
+      if (rank == job_.rank_pids.end() || !task->member_pids.contains(rank->second)) continue;
+      for (const ProcessEvidence* worker : tree_.list_descendants(rank->second)) {
+        if (task->member_pids.contains(worker->pid)) job_.worker_keys.insert(worker->get_key());
+      }
+    }
+  }
+
+  const ProcessTree& tree_;
+  const std::vector<const Task*>& tasks_;
+  const Job& previous_;
+  Candidates candidates_;
+  std::map<uint32_t, Candidates> rejected_;
+  Job job_;
+};
+
+}  // namespace
+
+std::optional<Job> identify_ranks(const ProcessTree& tree, const std::vector<const Task*>& tasks,
+                                  const Job& previous) {
+  return RankIdentifier(tree, tasks, previous).identify_all();
+}
+
+}  // namespace tgfs::process

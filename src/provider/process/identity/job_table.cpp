@@ -1,0 +1,112 @@
+#include "provider/process/identity/job_table.h"
+
+#include <algorithm>
+
+namespace tgfs::process {
+namespace {
+
+// MPICH gives a group of MPI_Comm_spawn no variable of its own, and one proxy may start several. It starts a
+// group's ranks in ascending order, so a rank that is not above its predecessor begins the next group.
+// Hosts that run different groups may number them differently. The jobs are then partial, never mixed
+// unnoticed: all ranks of the oldest group get one number, so any other rank with it is a duplicate.
+void name_spawned_groups(std::vector<Task>& tasks, const JobTable& previous) {
+  struct LastGroup {
+    uint32_t number = 0;
+    const Task* last_task = nullptr;
+  };
+  std::map<pid_t, LastGroup> groups_by_proxy;
+  for (Task& task : tasks) {
+    if (task.claim.launcher != Launcher::kHydra) continue;
+    const uint32_t proxy_group = task.launcher->launcher->process_group;
+    if (!task.claim.is_spawned && proxy_group == 0) continue;
+    LastGroup& group = groups_by_proxy[task.launcher->pid];
+    if (group.last_task == nullptr) {
+      group.number = std::max(proxy_group, 1U);
+    } else if (task.claim.rank <= group.last_task->claim.rank ||
+               task.claim.job_size != group.last_task->claim.job_size) {
+      ++group.number;
+    }
+    // A group keeps its number when an earlier one exits.
+    const std::string prefix = task.claim.job_name + '.';
+    for (const auto& [name, job] : previous) {
+      if (name.starts_with(prefix) && job.root_keys.contains(task.root->get_key()))
+        group.number = static_cast<uint32_t>(parse_leading_number(name.substr(prefix.size())));
+    }
+    group.last_task = &task;
+    task.claim.job_name = task.claim.short_name = prefix + std::to_string(group.number);
+  }
+}
+
+// One address is another job in each network namespace if it is a loopback address, or if a rank has it in
+// two.
+void separate_network_namespaces(std::vector<Task>& tasks) {
+  std::map<std::pair<std::string, uint32_t>, uint64_t> namespaces;
+  std::set<std::string> colliding_names;
+  for (const Task& task : tasks) {
+    if (task.claim.launcher > Launcher::kTorch || task.root->network_namespace == 0) continue;
+    const std::pair key(task.claim.job_name, task.claim.has_loopback_address ? 0 : task.claim.rank);
+    if (namespaces.try_emplace(key, task.root->network_namespace).first->second !=
+        task.root->network_namespace)
+      colliding_names.insert(task.claim.job_name);
+  }
+  for (Task& task : tasks) {
+    if (colliding_names.contains(task.claim.job_name))
+      task.claim.job_name += fmt::format(".net{}", task.root->network_namespace);
+  }
+}
+
+// The outer launchers' jobs, and the names that a rank's other variables give it.
+void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks, Job& job) {
+  for (const Task* task : tasks) {
+    job.aliases.insert(task->claim.short_name);
+    const auto rank = job.rank_pids.find(task->claim.rank);
+    if (rank != job.rank_pids.end() && !task->member_pids.contains(rank->second)) continue;
+    const ProcessEvidence& process =
+        rank != job.rank_pids.end() ? *tree.find_process(rank->second) : *task->root;
+    for (const auto* claims : {&task->root->initial_claims, &process.initial_claims, &process.added_claims}) {
+      for (const RankClaim& claim : *claims) job.aliases.insert({claim.job_name, claim.short_name});
+    }
+    if (!task->root->slurm_job.empty()) job.slurm_job = task->root->slurm_job;
+  }
+  job.aliases.insert(job.slurm_job);
+  job.aliases.erase("");
+}
+
+}  // namespace
+
+JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
+  std::vector<Task> tasks = find_tasks(tree);
+  std::erase_if(tasks, [](const Task& task) { return task.is_superseded || task.root->stat.is_zombie(); });
+  name_spawned_groups(tasks, previous);
+  separate_network_namespaces(tasks);
+  std::map<std::string_view, std::vector<const Task*>> tasks_by_job;
+  for (const Task& task : tasks) tasks_by_job[task.claim.job_name].push_back(&task);
+
+  JobTable jobs;
+  const Job new_job;
+  for (const auto& [name, job_tasks] : tasks_by_job) {
+    const auto previous_job = previous.find(name);
+    auto job =
+        identify_ranks(tree, job_tasks, previous_job == previous.end() ? new_job : previous_job->second);
+    if (!job) continue;
+    add_aliases(tree, job_tasks, *job);
+    jobs.emplace(name, std::move(*job));
+  }
+  return jobs;
+}
+
+Result<const Job*> find_job(const JobTable& jobs, std::string_view name) {
+  const auto exact = jobs.find(name);
+  if (exact != jobs.end() && exact->second.is_listed) return &exact->second;
+  std::vector<std::string_view> matches;
+  for (const auto& [job_name, job] : jobs) {
+    if (job.is_listed && job.aliases.contains(std::string(name))) matches.emplace_back(job_name);
+  }
+  if (matches.size() == 1) return &jobs.find(matches.front())->second;
+  if (!matches.empty())
+    return make_error(ENOTUNIQ, "'{}' names several jobs: {}", name, fmt::join(matches, ", "));
+  if (exact != jobs.end()) return &exact->second;
+  return make_not_found_error(name);
+}
+
+}  // namespace tgfs::process

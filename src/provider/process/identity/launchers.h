@@ -1,0 +1,64 @@
+// The one table of launchers: their variables, their programs and the names of their jobs.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace tgfs::process {
+
+// If one process introduces the variables of several launchers, the first in this order names the job.
+enum class Launcher : uint8_t {
+  kTorchrun,
+  kTorch,  // PyTorch's variables without torchrun.
+  kOpenMpi,
+  kIntelMpi,
+  kHydra,
+  kFlux,
+  kPals,
+  kSlurm,
+  kPmi,
+  kTgfs,  // Starts no ranks, and is no rank.
+};
+
+// The rank that a process's variables name. Wrappers and workers inherit it, so it does not prove that the
+// process is that rank.
+struct RankClaim {
+  Launcher launcher = Launcher::kPmi;
+  std::string job_name;    // Equal on every host. Empty for kHydra, whose job only the proxy knows.
+  std::string short_name;  // `job_name` without the suffix that distinguishes it from other jobs.
+  uint32_t rank = 0;
+  uint32_t job_size = 0;  // 0 if unknown.
+  uint32_t attempt = 0;
+  bool is_from_launcher = false;  // A variable is set that only the real launcher sets.
+  bool is_spawned = false;        // By MPI_Comm_spawn.
+  bool has_loopback_address = false;
+
+  bool operator==(const RankClaim&) const = default;
+};
+
+struct EnvironmentClaims {
+  std::vector<RankClaim> claims;  // In the order of Launcher.
+  std::string slurm_job;          // Of a heterogeneous job, the ID of its first component.
+};
+
+// `environment` has the format of /proc/PID/environ. `node_name` distinguishes jobs that are confined to one
+// host and have no other unique name.
+EnvironmentClaims parse_rank_claims(std::string_view environment, std::string_view node_name);
+
+struct LauncherProgram {
+  Launcher launcher = Launcher::kPmi;
+  std::string job_name;        // Only of MPICH's proxy.
+  uint32_t process_group = 0;  // Of MPICH's proxy: 0 unless MPI_Comm_spawn started it.
+};
+
+// Returns nothing unless the process starts ranks. `command` is the kernel's name for it.
+std::optional<LauncherProgram> find_launcher_program(std::string_view command,
+                                                     std::span<const std::string> arguments);
+
+// Whether `program` starts the ranks that have a claim of `launcher`.
+bool is_launcher_of(const LauncherProgram& program, Launcher launcher);
+
+}  // namespace tgfs::process

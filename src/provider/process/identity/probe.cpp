@@ -1,0 +1,200 @@
+#include "provider/process/identity/probe.h"
+
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/common/digest.h"
+#include "provider/process/capture/remote_memory.h"
+#include "provider/process/identity/loader_state.h"
+
+namespace tgfs::process {
+namespace {
+
+constexpr auto kWrapperPrograms = std::to_array<std::string_view>(
+    {"sh",      "bash", "dash",    "zsh",   "ksh",     "csh",          "tcsh",   "fish",
+     "busybox", "time", "timeout", "flock", "xargs",   "strace",       "ltrace", "perf",
+     "gdb",     "nsys", "ncu",     "xterm", "starter", "starter-suid", "bwrap",  "uv"});
+constexpr auto kUtilityPrograms =
+    std::to_array<std::string_view>({"tee", "cat", "sed", "awk", "gawk", "mawk", "grep", "tail", "logger",
+                                     "gzip", "sleep", "vmstat", "nvidia-smi"});
+
+// Uses the executable, because a script's command is the script's name.
+ProgramKind classify_program(const std::string& executable_link) {
+  std::error_code error;
+  const std::string name = std::filesystem::read_symlink(executable_link, error).filename();
+  if (std::ranges::count(kWrapperPrograms, name) != 0) return ProgramKind::kWrapper;
+  return std::ranges::count(kUtilityPrograms, name) != 0 ? ProgramKind::kUtility : ProgramKind::kOther;
+}
+
+bool is_denied(const Error& error) { return error.code == EACCES || error.code == EPERM; }
+
+class ProcessProbe {
+ public:
+  ProcessProbe(const Process& process, std::string_view node_name,
+               const std::function<void(const ProcessEvidence&)>& publish)
+      : process_(process), node_name_(node_name), publish_(publish), thread_id_(process.get_pid()) {}
+
+  Status collect_evidence(const EvidencePointer& previous) {
+    const auto stat = read_stat();
+    if (!stat) return forward_error(stat);
+    if (previous && previous->get_key() == process_.get_key()) evidence_ = *previous;
+    const bool is_new_program = evidence_.access != Access::kReadable ||
+                                evidence_.stat.environment_address != stat->environment_address ||
+                                evidence_.stat.is_forked != stat->is_forked ||
+                                evidence_.stat.command != stat->command;
+    evidence_.pid = process_.get_pid();
+    evidence_.stat = *stat;
+    if (is_new_program) {
+      evidence_.access = Access::kBlocked;
+      evidence_.launcher = find_launcher_program(stat->command, evidence_.arguments);
+    }
+    if (stat->is_exiting) evidence_.access = Access::kExiting;
+    publish_(evidence_);
+    if (stat->is_exiting || (evidence_.launcher && !is_new_program)) return {};
+
+    const Status status = read_memory(is_new_program);
+    if (!status && !is_denied(status.error())) return status;
+    if (!status) evidence_.access = Access::kNotDumpable;
+    publish_(evidence_);
+    return {};
+  }
+
+ private:
+  Result<std::string> read_file(std::string_view name) const {
+    return process_.read_thread_file(thread_id_, name);
+  }
+  std::string get_path(std::string_view name) const {
+    return process_.get_pinned_path(fmt::format("task/{}/{}", thread_id_, name));
+  }
+
+  // A main thread that has exited has no memory, so another thread stands in for it.
+  Result<ProcessStat> read_stat() {
+    auto stat = process_.read_stat();
+    if (!stat || !stat->is_exiting || stat->thread_count <= 1) return stat;
+    for (const pid_t thread_id : process_.list_threads().value_or(std::vector<pid_t>())) {
+      const auto thread_stat = process_.read_thread_file(thread_id, "stat").and_then(parse_process_stat);
+      if (!thread_stat || thread_stat->is_exiting) continue;
+      thread_id_ = thread_id;
+      stat->is_exiting = false;
+      stat->environment_address = thread_stat->environment_address;
+      break;
+    }
+    return stat;
+  }
+
+  Status read_memory(bool is_new_program) {
+    if (Status status = is_new_program ? read_program() : Status(); !status) return status;
+    const auto environment = read_file("environ");
+    if (!environment) return forward_error(environment);
+    // Between the start of exec and its end, the new address space has no variables yet.
+    if (evidence_.stat.environment_address == 0) return {};
+    if (is_new_program) set_initial_claims(*environment);
+    evidence_.access = Access::kReadable;
+    if (evidence_.launcher) return {};
+    if (evidence_.has_claims()) evidence_.is_waiting_for_child = is_waiting_for_child();
+    // A shell points `environ` at the variables of its last command.
+    if (evidence_.kind != ProgramKind::kOther) return {};
+    publish_(evidence_);
+    return read_loader_state(*environment);
+  }
+
+  Status read_program() {
+    const auto command_line = read_file("cmdline");
+    if (!command_line) return forward_error(command_line);
+    const auto arguments = split_fields(*command_line, '\0');
+    evidence_.arguments.assign(arguments.begin(), arguments.end());
+    std::string text = *command_line;
+    std::erase_if(text, [](char character) { return is_digit(character) || character == '\0'; });
+    evidence_.signature = compute_digest(text).low;
+    evidence_.kind = classify_program(get_path("exe"));
+    evidence_.launcher = find_launcher_program(evidence_.stat.command, evidence_.arguments);
+    // A site's `mpirun` can be a script that runs the real one.
+    if (evidence_.kind == ProgramKind::kWrapper) evidence_.launcher.reset();
+    evidence_.environ_address = 0;
+    evidence_.library = CommunicationLibrary::kNone;
+    struct stat status {};
+    if (stat(get_path("ns/net").c_str(), &status) == 0) evidence_.network_namespace = status.st_ino;
+    return {};
+  }
+
+  void set_initial_claims(std::string_view environment) {
+    EnvironmentClaims parsed = parse_rank_claims(environment, node_name_);
+    // Otherwise the process has overwritten or dropped its variables, which does not change its rank.
+    if (parsed.claims.empty() && evidence_.has_claims()) return;
+    evidence_.initial_claims = std::move(parsed.claims);
+    evidence_.added_claims.clear();
+    evidence_.slurm_job = std::move(parsed.slurm_job);
+  }
+
+  Status read_loader_state(std::string_view initial_environment) {
+    auto file = process_.open_file(fmt::format("task/{}/mem", thread_id_));
+    // Yama can deny this where it allows `environ`.
+    if (!file) return is_denied(file.error()) ? Status() : forward_error(file);
+    RemoteMemory memory(std::move(*file));
+    const auto auxiliary_vector = read_file("auxv");
+    if (!auxiliary_vector) return forward_error(auxiliary_vector);
+    if (evidence_.environ_address == 0)
+      evidence_.environ_address = find_environ_address(memory, *auxiliary_vector);
+    const auto environment = read_live_environment(memory, evidence_.environ_address, initial_environment,
+                                                   evidence_.stat.environment_address);
+    if (environment && *environment != initial_environment)
+      add_live_claims(*environment, initial_environment);
+    if (evidence_.has_claims() && evidence_.library == CommunicationLibrary::kNone)
+      evidence_.library = find_communication_library(memory, *auxiliary_vector);
+    return {};
+  }
+
+  void add_live_claims(std::string_view environment, std::string_view initial_environment) {
+    // setproctitle copies the variables, and overwrites the originals with the title and padding.
+    const bool is_overwritten =
+        initial_environment.find('=') == std::string_view::npos && !initial_environment.empty();
+    if (is_overwritten && !evidence_.has_claims()) return set_initial_claims(environment);
+    EnvironmentClaims parsed = parse_rank_claims(environment, node_name_);
+    std::erase_if(parsed.claims, [&](const RankClaim& claim) {
+      return std::ranges::count(evidence_.initial_claims, claim) != 0;
+    });
+    if (!parsed.claims.empty()) evidence_.added_claims = std::move(parsed.claims);
+    if (evidence_.slurm_job.empty()) evidence_.slurm_job = std::move(parsed.slurm_job);
+  }
+
+  bool is_waiting_for_child() const {
+    const auto system_call = read_file("syscall");
+    if (!system_call) return read_file("wchan") == "do_wait";
+    const uint64_t number = parse_leading_number(*system_call);
+    return number == SYS_wait4 || number == SYS_waitid;
+  }
+
+  const Process& process_;
+  std::string_view node_name_;
+  const std::function<void(const ProcessEvidence&)>& publish_;
+  pid_t thread_id_;
+  ProcessEvidence evidence_;
+};
+
+}  // namespace
+
+EvidencePointer read_basic_evidence(pid_t pid, Access access) {
+  const auto status = read_file(fmt::format("/proc/{}/status", pid));
+  if (!status) return nullptr;
+  const auto get_pid = [&](std::string_view name) {
+    return static_cast<pid_t>(parse_leading_number(find_field(*status, name).value_or("")));
+  };
+  ProcessEvidence evidence{.pid = pid, .access = access};
+  evidence.stat.command = find_field(*status, "Name").value_or("");
+  evidence.stat.parent_pid = get_pid("PPid");
+  evidence.stat.session_id = get_pid("NSsid");
+  evidence.launcher = find_launcher_program(evidence.stat.command, {});
+  return std::make_shared<const ProcessEvidence>(std::move(evidence));
+}
+
+Status probe_process(pid_t pid, const EvidencePointer& previous, std::string_view node_name,
+                     const std::function<void(const ProcessEvidence&)>& publish) {
+  return Process::open(pid).and_then([&](const ProcessPointer& process) {
+    return ProcessProbe(*process, node_name, publish).collect_evidence(previous);
+  });
+}
+
+}  // namespace tgfs::process

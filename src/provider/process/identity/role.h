@@ -1,0 +1,27 @@
+// Role: which process of a task is the rank, and which only wait for it or work for it.
+#pragma once
+
+#include <algorithm>
+
+#include "provider/process/identity/tasks.h"
+
+namespace tgfs::process {
+
+struct RoleHints {
+  uint64_t pinned_key = 0;  // Of the process that was the rank before.
+  // Programs that most of the job's tasks run without waiting for a child.
+  const std::set<uint64_t>* working_signatures = nullptr;
+};
+
+// Returns the processes of `task` that can be the rank: one, or several if the evidence does not decide.
+ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task,
+                                            const RoleHints& hints);
+
+// Keeps only the elements that satisfy `is_preferred`, if there are any.
+template <typename Element, typename Predicate>
+void narrow_candidates(std::vector<Element>& candidates, Predicate is_preferred) {
+  if (std::ranges::any_of(candidates, is_preferred))
+    std::erase_if(candidates, [&](const Element& candidate) { return !is_preferred(candidate); });
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,90 @@
+#include "provider/process/identity/scanner.h"
+
+namespace tgfs::process {
+namespace {
+
+constexpr Duration kMaxSnapshotAge = std::chrono::seconds(1);
+
+bool contains_process(const ProcessSnapshot& snapshot, const Process& process) {
+  const ProcessEvidence* evidence = snapshot.tree.find_process(process.get_pid());
+  return evidence != nullptr && evidence->get_key() == process.get_key();
+}
+
+}  // namespace
+
+Result<ProcessPointer> ProcessSnapshot::open_process(pid_t pid) const {
+  const auto inode = inodes.find(pid);
+  if (inode == inodes.end()) return make_exited_error();
+  return Process::reopen(tree.find_process(pid)->get_key(), inode->second);
+}
+
+Result<std::vector<ProcessPointer>> ProcessSnapshot::list_descendants(const Process& process) const {
+  if (!contains_process(*this, process)) return make_exited_error();
+  std::vector<ProcessPointer> descendants;
+  for (const ProcessEvidence* evidence : tree.list_descendants(process.get_pid())) {
+    auto descendant = open_process(evidence->pid);
+    if (!descendant && descendant.error().code != ESRCH) return forward_error(descendant);
+    if (descendant) descendants.push_back(std::move(*descendant));
+  }
+  return descendants;
+}
+
+SnapshotPointer ProcessScanner::get_snapshot_since(TimePoint time) {
+  const std::lock_guard lock(snapshot_mutex_);
+  return scan_start_time_ >= time ? snapshot_ : nullptr;
+}
+
+Result<SnapshotPointer> ProcessScanner::scan_processes() {
+  const TimePoint call_time = Clock::now();
+  const std::lock_guard scan_lock(scan_mutex_);
+  // Callers that waited for one scan share the next.
+  if (SnapshotPointer snapshot = get_snapshot_since(call_time)) return snapshot;
+  const TimePoint start_time = Clock::now();
+  const auto has_changed = evidence_.refresh_evidence();
+  if (!has_changed) return forward_error(has_changed);
+
+  SnapshotPointer snapshot = get_snapshot_since({});
+  if (*has_changed) {
+    auto next = std::make_shared<ProcessSnapshot>(evidence_.build_tree());
+    const JobTable no_jobs;
+    next->jobs = identify_jobs(next->tree, snapshot ? snapshot->jobs : no_jobs);
+    std::erase_if(next->jobs, [&](const auto& job) {
+      return !slurm_job_.empty() && !job.second.slurm_job.empty() && job.second.slurm_job != slurm_job_;
+    });
+    for (const EvidencePointer& process : next->tree.get_processes()) {
+      if (process->access != Access::kOtherUser)
+        next->inodes[process->pid] = evidence_.get_inode(process->pid);
+    }
+    snapshot = std::move(next);
+  }
+  const std::lock_guard snapshot_lock(snapshot_mutex_);
+  scan_start_time_ = start_time;
+  return snapshot_ = snapshot;
+}
+
+Result<ProcessPointer> ProcessScanner::open_process(pid_t pid) {
+  if (const SnapshotPointer snapshot = get_snapshot_since({})) {
+    if (auto process = snapshot->open_process(pid)) return process;
+  }
+  return scan_processes().and_then(
+      [&](const SnapshotPointer& snapshot) { return snapshot->open_process(pid); });
+}
+
+std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
+  SnapshotPointer snapshot = get_snapshot_since(Clock::now() - kMaxSnapshotAge);
+  if (!snapshot || !contains_process(*snapshot, process)) snapshot = scan_processes().value_or(nullptr);
+  if (!snapshot || !contains_process(*snapshot, process)) return std::nullopt;
+  for (const auto& [name, job] : snapshot->jobs) {
+    for (const auto& [rank, pid] : job.rank_pids) {
+      if (pid == process.get_pid()) return RankIdentity{name, rank};
+    }
+  }
+  return std::nullopt;
+}
+
+Result<std::vector<ProcessPointer>> ProcessScanner::list_descendants(const Process& process) {
+  return scan_processes().and_then(
+      [&](const SnapshotPointer& snapshot) { return snapshot->list_descendants(process); });
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,55 @@
+// Snapshots of the current user's processes and jobs.
+#pragma once
+
+#include "provider/process/identity/evidence_cache.h"
+#include "provider/process/identity/job_table.h"
+
+namespace tgfs::process {
+
+struct ProcessSnapshot {
+  ProcessTree tree;
+  JobTable jobs;
+  std::map<pid_t, uint64_t> inodes;  // Of /proc/PID, for each process of the current user.
+
+  // Returns ESRCH if the process with `pid` is no longer the one in this snapshot.
+  Result<ProcessPointer> open_process(pid_t pid) const;
+  // Returns all descendants of `process` that belong to the current user, in the order of their start.
+  Result<std::vector<ProcessPointer>> list_descendants(const Process& process) const;
+};
+using SnapshotPointer = std::shared_ptr<const ProcessSnapshot>;
+
+struct RankIdentity {
+  std::string job_name;
+  uint32_t rank = 0;
+};
+
+// Thread-safe.
+class ProcessScanner {
+ public:
+  // A nonempty `slurm_job` hides the jobs that belong to another Slurm job.
+  ProcessScanner(std::string node_name, std::string slurm_job)
+      : slurm_job_(std::move(slurm_job)), evidence_(std::move(node_name)) {}
+
+  // Includes every process that started before the call. A process whose read blocks delays one scan by 0.2
+  // s.
+  Result<SnapshotPointer> scan_processes();
+  // Unlike Process::open, does not block on a process that is stuck in exec, and takes no thread's ID.
+  Result<ProcessPointer> open_process(pid_t pid);
+  // Returns nothing unless `process` is a rank. Reuses a recent snapshot that includes the process.
+  std::optional<RankIdentity> find_rank(const Process& process);
+  // As ProcessSnapshot::list_descendants, after a scan.
+  Result<std::vector<ProcessPointer>> list_descendants(const Process& process);
+
+ private:
+  // Returns null unless the last scan started at or after `time`.
+  SnapshotPointer get_snapshot_since(TimePoint time);
+
+  const std::string slurm_job_;
+  std::mutex scan_mutex_;  // Guards `evidence_`.
+  EvidenceCache evidence_;
+  std::mutex snapshot_mutex_;  // Guards the members below, and is not held during a scan.
+  SnapshotPointer snapshot_;
+  TimePoint scan_start_time_;
+};
+
+}  // namespace tgfs::process

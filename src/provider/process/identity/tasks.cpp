@@ -1,0 +1,183 @@
+#include "provider/process/identity/tasks.h"
+
+#include <algorithm>
+#include <deque>
+
+namespace tgfs::process {
+namespace {
+
+bool contains_claim(const std::vector<RankClaim>& claims, const RankClaim& claim) {
+  return std::ranges::count(claims, claim) != 0;
+}
+
+bool has_claim(const ProcessEvidence& process, const RankClaim& claim) {
+  return contains_claim(process.initial_claims, claim) || contains_claim(process.added_claims, claim);
+}
+
+bool has_other_rank(const ProcessEvidence& process, const RankClaim& claim) {
+  const auto is_other_rank = [&](const RankClaim& other) {
+    return other.launcher == claim.launcher && other.job_name == claim.job_name && other.rank != claim.rank;
+  };
+  return std::ranges::any_of(process.initial_claims, is_other_rank) ||
+         std::ranges::any_of(process.added_claims, is_other_rank);
+}
+
+// What a process inherits from its ancestors.
+struct Inheritance {
+  std::vector<RankClaim> claims;
+  Task* task = nullptr;        // The task that the process belongs to unless it has a new claim.
+  Task* outer_task = nullptr;  // The nearest task above it, also across a launcher.
+  const ProcessEvidence* launcher = nullptr;
+};
+
+class TaskFinder {
+ public:
+  explicit TaskFinder(const ProcessTree& tree) : tree_(tree) {}
+
+  std::vector<Task> find_all() && {
+    for (const EvidencePointer& process : tree_.get_processes()) {
+      if (tree_.find_parent(*process) == nullptr) pending_.emplace_back(process.get(), Inheritance{});
+    }
+    for (; !pending_.empty(); pending_.pop_front())
+      visit_process(*pending_.front().first, pending_.front().second);
+    std::vector<Task> tasks(std::make_move_iterator(tasks_.begin()), std::make_move_iterator(tasks_.end()));
+    std::ranges::sort(tasks, {}, [](const Task& task) { return task.root->get_key(); });
+    return tasks;
+  }
+
+ private:
+  void visit_process(const ProcessEvidence& process, Inheritance& inherited) {
+    if (auto claim = choose_new_claim(process, inherited)) {
+      if (Task* outer = inherited.outer_task; outer != nullptr) {
+        const bool is_same_name = outer->claim.short_name == claim->short_name;
+        const bool is_same_job = outer->claim.launcher == claim->launcher && is_same_name &&
+                                 outer->claim.job_size == claim->job_size;
+        outer->has_inner_job |= !is_same_job;
+        outer->is_superseded |= is_same_name && (!is_same_job || outer->claim.rank == claim->rank);
+      }
+      const Parentage parentage = find_parentage(process, *claim, inherited.launcher);
+      inherited.task = inherited.outer_task =
+          &tasks_.emplace_back(Task{std::move(*claim), &process, {}, parentage, inherited.launcher});
+    }
+    if (inherited.task != nullptr) inherited.task->member_pids.insert(process.pid);
+    for (const auto* claims : {&process.initial_claims, &process.added_claims}) {
+      for (const RankClaim& claim : *claims) {
+        if (!contains_claim(inherited.claims, claim)) inherited.claims.push_back(claim);
+      }
+    }
+    if (process.launcher && !is_part_of_launcher(process)) {
+      inherited.task = nullptr;
+      inherited.launcher = &process;
+    }
+    for (const ProcessEvidence* child : tree_.get_children(process.pid)) {
+      Inheritance& passed = pending_.emplace_back(child, inherited).second;
+      std::erase_if(passed.claims, [&](const RankClaim& claim) { return is_sibling_rank(*child, claim); });
+    }
+  }
+
+  // A launcher's child has its name between fork and exec.
+  bool is_part_of_launcher(const ProcessEvidence& process) const {
+    const ProcessEvidence* parent = tree_.find_parent(process);
+    return process.stat.is_forked && parent != nullptr && parent->launcher;
+  }
+
+  // A parent that sets the variables in its own environment for each rank that it starts keeps those of one
+  // rank. The child with that claim is then one of several alike, and not a worker of the parent.
+  bool is_sibling_rank(const ProcessEvidence& child, const RankClaim& claim) const {
+    if (!has_claim(child, claim) || has_other_rank(child, claim)) return false;
+    if (!has_claim(*tree_.find_parent(child), claim)) return false;
+    const auto& siblings = tree_.get_children(child.stat.parent_pid);
+    const auto is_alike = [&](const ProcessEvidence* sibling) {
+      return sibling->signature == child.signature && sibling->stat.is_forked == child.stat.is_forked;
+    };
+    return std::ranges::any_of(siblings, [&](const ProcessEvidence* sibling) {
+      return is_alike(sibling) && has_other_rank(*sibling, claim);
+    });
+  }
+
+  // Returns the claim that makes `process` the root of a task.
+  std::optional<RankClaim> choose_new_claim(const ProcessEvidence& process,
+                                            const Inheritance& inherited) const {
+    for (const auto* claims : {&process.initial_claims, &process.added_claims}) {
+      std::vector<RankClaim> new_claims;
+      for (const RankClaim& claim : *claims) {
+        if (is_new_claim(process, claim, inherited)) new_claims.push_back(claim);
+      }
+      if (new_claims.empty()) continue;
+      RankClaim claim = *std::ranges::min_element(new_claims, {}, [&](const RankClaim& candidate) {
+        return std::tuple(new_claims.size() > 1 && is_shared_with_sibling(process, candidate),
+                          candidate.launcher > Launcher::kTorch,
+                          !is_started_by(inherited.launcher, candidate));
+      });
+      if (claim.launcher == Launcher::kHydra)
+        claim.job_name = claim.short_name = inherited.launcher->launcher->job_name;
+      return claim;
+    }
+    return std::nullopt;
+  }
+
+  static bool is_started_by(const ProcessEvidence* launcher, const RankClaim& claim) {
+    return launcher != nullptr && is_launcher_of(*launcher->launcher, claim.launcher);
+  }
+
+  bool is_new_claim(const ProcessEvidence& process, const RankClaim& claim,
+                    const Inheritance& inherited) const {
+    // Other launchers set PMI_RANK too, so it counts as MPICH's only directly below a proxy.
+    if (claim.launcher == Launcher::kHydra) {
+      return inherited.task == nullptr && inherited.launcher != nullptr && !process.launcher.has_value() &&
+             !inherited.launcher->launcher->job_name.empty();
+    }
+    if (contains_claim(inherited.claims, claim)) return false;
+    if (inherited.task == nullptr) return true;
+    // The program below a wrapper is the wrapper's rank whatever it sets later, unless it is one of several.
+    const ProcessEvidence& parent = *tree_.find_parent(process);
+    const bool is_wrapped = parent.kind == ProgramKind::kWrapper;
+    const auto is_other_rank = [&](const ProcessEvidence* sibling) {
+      return sibling != &process && has_other_rank(*sibling, claim);
+    };
+    if ((is_wrapped || parent.is_waiting_for_child) && !contains_claim(process.initial_claims, claim))
+      return std::ranges::any_of(tree_.get_children(process.stat.parent_pid), is_other_rank);
+    if (is_wrapped || claim.launcher != Launcher::kTorch) return true;
+    // A program that copies its rank to PyTorch's variables stays in its launcher's job. Otherwise the job
+    // would be split between the ranks that have done so and those that have not.
+    const RankClaim& outer = inherited.task->claim;
+    return outer.launcher == Launcher::kTorch || outer.rank != claim.rank || outer.job_size != claim.job_size;
+  }
+
+  // As when RANK is exported to all tasks of a step.
+  bool is_shared_with_sibling(const ProcessEvidence& process, const RankClaim& claim) const {
+    return std::ranges::any_of(
+        tree_.get_children(process.stat.parent_pid), [&](const ProcessEvidence* sibling) {
+          return contains_claim(sibling->initial_claims, claim) && !sibling->stat.is_zombie() &&
+                 sibling->initial_claims.size() == process.initial_claims.size() &&
+                 sibling->initial_claims != process.initial_claims;
+        });
+  }
+
+  Parentage find_parentage(const ProcessEvidence& root, const RankClaim& claim,
+                           const ProcessEvidence* launcher) const {
+    if (is_started_by(launcher, claim)) return Parentage::kLauncher;
+    const ProcessEvidence* parent = tree_.find_parent(root);
+    if (parent == nullptr) return root.stat.parent_pid == 1 ? Parentage::kMaybeAdopted : Parentage::kOriginal;
+    // A child stays in its parent's session unless it starts its own, and has its parent's address space
+    // layout until it calls exec.
+    const bool has_foreign_session =
+        root.stat.session_id != root.pid && root.stat.session_id != parent->stat.session_id;
+    const bool has_foreign_layout = root.stat.is_forked && root.access == Access::kReadable &&
+                                    parent->access != Access::kExiting &&
+                                    root.stat.environment_address != parent->stat.environment_address;
+    if (has_foreign_session || has_foreign_layout) return Parentage::kAdopted;
+    return parent->pid == 1 || parent->stat.command == "systemd" ? Parentage::kMaybeAdopted
+                                                                 : Parentage::kOriginal;
+  }
+
+  const ProcessTree& tree_;
+  std::deque<std::pair<const ProcessEvidence*, Inheritance>> pending_;
+  std::deque<Task> tasks_;  // Inheritance points into it.
+};
+
+}  // namespace
+
+std::vector<Task> find_tasks(const ProcessTree& tree) { return TaskFinder(tree).find_all(); }
+
+}  // namespace tgfs::process

@@ -1,0 +1,118 @@
+// Builds the evidence of process trees as fork, exec and exit would leave it.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "provider/process/identity/job_table.h"
+
+namespace tgfs::process {
+
+// `variables` are separated by spaces.
+inline std::vector<RankClaim> parse_claims(std::string variables) {
+  std::ranges::replace(variables, ' ', '\0');
+  return parse_rank_claims(variables, "cn1").claims;
+}
+
+class TreeBuilder {
+ public:
+  static constexpr pid_t kInitPid = 1;
+
+  TreeBuilder() {
+    processes_[kInitPid].evidence = {
+        .pid = kInitPid, .stat = {.session_id = kInitPid}, .access = Access::kOtherUser};
+    shell_pid_ = start_program(kInitPid, "bash");
+    start_session(shell_pid_);
+  }
+
+  pid_t get_shell_pid() const { return shell_pid_; }
+  ProcessEvidence& get_process(pid_t pid) { return processes_.at(pid).evidence; }
+  void advance_time(uint64_t tick_count) { ticks_ += tick_count; }
+  void start_session(pid_t pid) { get_process(pid).stat.session_id = pid; }
+
+  pid_t fork_process(pid_t parent_pid) {
+    const pid_t pid = next_pid_++;
+    ProcessEvidence& child = (processes_[pid] = processes_.at(parent_pid)).evidence;
+    child.pid = pid;
+    child.access = Access::kReadable;
+    child.is_waiting_for_child = false;
+    child.stat.parent_pid = parent_pid;
+    child.stat.is_forked = true;
+    child.stat.start_ticks = ticks_;
+    return pid;
+  }
+
+  // `variables` override the inherited ones.
+  pid_t start_program(pid_t parent_pid, std::string_view command_line, const std::string& variables = "") {
+    const pid_t pid = fork_process(parent_pid);
+    auto& [process, environment] = processes_.at(pid);
+    environment = variables + ' ' + environment;
+    const auto arguments = split_fields(command_line, ' ');
+    process.arguments.assign(arguments.begin(), arguments.end());
+    process.signature = std::hash<std::string_view>()(command_line);
+    process.stat.command = arguments[0];
+    process.stat.is_forked = false;
+    process.stat.environment_address = pid;
+    process.environ_address = pid;
+    process.kind = arguments[0] == "bash"  ? ProgramKind::kWrapper
+                   : arguments[0] == "tee" ? ProgramKind::kUtility
+                                           : ProgramKind::kOther;
+    process.launcher = find_launcher_program(arguments[0], process.arguments);
+    process.library = CommunicationLibrary::kNone;
+    process.initial_claims = parse_claims(environment);
+    process.added_claims.clear();
+    return pid;
+  }
+
+  void set_variables(pid_t pid, const std::string& variables) {
+    auto& [process, environment] = processes_.at(pid);
+    environment = variables + ' ' + environment;
+    process.added_claims = parse_claims(environment);
+    std::erase_if(process.added_claims, [&process = process](const RankClaim& claim) {
+      return std::ranges::count(process.initial_claims, claim) != 0;
+    });
+  }
+
+  void end_process(pid_t pid) {
+    processes_.erase(pid);
+    for (auto& [other_pid, other] : processes_) {
+      if (other.evidence.stat.parent_pid == pid) other.evidence.stat.parent_pid = kInitPid;
+    }
+  }
+
+  // The result is also the memory of the next scan.
+  const JobTable& scan_jobs() {
+    std::vector<EvidencePointer> evidence;
+    for (const auto& [pid, process] : processes_)
+      evidence.push_back(std::make_shared<const ProcessEvidence>(process.evidence));
+    jobs_ = identify_jobs(ProcessTree(std::move(evidence)), jobs_);
+    return jobs_;
+  }
+
+  std::string describe_processes() const {
+    std::string text;
+    for (const auto& [pid, process] : processes_) {
+      const ProcessEvidence& evidence = process.evidence;
+      text +=
+          fmt::format("\nPID {} parent {} forked {} library {}: {} | {:.70}", pid, evidence.stat.parent_pid,
+                      evidence.stat.is_forked, static_cast<int>(evidence.library),
+                      fmt::join(evidence.arguments, " "), process.environment);
+    }
+    return text;
+  }
+
+  void forget_scans() { jobs_.clear(); }
+
+ private:
+  struct ModelProcess {
+    ProcessEvidence evidence;
+    std::string environment;
+  };
+
+  std::map<pid_t, ModelProcess> processes_;
+  JobTable jobs_;
+  pid_t shell_pid_ = 0;
+  pid_t next_pid_ = 100;
+  uint64_t ticks_ = 1;
+};
+
+}  // namespace tgfs::process
