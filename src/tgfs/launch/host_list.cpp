@@ -17,11 +17,14 @@ namespace {
 std::string normalize_line(std::string line) {
   static const RE2 kAttribute(R"(\s[\w-]+\s*=\s*\S*)");
   static const RE2 kSlotCount(R"((^|[\s,])([^\s:]+):\d+(:\w+=\S*)?\b)");
+  // LSF's `cn1 4 cn2 4`, and Grid Engine's `cn1 4 all.q@cn1 UNDEFINED`.
+  static const RE2 kSeparateSlotCount(R"(([A-Za-z.\]][\w.-]*)\s+[1-9]\d*(\s+\S+@\S+(\s+\S+)?$)?(\s|,|$))");
   static const RE2 kSeparators(R"([\s,]+)");
   line = line.substr(0, line.find('#'));
   absl::StripAsciiWhitespace(&line);
   RE2::GlobalReplace(&line, kAttribute, "");
   RE2::GlobalReplace(&line, kSlotCount, R"(\1\2)");
+  RE2::GlobalReplace(&line, kSeparateSlotCount, R"(\1,)");
   RE2::GlobalReplace(&line, kSeparators, ",");
   return std::string(absl::StripSuffix(absl::StripPrefix(line, ","), ","));
 }
@@ -58,7 +61,7 @@ Result<HostList> parse_host_list(std::string_view text) {
     const Result<HostList> line_hosts = parse_host_line(lines[index]);
     if (!line_hosts) return make_error(EINVAL, "line {}: {}", index + 1, line_hosts.error().message);
     for (const std::string& host : *line_hosts) {
-      if (known_hosts.insert(host).second) hosts.push_back(host);
+      if (known_hosts.insert(absl::AsciiStrToLower(host)).second) hosts.push_back(host);
     }
     if (hosts.size() > kMaxHostCount) return make_error(EINVAL, "more than {} hosts", kMaxHostCount);
   }

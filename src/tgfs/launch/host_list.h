@@ -13,9 +13,10 @@ using HostList = std::vector<std::string>;
 
 inline constexpr size_t kMaxHostCount = size_t{1} << 20;
 
-// Returns each host once, in the order written. Takes sets in Slurm syntax that whitespace or commas
-// separate, `#` comments, and the host files of Open MPI (`cn1 slots=4`), MPICH (`cn1:4`) and PBS (a line for
-// each slot). Returns EINVAL with the line and the cause.
+// Returns each host once, whatever its case, in the order written. Takes sets in Slurm syntax that whitespace
+// or commas separate, `#` comments, and the host files of Open MPI (`cn1 slots=4`), MPICH (`cn1:4`), LSF and
+// Grid Engine
+// (`cn1 4`) and PBS (a line for each slot). Returns EINVAL with the line and the cause.
 Result<HostList> parse_host_list(std::string_view text);
 
 // Splits `hosts` into at most `fan_out` subtrees of nearly equal size, as few as a tree of minimal depth

@@ -51,6 +51,7 @@ DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
   if (mode == DaemonMode::kNode || mode == DaemonMode::kSimulation) {
     options.exports = plan.node.exports;
     options.views_text = plan.node.views_text;
+    options.slurm_job = plan.remote.slurm_job;
   }
   if (mode == DaemonMode::kSimulation && plan.workload.json_text.empty()) {
     options.simulated_node_count = plan.workload.node_count;

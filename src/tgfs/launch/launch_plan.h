@@ -43,9 +43,11 @@ struct RemoteSettings {
   std::string tgfs_path;    // On the hosts.
   std::string ssh_command;  // A shell command line, without the host.
   std::string slurm_job;    // Empty: srun makes a new allocation.
+  // Empty unless `slurm_job` is heterogeneous. Then the hosts of each component, by its number.
+  std::vector<std::vector<std::string>> slurm_components;
 
   bool operator==(const RemoteSettings&) const = default;
-  TGFS_FIELDS(tgfs_path, ssh_command, slurm_job)
+  TGFS_FIELDS(tgfs_path, ssh_command, slurm_job, slurm_components)
 };
 
 struct LaunchPlan {

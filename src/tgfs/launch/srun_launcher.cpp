@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/common/parsing.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/session_processes.h"
 
@@ -35,8 +36,10 @@ std::vector<std::string> build_unset_command() {
 // every node has answered, and otherwise a new step starts on the nodes that did.
 class SrunLauncher {
  public:
-  SrunLauncher(const SessionDirectory& session, AgentRequest request, const ReportHandler& on_report)
+  SrunLauncher(const SessionDirectory& session, AgentRequest request, const ReportHandler& on_report,
+               std::optional<size_t> component)
       : session_(session),
+        component_(component),
         request_(std::move(request)),
         on_report_(on_report),
         deadline_(Clock::now() + request_.timeout),
@@ -80,11 +83,13 @@ class SrunLauncher {
       const std::vector<std::string> prefix = build_unset_command();
       arguments.insert(arguments.begin(), prefix.begin(), prefix.end());
     }
+    if (component_) arguments.push_back(fmt::format("--het-group={}", *component_));
     arguments.insert(arguments.end(), {"/bin/sh", "-c", kTaskScript, "sh", request_.remote.tgfs_path});
     return start_session_process(request_.session_tag,
                                  {.arguments = arguments,
                                   .log_file = session_.get_log_path(fmt::format(
-                                      "srun-{}{}", request_.should_stop ? "down" : "up", ++step_count_))})
+                                      "srun-{}{}{}", request_.should_stop ? "down" : "up", ++step_count_,
+                                      component_ ? fmt::format("+{}", *component_) : ""))})
         .map([this](std::unique_ptr<Subprocess> process) { process_ = std::move(process); });
   }
 
@@ -139,6 +144,7 @@ class SrunLauncher {
   }
 
   const SessionDirectory& session_;
+  std::optional<size_t> component_;  // Of a heterogeneous job.
   AgentRequest request_;
   const ReportHandler& on_report_;
   TimePoint deadline_;
@@ -149,17 +155,57 @@ class SrunLauncher {
   std::string srun_message_;
 };
 
+struct QueueRow {
+  std::string id;
+  std::string state;
+  std::string hosts;
+  std::string display_id;  // `ARRAY_INDEX` for a task of an array, and `FIRST+NUMBER` for a component.
+};
+
+// squeue lists all tasks of an array and all components of a heterogeneous job, whichever was asked for.
+Result<SlurmJob> select_queue_rows(const std::string& job, std::vector<QueueRow> rows) {
+  const auto is_component = [](const QueueRow& row) { return row.display_id.find('+') != std::string::npos; };
+  // The last task of an array has the array's own ID, whereas the ID of a first component means all of them.
+  const auto is_named = [&](const QueueRow& row) {
+    return row.display_id == job || (row.id == job && !is_component(row));
+  };
+  if (const auto named = std::ranges::find_if(rows, is_named); named != rows.end()) rows = {QueueRow(*named)};
+  if (rows.size() > 1 && !is_component(rows.front())) {
+    return make_error(EINVAL, "Slurm job {} has several tasks; name one as squeue prints it, such as {}", job,
+                      rows.front().display_id);
+  }
+  SlurmJob result{rows.front().id};
+  std::set<std::string> known_hosts;
+  for (const QueueRow& row : rows) {
+    if (row.state != "RUNNING")
+      return make_error(EINVAL, "Slurm job {} is {}, not RUNNING", row.display_id, row.state);
+    Result<HostList> hosts = parse_host_list(row.hosts);
+    if (!hosts) return forward_error(hosts);
+    std::erase_if(*hosts, [&](const std::string& host) { return !known_hosts.insert(host).second; });
+    result.hosts.insert(result.hosts.end(), hosts->begin(), hosts->end());
+    if (!is_component(row)) continue;
+    const size_t separator = row.display_id.find('+');
+    const auto number = parse_unsigned<uint8_t>(std::string_view(row.display_id).substr(separator + 1));
+    if (!number) return make_error(EINVAL, "squeue printed the invalid job ID {}", row.display_id);
+    result.id = row.display_id.substr(0, separator);
+    result.components.resize(std::max<size_t>(result.components.size(), *number + 1));
+    result.components[*number] = std::move(*hosts);
+  }
+  return result;
+}
+
 }  // namespace
 
 Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
   const auto process = Subprocess::start(
-      {.arguments = {"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%A|%T|%N"}});
+      {.arguments = {"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%A|%T|%N|%i"}});
   if (!process) return forward_error(process);
-  std::vector<std::vector<std::string>> rows;
+  std::vector<QueueRow> rows;
   std::string message = "squeue does not list it";
   const Status status = (*process)->read_lines_until(Clock::now() + timeout, [&](const std::string& line) {
     if (line.starts_with("job|")) {
-      rows.push_back(absl::StrSplit(line, '|'));
+      const std::vector<std::string> fields = absl::StrSplit(line, '|');
+      if (fields.size() == 5) rows.push_back({fields[1], fields[2], fields[3], fields[4]});
     } else {
       message = line;
     }
@@ -168,21 +214,25 @@ Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
   if (!status) return forward_error(status);
   if (!(*process)->is_finished())
     return make_error(ETIMEDOUT, "squeue did not answer before --timeout expired");
-  if (rows.empty() || rows.front().size() != 4)
-    return make_error(ENOENT, "cannot find Slurm job {}: {}", job, message);
-  if (rows.size() > 1)
-    return make_error(EINVAL, "Slurm job {} has several parts; name one as squeue prints it, such as {}_0",
-                      job, job);
-  const std::vector<std::string>& fields = rows.front();
-  if (fields[2] != "RUNNING") return make_error(EINVAL, "Slurm job {} is {}, not RUNNING", job, fields[2]);
-  return parse_host_list(fields[3]).map([&](HostList hosts) {
-    return SlurmJob{fields[1], std::move(hosts)};
-  });
+  if (rows.empty()) return make_error(ENOENT, "cannot find Slurm job {}: {}", job, message);
+  return select_queue_rows(job, std::move(rows));
 }
 
 Status launch_with_srun(const SessionDirectory& session, const AgentRequest& request,
                         const ReportHandler& on_report) {
-  return SrunLauncher(session, request, on_report).run();
+  const std::vector<HostList>& components = request.remote.slurm_components;
+  if (components.empty()) return SrunLauncher(session, request, on_report, std::nullopt).run();
+  // Each component gets its own srun, because the components of one srun compete for its standard input.
+  const std::set<std::string> hosts(request.delegated_hosts.begin(), request.delegated_hosts.end());
+  for (size_t component = 0; component < components.size(); ++component) {
+    AgentRequest component_request = request;
+    component_request.delegated_hosts = components[component];
+    std::erase_if(component_request.delegated_hosts,
+                  [&](const std::string& host) { return !hosts.contains(host); });
+    Status status = SrunLauncher(session, std::move(component_request), on_report, component).run();
+    if (!status) return status;
+  }
+  return {};
 }
 
 }  // namespace tgfs

@@ -8,6 +8,7 @@ namespace tgfs {
 struct SlurmJob {
   std::string id;  // The plain number that `srun --jobid` takes, also for an element of an array.
   HostList hosts;
+  std::vector<HostList> components;  // As RemoteSettings::slurm_components. No host is in two.
 };
 
 // Returns an error unless `job` is running.

@@ -53,6 +53,7 @@ Status resolve_slurm_job(Duration timeout, LaunchPlan& plan) {
   Result<SlurmJob> job = query_slurm_job(plan.remote.slurm_job, timeout);
   if (!job) return forward_error(job);
   plan.remote.slurm_job = job->id;
+  plan.remote.slurm_components = job->components;
   if (plan.hosts.empty()) plan.hosts = job->hosts;
 
   std::ranges::sort(job->hosts);

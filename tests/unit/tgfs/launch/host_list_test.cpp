@@ -17,6 +17,10 @@ TEST(HostListTest, ReadsTheFormsThatOtherLaunchersTake) {
            "cn1 slots=4 max-slots=8\ncn2\tslots = 4\n  cn3 max_slots=2  # spare\n",
            "cn1:4\ncn2:16 binding=user:0,1\ncn3:2:ifhn=cn3-ib\n",
            "cn1:4,cn2:4,cn3:4",
+           "cn1 4 cn2 16 cn3 4 ",
+           "cn[1-2] 4\ncn3\t8\n",
+           "cn1 4 all.q@cn1 UNDEFINED\ncn2 4 all.q@cn2 0,0:0,1\ncn3 4 all.q@cn3 <NULL>\n",
+           "cn1,CN1,cn2,cn3,Cn3",
            "\xEF\xBB\xBF# rack 1\r\ncn1\r\n\r\ncn2\r\n#cn9\r\ncn3",
            "cn1\rcn2\rcn3\r",
        }) {
@@ -27,6 +31,7 @@ TEST(HostListTest, ReadsTheFormsThatOtherLaunchersTake) {
 TEST(HostListTest, KeepsSimilarNamesApart) {
   EXPECT_THAT(*parse_host_list("n1 n01 n001 0 gpu-a.rack-1.example 192.0.2.7"),
               ElementsAre("n1", "n01", "n001", "0", "gpu-a.rack-1.example", "192.0.2.7"));
+  EXPECT_THAT(*parse_host_list("a,4, 5 6"), ElementsAre("a", "4", "5", "6"));
 }
 
 TEST(HostListTest, NamesTheLineOfABadHost) {
