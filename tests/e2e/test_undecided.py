@@ -3,6 +3,7 @@
 import errno
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -173,3 +174,26 @@ def test_member_with_an_undecided_predicate_is_named(start_cluster):
     assert cluster.run("read", "jobs/sim/0/history").stdout == ""
 
 
+
+
+def test_stacks_shows_the_ranks_that_were_stopped_before(cluster):
+    cluster.run("write", "jobs/sim/@2,5/ctl", "stop")
+    for options in ([], ["--stop"]):
+        process = cluster.run("stacks", "sim", *options)
+        assert process.returncode == 0
+        assert "stopped by a signal or a debugger: [2 ranks: 2,5]" in process.stdout
+    assert cluster.run_json("stacks", "sim", "--format", "json")["stopped"] == "2,5"
+
+
+def test_stop_option_is_partial_if_a_rank_was_read_while_running(start_cluster):
+    # Each call on rank 0 takes 2 s, so sim1 can return between the stop's open and the sample's.
+    cluster = start_cluster(generate_workload(2, 2, placement="block", delays_ms={0: 2000}), mount=False)
+    cluster.pause_daemons("sim1")
+    wait_until(lambda: cluster.get_topology()["sim1"].state != "up", "the failure of sim1")
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(cluster.run_json, "stacks", "sim", "--stop", "--format", "json")
+        wait_until(cluster.count_open_groups, "the open of the stop's group")
+        cluster.resume_daemons()
+        report = result.result()
+    assert report["status"] == "partial"
+    assert tgfs.NameSet(report["unstopped"]) >= {2, 3}

@@ -17,7 +17,10 @@ Status send_command(client::Session& session, const std::string& control_path, s
   if (!file) return forward_error(file);
   const auto report = tools::write_and_parse_report(*file, command);
   if (!report) return forward_error(report);
-  if (report->document.at("errors").empty()) return {};
+  // What the group's open missed is no member, and the snapshot names it.
+  if (std::ranges::all_of(std::array{"failed", "unknown"},
+                          [&](const char* outcome) { return report->get_members(outcome).empty(); }))
+    return {};
   tools::print_problems(report->problems);
   return make_error(EIO, "'{}' was not confirmed for these ranks", command);
 }
@@ -28,8 +31,8 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
                                   const Options& options, const std::function<void()>& take_snapshot) {
   const auto group = session.create_group(options.format_selection(options.ranks) + ":where=state=running");
   if (!group) {
-    if (group.error().code != ENOENT) return forward_error(group);
-    take_snapshot();  // Every rank is already stopped.
+    if (group.error().code != ENOENT && group.error().code != EHOSTUNREACH) return forward_error(group);
+    take_snapshot();  // Every rank that answered is already stopped.
     return true;
   }
   const auto get_control_path = [&](std::string_view timeout) {

@@ -65,6 +65,8 @@ std::string format_dot_label(std::span<const std::string> lines) {
 std::string render_json(const Report& report) {
   Json document = {{"job", report.job}};
   document.update(Json(report.accounting.document));
+  document["stopped"] = report.rank_names.format_set(report.stopped_ranks);
+  document["unstopped"] = report.rank_names.format_set(report.unstopped_ranks);
   document["samples"] = describe_samples(report);
   Json classes = Json::array();
   for (const StackClass& stack_class : report.classes) {

@@ -119,6 +119,11 @@ std::vector<std::string> format_header_lines(const Report& report) {
     lines.push_back(fmt::format("no stack from {}: {} ({})", tools::abbreviate_members(problem.members),
                                 problem.message, problem.error_name));
   }
+  const auto add_set = [&](std::string_view label, const RangeSet& ranks) {
+    if (!ranks.empty()) lines.push_back(fmt::format("{}: [{}]", label, format_counted_set(report, ranks)));
+  };
+  add_set("read without a confirmed stop", report.unstopped_ranks);
+  add_set("stopped by a signal or a debugger", report.stopped_ranks);
   for (std::string& line : lines) line = escape_control_characters(line);
   return lines;
 }

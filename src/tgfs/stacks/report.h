@@ -28,9 +28,11 @@ struct Report {
   tools::GroupReport accounting;
   std::vector<StackClass> classes;  // Smallest first.
   uint32_t sample_count = 0;
-  RangeSet moved_ranks;    // Their stacks differ between two samples.
-  RangeSet unmoved_ranks;  // They have one stack in every sample.
-  RangeSet sampled_ranks;  // They have a stack in some sample.
+  RangeSet moved_ranks;      // Their stacks differ between two samples.
+  RangeSet unmoved_ranks;    // They have one stack in every sample.
+  RangeSet sampled_ranks;    // They have a stack in some sample.
+  RangeSet stopped_ranks;    // A signal or a debugger, not this tool, has stopped them.
+  RangeSet unstopped_ranks;  // They were sampled with `--stop`, but not seen to be stopped.
   RankNames rank_names;
 
   bool is_complete() const { return accounting.document.at("status") == "complete"; }

@@ -43,6 +43,15 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
   return report;
 }
 
+RangeSet find_stopped_ranks(client::Session& session, const Options& options, Report& report) {
+  // Usually no rank is stopped, and the failed open is the only trip.
+  const auto result = session
+                          .open_file(options.format_selection(options.ranks) +
+                                     ":where=state=stopped:filter=count:format=json/status")
+                          .and_then([](client::File&& file) { return tools::read_report(file); });
+  return result ? report.rank_names.parse_set(result->get_members("ok")) & report.sampled_ranks : RangeSet();
+}
+
 void find_representatives(client::Session& session, const Options& options, Report& report) {
   const auto classes =
       std::span(report.classes).first(std::min(report.classes.size(), kMaxRepresentativeCount));

@@ -6,6 +6,7 @@
 #include "base/sets/name_set.h"
 #include "tgfs/command/options.h"
 #include "tgfs/file_tools/display.h"
+#include "tgfs/stacks/ambiguous_ranks.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/job_stop.h"
 #include "tgfs/stacks/render.h"
@@ -27,19 +28,33 @@ std::string render_report(const Report& report, const std::string& format) {
                               .has_color = is_terminal && std::getenv("NO_COLOR") == nullptr});
 }
 
+// The stop and the samples have different memberships: a node can miss the first and answer the others.
+Result<Report> sample_stopped_job(client::Session& session, const Options& options) {
+  Result<Report> report = sample_job(session, options);
+  if (!report) return report;
+  report->unstopped_ranks = report->sampled_ranks - find_stopped_ranks(session, options, *report);
+  if (!report->unstopped_ranks.empty()) report->accounting.document["status"] = "partial";
+  return report;
+}
+
 Result<ExitStatus> print_job(client::Session& session, const std::string& session_directory,
                              const Options& options) {
   Result<Report> report;
-  const auto take_snapshot = [&] { report = sample_job(session, options); };
   Result<bool> is_control_complete = true;
   if (options.stops_job) {
-    is_control_complete = run_with_job_stopped(session, session_directory, options, take_snapshot);
+    is_control_complete = run_with_job_stopped(session, session_directory, options,
+                                               [&] { report = sample_stopped_job(session, options); });
   } else {
-    take_snapshot();
+    report = sample_job(session, options);
   }
   if (!is_control_complete) return forward_error(is_control_complete);
   if (!report) return forward_error(report);
 
+  name_rank_candidates(session, options, *report);
+  if (options.format != "folded") report->stopped_ranks = find_stopped_ranks(session, options, *report);
+  if (options.format != "text" && !report->unstopped_ranks.empty())
+    print_diagnostic(report->rank_names.format_set(report->unstopped_ranks) +
+                     ": read without a confirmed stop");
   if (options.format != "dot" && options.format != "folded") find_representatives(session, options, *report);
   if (options.format != "text") tools::print_problems(report->accounting.problems);
   return write_output(render_report(*report, options.format)).map([&] {
@@ -53,7 +68,7 @@ Result<ExitStatus> print_stacks(const std::string& session_directory, Options op
   // A job's exact name saves the listing, which reaches every node.
   if (RE2::FullMatch(options.job, R"(\w[\w.-]*)")) {
     auto status = print_job(*session, session_directory, options);
-    if (status || status.error().code != ENOENT) return status;
+    if (status || (status.error().code != ENOENT && status.error().code != EHOSTUNREACH)) return status;
   }
   const auto job = select_job(*session, options.job);
   if (!job) return forward_error(job);

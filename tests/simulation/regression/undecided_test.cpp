@@ -9,6 +9,7 @@ namespace tgfs::simulation {
 namespace {
 
 using testing::HasSubstr;
+using testing::StartsWith;
 
 class UndecidedTest : public RaceTest {
  protected:
@@ -59,6 +60,34 @@ TEST_F(UndecidedTest, MemberWithoutAnAnswerForWhereIsNamedAndCountsAgainstTheQuo
   EXPECT_THAT(error.message, HasSubstr("5 on sim2: where= could not be evaluated"));
   EXPECT_THAT(open_file("nodes/@all:where=stack~main:quorum=100%/jobs/sim/@all/ctl").error().message,
               HasSubstr("15 of 16 members"));
+}
+
+TEST_F(UndecidedTest, GapInAJobWithoutASizeIsMissing) {
+  model_.job_ranks = {};
+  EXPECT_THAT(read_file(open_file("jobs/sim/@all/stack").value()), StartsWith("complete"));
+  for (const uint32_t rank : {0, 6, 7}) model_.end_process(rank);
+  EXPECT_THAT(read_file(open_file("jobs/sim/@all/stack").value()), HasSubstr("missing_members: 0,6-7\n"));
+  EXPECT_EQ(open_file("jobs/sim/@all:quorum=100%/stack").error().code, EHOSTUNREACH);
+}
+
+TEST_F(UndecidedTest, CauseOfAnAbsentRankIsNamedOnlyIfNoNodeHasTheRank) {
+  model_.end_process(3);
+  model_.job_ranks.absent_ranks = {{3, {ESRCH, "exited"}}, {4, {ESRCH, "restarted elsewhere"}}};
+  const std::string text = read_file(open_file("jobs/sim/@all/stack").value());
+  EXPECT_THAT(text, HasSubstr("missing_members: 3\nESRCH: 3 on sim[0-7]: exited\n"));
+  EXPECT_THAT(text, Not(HasSubstr("restarted")));
+  EXPECT_THAT(read_file(open_file("jobs/sim/@4/stack").value()), StartsWith("complete"));
+  const Error error = open_file("jobs/sim/3/stack").error();
+  EXPECT_EQ(error.code, ENOENT);
+  EXPECT_THAT(error.message, HasSubstr("exited"));
+}
+
+TEST_F(UndecidedTest, UnexaminedProcessMakesOnlyAJobWithoutASizePartial) {
+  model_.job_ranks.absent_ranks = {{std::nullopt, {EPERM, "PID 7 is not dumpable"}}};
+  EXPECT_THAT(read_file(open_file("jobs/sim/@all/stack").value()), StartsWith("complete"));
+  model_.job_ranks.size = 0;
+  EXPECT_THAT(read_file(open_file("jobs/sim/@all/stack").value()),
+              AllOf(StartsWith("partial"), HasSubstr("PID 7")));
 }
 
 TEST_F(UndecidedTest, PartialWriteFailsAndOnlyItsDescriptorAllowsAnother) {

@@ -68,9 +68,7 @@ class Model::JobDirectory final : public Directory {
  public:
   JobDirectory(Model& model, uint32_t node) : model_(model), node_(model.nodes_[node]) {}
 
-  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
-    return JobRanks{model_.options_.rank_count};
-  }
+  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override { return model_.job_ranks; }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     const auto found = node_.live_processes.find(parse_numeric_name(name).value_or(UINT32_MAX));
@@ -95,7 +93,8 @@ int64_t ModelProcess::get_weight() const { return static_cast<int64_t>(hash_inte
 std::string get_node_name(uint32_t node) { return fmt::format("sim{}", node); }
 
 Model::Model(Scheduler& scheduler, const ModelOptions& options)
-    : scheduler_(scheduler),
+    : job_ranks{options.rank_count},
+      scheduler_(scheduler),
       options_(options),
       processes_by_rank_(options.rank_count),
       nodes_(options.node_count) {

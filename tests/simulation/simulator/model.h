@@ -69,6 +69,8 @@ class Model {
   // Returns the number of entries of processes that node servers hold.
   size_t get_pin_count() const { return pin_count_; }
 
+  // What every node reports about the job.
+  JobRanks job_ranks;
   // Called before a write takes effect.
   std::function<void(const ModelProcess&, OperationIndex)> on_write = [](const ModelProcess&,
                                                                          OperationIndex) {};
