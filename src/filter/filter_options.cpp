@@ -9,7 +9,7 @@
 namespace tgfs {
 
 std::optional<std::string_view> FilterOptions::get_text(std::string_view key) {
-  known_keys_.push_back(key);
+  if (std::ranges::find(known_keys_, key) == known_keys_.end()) known_keys_.push_back(key);
   for (const auto& [name, value] : spec_.options) {
     if (name != key) continue;
     if (!value.empty()) return value;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/common/communication_frames.h"
 #include "base/common/lines.h"
+#include "base/common/stack_formats.h"
 
 namespace tgfs {
 namespace {
@@ -55,6 +57,19 @@ std::optional<Range> find_first_line(LinePattern& pattern, std::string_view cont
   return progress.is_streaming ? pattern.find_line(content, 0) : pattern.find_first_line(content);
 }
 
+void cut_at_communication_frame(Result<Bytes>& member, TransformProgress& progress) {
+  for (std::string_view rest = member->view; !rest.empty();) {
+    if (!is_communication_frame(take_line(rest))) continue;
+    progress.is_last = true;
+    member->view.remove_suffix(rest.size());
+    // The frames that remain are among the inferred ones, so they keep their mark.
+    if (rest.find(kInferredCallersFrame) != std::string_view::npos) {
+      member = make_bytes(fmt::format("{}{}\n", member->view, kInferredCallersFrame));
+    }
+    return;
+  }
+}
+
 struct GrepTransform {
   LinePattern pattern;
   bool is_inverted = false;
@@ -92,6 +107,7 @@ struct GrepTransform {
 }  // namespace
 
 Transform create_cut_transform(FilterOptions& options) {
+  if (options.get_text("cut") == kCommunicationCut) return cut_at_communication_frame;
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
   return [pattern = std::move(*pattern)](Result<Bytes>& member, TransformProgress& progress) mutable {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/common/communication_frames.h"
 #include "base/common/error.h"
 #include "base/common/time.h"
 #include "tgfs/command/options.h"
@@ -14,7 +15,7 @@ namespace tgfs::stacks {
 struct Options {
   std::string job;  // Empty selects the only job.
   std::string ranks = "all";
-  std::string cut = "^P?MPI_";  // Empty keeps all frames.
+  std::string cut = std::string(kCommunicationCut);  // Empty keeps all frames.
   std::string format = "text";
   std::string timeout = "5s";
   Duration interval = std::chrono::milliseconds(200);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/common/communication_frames.h"
 #include "base/common/lines.h"
+#include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "tgfs/stacks/range_union.h"
 
@@ -10,6 +12,7 @@ namespace tgfs::stacks {
 
 std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& content) const {
   std::vector<Frames> stacks(1);
+  const bool is_communication_cut = cut_pattern_ != nullptr && cut_pattern_->pattern() == kCommunicationCut;
   bool is_cut = false;
   for (std::string_view line : split_fields(content, '\n')) {
     if (has_threads_ && line.starts_with("thread ")) {
@@ -17,9 +20,12 @@ std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& 
       is_cut = false;
     } else if (!is_cut) {
       if (has_threads_) line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
-      is_cut = cut_pattern_ != nullptr && RE2::PartialMatch(line, *cut_pattern_);
+      is_cut = is_communication_cut ? is_communication_frame(line)
+                                    : cut_pattern_ != nullptr && RE2::PartialMatch(line, *cut_pattern_);
       // The line within the last frame depends on the dropped frames, and would split the class.
       stacks.back().push_back(escape_control_characters(is_cut ? line.substr(0, line.rfind(" at ")) : line));
+    } else if (line.ends_with(kInferredCallersFrame) && is_communication_cut) {
+      stacks.back().emplace_back(kInferredCallersFrame);
     }
   }
   if (stacks.back().empty()) stacks.back().emplace_back("[no frames]");

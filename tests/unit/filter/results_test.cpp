@@ -31,6 +31,15 @@ TEST(Cut, DropsLinesAfterTheFirstMatch) {
   }
 }
 
+TEST(Cut, EndsAtTheOutermostCommunicationFrameAndKeepsTheInferenceMark) {
+  EXPECT_EQ(render_members("classes:cut=@communication",
+                           {"a\nompi_mpi_finalize\nusleep\n", "a\nompi_mpi_finalize\nopal_progress\n",
+                            "a\nPMPI_Recv\nb\n[inferred callers]\nc\n"},
+                           Format::kText),
+            "2 members: 0-1\n    a\n    ompi_mpi_finalize\n"
+            "1 member: 2\n    a\n    PMPI_Recv\n    [inferred callers]\n");
+}
+
 TEST(Cut, StaysCorrectBeyondTheCacheSize) {
   std::vector<std::string> members;
   for (size_t index = 0; index < 2000; ++index)

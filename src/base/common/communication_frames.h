@@ -1,0 +1,16 @@
+// The frames of communication libraries, which the default cut and the diagnosis recognize by their text.
+#pragma once
+
+#include <string_view>
+
+namespace tgfs {
+
+// The value of `cut` that ends a stack at its outermost communication frame.
+inline constexpr std::string_view kCommunicationCut = "@communication";
+
+// Whether `frame`, a line of a stack file without its indentation, is a function of MPI, OpenSHMEM, NCCL,
+// Gloo or PyTorch's c10d. That includes internal and unnamed functions, since a tail call removes the public
+// one.
+bool is_communication_frame(std::string_view frame);
+
+}  // namespace tgfs
