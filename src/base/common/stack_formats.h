@@ -9,6 +9,7 @@ namespace tgfs {
 
 // Follows the frames that the unwinder has inferred, but not proven.
 inline constexpr std::string_view kInferredCallersFrame = "[inferred callers]";
+inline constexpr std::string_view kGeneratedCodeFrame = "[anonymous]";
 
 // Returns `text` for a quoted Graphviz label, which interprets backslash sequences and HTML entities.
 std::string escape_dot_label(const std::string& text);

@@ -16,12 +16,20 @@ constexpr uint64_t kMaxAlignmentBytes = 4096;
 constexpr size_t kMaxRejectedCount = 4096;
 constexpr size_t kMaxCheckedFrameCount = 64;
 
+bool uses_register(const FrameRules& rules, int number) {
+  return std::ranges::any_of(rules.frame_address, [&](const Dwarf_Op& operation) {
+    return operation.atom == DW_OP_breg0 + number ||
+           (operation.atom == DW_OP_bregx && std::cmp_equal(operation.number, number));
+  });
+}
+
 bool needs_frame_pointer(const Cursor& cursor, const FrameRules& rules) {
-  return !cursor.registers[kFramePointer] &&
-         std::ranges::any_of(rules.frame_address, [](const Dwarf_Op& operation) {
-           return operation.atom == DW_OP_breg0 + int{kFramePointer} ||
-                  (operation.atom == DW_OP_bregx && operation.number == kFramePointer);
-         });
+  return !cursor.registers[kFramePointer] && uses_register(rules, kFramePointer);
+}
+
+// At a call, only the loader's trampoline has a frame that is based on neither pointer.
+bool is_lazy_binding(const FrameRules& rules) {
+  return rules.is_defined() && !uses_register(rules, kStackPointer) && !uses_register(rules, kFramePointer);
 }
 
 std::optional<uint64_t> get_function_start(const LoadedFile* file, const FrameRules& rules) {
@@ -61,31 +69,51 @@ std::optional<Cursor> CallerFinder::find_exact_caller(const Cursor& cursor, cons
                                                       const FrameRules& rules) {
   if (!needs_frame_pointer(cursor, rules)) return apply_rules(cursor.registers, rules);
   const auto function_start = get_function_start(file, rules);
-  Registers registers = cursor.registers;
-  registers[kFramePointer] = function_start ? recover_frame_pointer(cursor, *function_start) : std::nullopt;
-  return registers[kFramePointer] ? apply_rules(registers, rules) : std::nullopt;
-}
-
-std::optional<uint64_t> CallerFinder::recover_frame_pointer(const Cursor& cursor, uint64_t function_start) {
-  const auto state = code_map_.find_path(function_start, cursor.get_address()).state;
+  const auto state =
+      function_start ? code_map_.find_path(*function_start, cursor.get_address()).state : std::nullopt;
   if (!state || state->is_dynamic || !state->frame_pointer_height ||
       static_cast<uint64_t>(state->alignment_slack) > kMaxAlignmentBytes) {
     return std::nullopt;
   }
-  // One slot within the slack holds the return address. If no other can, that proves which one it is.
-  std::optional<uint64_t> frame_pointer;
-  for (int64_t slack = 0; slack <= state->alignment_slack; slack += kWordBytes) {
-    const uint64_t slot = cursor.get_stack_pointer() + state->height + slack;
-    std::optional<uint64_t> start = function_start;
-    if (state->alignment_slack == 0
-            ? !code_map_.find_region(stack_.read_value<uint64_t>(slot).value_or(0) - 1)
-            : judge_call(cursor, slot, start) == Fit::kImpossible) {
-      continue;
-    }
-    if (frame_pointer) return std::nullopt;
-    frame_pointer = slot - *state->frame_pointer_height;
+  std::vector<Cursor> callers;
+  for (const uint64_t slot : list_return_slots(cursor, *function_start, *state)) {
+    Registers registers = cursor.registers;
+    registers[kFramePointer] = slot - *state->frame_pointer_height;
+    if (const auto caller = apply_rules(registers, rules)) callers.push_back(*caller);
   }
-  return frame_pointer;
+  // The flag keeps a chain of aligned frames from taking exponential time.
+  if (callers.size() > 1 && !std::exchange(is_comparing_callers_, true)) {
+    std::erase_if(callers, [&](const Cursor& caller) {
+      return judge_chain(caller, false, {}) == ChainVerdict::kInvalid;
+    });
+    is_comparing_callers_ = false;
+  }
+  return callers.size() == 1 ? std::optional(callers[0]) : std::nullopt;
+}
+
+// One slot within the alignment slack holds the return address. Returns those that fit best.
+std::vector<uint64_t> CallerFinder::list_return_slots(const Cursor& cursor, uint64_t function_start,
+                                                      const StackState& state) {
+  const uint64_t lowest_slot = cursor.get_stack_pointer() + state.height;
+  std::vector<uint64_t> slots;
+  if (state.alignment_slack == 0) {
+    if (is_return_address(stack_.read_value<uint64_t>(lowest_slot).value_or(0))) slots.push_back(lowest_slot);
+    return slots;
+  }
+  Fit best_fit = Fit::kPossible;
+  for (uint64_t slot = lowest_slot; slot <= lowest_slot + state.alignment_slack; slot += kWordBytes) {
+    std::optional<uint64_t> start = function_start;
+    const Fit fit = judge_call(cursor, slot, start);
+    if (fit > best_fit) slots.clear();
+    best_fit = std::max(best_fit, fit);
+    if (fit == best_fit) slots.push_back(slot);
+  }
+  return slots;
+}
+
+bool CallerFinder::is_return_address(uint64_t address) {
+  return code_map_.find_call(address) || code_map_.find_rules(address - 1)->is_signal_frame ||
+         code_map_.is_entry_trampoline(address);
 }
 
 std::optional<Step> CallerFinder::scan_stack(const Cursor& cursor, const LoadedFile* file,
@@ -119,9 +147,7 @@ std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFil
     caller = apply_rules(registers, rules);
     if (!caller || caller->registers[kProgramCounter] != return_address) return std::nullopt;
   }
-  // An array holds the frames of the function's own earlier calls, which lead back to the function. Only a
-  // direct call is evidence of recursion.
-  const ChainVerdict verdict = judge_chain(*caller, fit == Fit::kPossible ? known_start : std::nullopt);
+  const ChainVerdict verdict = judge_chain(*caller, fit == Fit::kPossible, known_start);
   if (verdict == ChainVerdict::kInvalid) return std::nullopt;
   if (verdict == ChainVerdict::kUnverified && fit == Fit::kPossible) {
     // Generated code that keeps a frame pointer offers a better candidate.
@@ -176,15 +202,19 @@ CallerFinder::Fit CallerFinder::judge_call(const Cursor& callee, uint64_t slot,
 }
 
 // A stale return address may fit its callee, but its own callers have been overwritten further up.
-CallerFinder::ChainVerdict CallerFinder::judge_chain(Cursor cursor,
-                                                     std::optional<uint64_t> excluded_function) {
+CallerFinder::ChainVerdict CallerFinder::judge_chain(Cursor cursor, bool is_computed_call,
+                                                     std::optional<uint64_t> callee_start) {
   for (size_t index = 0; index < kMaxCheckedFrameCount; ++index) {
     const auto region =
         code_map_.is_code(cursor.get_address()) ? code_map_.find_region(cursor.get_address()) : std::nullopt;
     if (!region) return cursor.is_return_address ? ChainVerdict::kInvalid : ChainVerdict::kUnverified;
     const auto rules = code_map_.find_rules(region->file, cursor.get_address());
     const auto function_start = get_function_start(region->file.get(), *rules);
-    if (function_start && function_start == excluded_function) return ChainVerdict::kInvalid;
+    // An array holds the frames of its function's earlier calls, and those of lazy binding. Both lead back to
+    // live frames, so only a direct call is evidence for them.
+    if (is_computed_call && ((function_start && function_start == callee_start) || is_lazy_binding(*rules))) {
+      return ChainVerdict::kInvalid;
+    }
     if (rules->is_outermost) return ChainVerdict::kValid;
     const auto caller = find_exact_caller(cursor, region->file.get(), *rules);
     if (!caller) {

@@ -42,18 +42,21 @@ class CallerFinder {
   std::optional<Cursor> apply_rules(Registers registers, const FrameRules& rules);
   std::optional<Cursor> find_exact_caller(const Cursor& cursor, const LoadedFile* file,
                                           const FrameRules& rules);
-  std::optional<uint64_t> recover_frame_pointer(const Cursor& cursor, uint64_t function_start);
+  std::vector<uint64_t> list_return_slots(const Cursor& cursor, uint64_t function_start,
+                                          const StackState& state);
+  bool is_return_address(uint64_t address);
   std::optional<Step> scan_stack(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules);
   std::optional<Step> try_slot(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules,
                                uint64_t slot);
   Cursor make_caller_at(const Cursor& cursor, uint64_t slot, uint64_t return_address);
   Fit judge_call(const Cursor& callee, uint64_t slot, std::optional<uint64_t>& function_start);
-  ChainVerdict judge_chain(Cursor cursor, std::optional<uint64_t> excluded_function);
+  ChainVerdict judge_chain(Cursor cursor, bool is_computed_call, std::optional<uint64_t> callee_start);
   bool can_call_reach(uint64_t return_address, uint64_t address, std::optional<uint64_t> function_start);
 
   Memory& stack_;
   CodeMap& code_map_;
   size_t rejected_count_ = 0;
+  bool is_comparing_callers_ = false;
 };
 
 }  // namespace tgfs::unwind

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/common/stack_formats.h"
+
 namespace tgfs::process {
 namespace {
 
@@ -123,7 +125,7 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     const std::lock_guard lock(layout_->mutex);
     layout_->files[*index] = slot;
   }
-  if (!*slot) return unwind::CodeRegion{nullptr, "[anonymous]"};
+  if (!*slot) return unwind::CodeRegion{nullptr, std::string(kGeneratedCodeFrame)};
   regions_.push_back({mapping.start, mapping.end, *slot});
   return unwind::CodeRegion{*slot};
 }
@@ -221,7 +223,7 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   file->fingerprint = memory_.read_uncached(file->fingerprint_address,
                                             has_build_id ? image.build_id.size() / 2 : kMaxFingerprintBytes);
   if (file->fingerprint.empty()) return nullptr;
-  file->code = modules_.code.files.identify_file(*file, std::move(image));
+  file->code = modules_.code.files.identify_file(*file, std::move(image), memory_.get_timeout());
   return file;
 }
 

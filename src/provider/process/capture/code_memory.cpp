@@ -38,11 +38,9 @@ std::string CodeMemory::read_uncached(uint64_t address, size_t size) {
     bytes.resize(memory_.read_bytes(address, std::as_writable_bytes(std::span(bytes))));
     return bytes;
   }
-  const auto page =
-      page_reads_.run_call({process_.get_key(), address - offset}, timeout_,
-                           [id = thread_id_, start = address - offset] { return read_page(id, start); });
-  // The sum of all timeouts stays below twice the first, plus the minimum for each further page.
-  if (!page) timeout_ = std::max<Duration>(timeout_ / 2, kFileSystemTimeout / 16);
+  const uint64_t start = address - offset;
+  const auto page = timeout_.wait_for_result(page_reads_.start_call(
+      {process_.get_key(), start}, [id = thread_id_, start] { return read_page(id, start); }));
   return page && !page->empty() ? page->substr(offset, size) : "";
 }
 

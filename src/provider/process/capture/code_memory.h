@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/common/blocking_calls.h"
+#include "provider/process/capture/file_system_timeout.h"
 #include "provider/process/capture/remote_memory.h"
 #include "provider/process/process.h"
 
@@ -11,9 +11,6 @@ namespace tgfs::process {
 
 // By process key and page address.
 using PageReads = BlockingCalls<std::pair<uint64_t, uint64_t>, std::string>;
-
-// How long a stack waits for a file system.
-inline constexpr Duration kFileSystemTimeout = std::chrono::seconds(1);
 
 // Keeps the pages that it has read, so it suits only memory that does not change during one read of a stack.
 class CodeMemory : public unwind::Memory {
@@ -26,6 +23,7 @@ class CodeMemory : public unwind::Memory {
   std::string read_uncached(uint64_t address, size_t size);
 
   size_t get_failed_read_count() const { return failed_read_count_; }
+  FileSystemTimeout& get_timeout() { return timeout_; }
   // Has neither a cache nor a timeout.
   RemoteMemory& get_direct_memory() { return memory_; }
 
@@ -38,7 +36,7 @@ class CodeMemory : public unwind::Memory {
   PageReads& page_reads_;
   std::optional<FileDescriptor> page_map_;
   std::map<uint64_t, std::string> pages_;  // An unreadable page is empty.
-  Duration timeout_ = kFileSystemTimeout;
+  FileSystemTimeout timeout_;
   size_t failed_read_count_ = 0;
 };
 

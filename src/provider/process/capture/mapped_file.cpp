@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/common/digest.h"
-#include "provider/process/capture/code_memory.h"
+#include "provider/process/capture/remote_memory.h"
 
 namespace tgfs::process {
 namespace {
@@ -14,12 +14,6 @@ constexpr std::string_view kDeletedSuffix = " (deleted)";
 template <typename Element>
 std::string_view get_raw_bytes(std::span<const Element> elements) {
   return {reinterpret_cast<const char*>(elements.data()), elements.size_bytes()};
-}
-
-// The header has the offset of the section table, which `strip` and `objcopy` change.
-std::string serialize_headers(const unwind::ElfImage& image) {
-  return fmt::format("{}{}{}", get_raw_bytes(std::span(&image.header, 1)),
-                     get_raw_bytes(std::span(image.segments)), image.build_id);
 }
 
 bool has_headers(unwind::Memory& memory, uint64_t address, const unwind::ElfImage& expected) {
@@ -32,6 +26,12 @@ FileDescriptor open_for_reading(const std::string& path) {
 }
 
 }  // namespace
+
+// The header has the offset of the section table, which `strip` and `objcopy` change.
+std::string serialize_headers(const unwind::ElfImage& image) {
+  return fmt::format("{}{}{}", get_raw_bytes(std::span(&image.header, 1)),
+                     get_raw_bytes(std::span(image.segments)), image.build_id);
+}
 
 std::string get_file_path(const Mapping& mapping) {
   if (mapping.path == "[vdso]") return "vdso";
@@ -120,14 +120,14 @@ std::optional<std::string> MappedFile::describe_inode() const {
   return description;
 }
 
-std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(const MappedFile& file,
-                                                               unwind::ElfImage image) {
+std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(const MappedFile& file, unwind::ElfImage image,
+                                                               FileSystemTimeout& timeout) {
   std::string evidence = serialize_headers(image);
   if (image.build_id.empty()) {
     const Mapping& mapping = file.get_mapping();
     const std::string key = fmt::format("{} {} {}", mapping.device, mapping.inode, mapping.path);
     const auto inode =
-        inode_lookups_.run_call(key, kFileSystemTimeout, [file] { return file.describe_inode(); });
+        timeout.wait_for_result(inode_lookups_.start_call(key, [file] { return file.describe_inode(); }));
     // Without the attributes, nothing shows that another process has the same file.
     evidence += inode && *inode
                     ? **inode

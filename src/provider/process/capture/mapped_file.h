@@ -3,8 +3,8 @@
 
 #include <sys/stat.h>
 
-#include "base/common/blocking_calls.h"
 #include "base/common/lru_cache.h"
+#include "provider/process/capture/file_system_timeout.h"
 #include "provider/process/capture/memory_map.h"
 #include "provider/unwind/loaded_file.h"
 
@@ -44,12 +44,16 @@ class MappedFile : public unwind::LoadedFile {
 class CodeFileTable {
  public:
   // Returns the entry for `file`, whose headers are `image`.
-  std::shared_ptr<unwind::CodeFile> identify_file(const MappedFile& file, unwind::ElfImage image);
+  std::shared_ptr<unwind::CodeFile> identify_file(const MappedFile& file, unwind::ElfImage image,
+                                                  FileSystemTimeout& timeout);
 
  private:
   LruCache<Digest, unwind::CodeFile> files_{1024};
   BlockingCalls<std::string, std::optional<std::string>> inode_lookups_{{.max_thread_count = 128}};
 };
+
+// Returns bytes that differ between most builds, and are equal for copies of a file.
+std::string serialize_headers(const unwind::ElfImage& image);
 
 // Returns the path of a mapping without ` (deleted)`.
 std::string get_file_path(const Mapping& mapping);

@@ -1,0 +1,12 @@
+// The content of `maps`.
+#pragma once
+
+#include "provider/process/capture/module_cache.h"
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+// Returns the sorted lines `PATH BUILD_ID` of the executable and the libraries.
+Result<std::string> read_loaded_files(const Process& process, ModuleCache& modules);
+
+}  // namespace tgfs::process

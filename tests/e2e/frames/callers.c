@@ -1,0 +1,179 @@
+// Enters the state that its first argument names, and writes a line when it is about to.
+#define _GNU_SOURCE
+#include <alloca.h>
+#include <dlfcn.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#define FRAME __attribute__((noinline, used))
+
+volatile int is_running = 1;
+volatile size_t array_size = 20000;
+void* volatile sink;
+void (*volatile null_function)(void);
+
+FRAME void wait_for_input(void) {
+  while (is_running) pause();
+}
+
+static int compare_values(const void* left, const void* right) { return memcmp(left, right, sizeof(int)); }
+
+// Leaves return addresses of direct and of indirect calls below the stack pointer.
+FRAME void leave_stale_frames(void) {
+  int values[300] = {3, 1, 2};
+  char text[64];
+  qsort(values, 300, sizeof(int), compare_values);
+  snprintf(text, sizeof(text), "%f %d", 1.5, values[0]);
+}
+
+FRAME void use_switch(int selector, long a, long b, long c, long d, long e, long f, long g) {
+  switch (selector) {
+    case 0: sink = &a; break;
+    case 1: sink = &b; leave_stale_frames(); break;
+    case 2: sink = &c; getpid(); break;
+    case 3: sink = &d; pause(); sink = &g; break;
+    case 4: sink = &e; getuid(); break;
+    case 5: sink = &f; getgid(); break;
+  }
+  sink = 0;
+}
+
+FRAME void pass_stack_arguments(int selector) {
+  use_switch(selector, 1, 2, 3, 4, 5, 6, 7);
+  sink = 0;
+}
+
+FRAME void use_large_frame(void) {
+  char array[100000];
+  sink = array;
+  pause();
+  sink = 0;
+}
+
+FRAME void use_aligned_frame(void) {
+  _Alignas(64) char array[200];
+  sink = array;
+  pause();
+  sink = 0;
+}
+
+FRAME void use_alloca(void) {
+  leave_stale_frames();
+  sink = alloca(array_size);
+  pause();
+  sink = 0;
+}
+void (*volatile alloca_function)(void) = use_alloca;
+
+FRAME void recurse_with_arrays(int depth) {
+  leave_stale_frames();
+  char array[array_size * 100];
+  sink = array;
+  depth > 1 ? recurse_with_arrays(depth - 1) : (void)pause();
+  sink = 0;
+}
+
+// Has no call frame information, and leaves the frame pointer of its caller in place.
+void spin_without_rules(void);
+__asm__(
+    ".pushsection .text\n.type spin_without_rules, @function\nspin_without_rules:\n"
+    "sub $520, %rsp\n1: pause\njmp 1b\n.size spin_without_rules, . - spin_without_rules\n.popsection");
+void (*volatile assembly_function)(void) = spin_without_rules;
+
+FRAME void call_generated_code(void) {
+  // push %rbp; xor %ebp, %ebp; sub $1024, %rsp; jmp .
+  static const uint8_t code[] = {0x55, 0x31, 0xed, 0x48, 0x81, 0xec, 0, 4, 0, 0, 0xeb, 0xfe};
+  void* memory = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  leave_stale_frames();
+  ((void (*)(void))memcpy(memory, code, sizeof(code)))();
+  sink = 0;
+}
+
+FRAME void handle_fault(int signal_number) {
+  wait_for_input();
+  is_running = signal_number;
+}
+
+FRAME void start_coroutine(void) {
+  static ucontext_t caller, coroutine;
+  char stack[1 << 16];
+  getcontext(&coroutine);
+  coroutine.uc_stack = (stack_t){.ss_sp = stack, .ss_size = sizeof(stack)};
+  makecontext(&coroutine, wait_for_input, 0);
+  swapcontext(&caller, &coroutine);
+}
+
+// Runs `function` on another stack, with correct call frame information.
+void call_on_stack(void (*function)(void), char* stack_top);
+__asm__(
+    ".pushsection .text\n.type call_on_stack, @function\ncall_on_stack:\n.cfi_startproc\n"
+    "push %rbp\n.cfi_def_cfa_offset 16\n.cfi_offset %rbp, -16\nmov %rsp, %rbp\n.cfi_def_cfa_register %rbp\n"
+    "mov %rsi, %rsp\ncall *%rdi\nud2\n.cfi_endproc\n.size call_on_stack, . - call_on_stack\n.popsection");
+
+static _Alignas(16) char low_stack[1 << 16];
+char* high_stack_top;
+
+FRAME void wait_with_frame_pointer(void) {
+  sink = __builtin_frame_address(0);
+  wait_for_input();
+  sink = 0;
+}
+
+FRAME void switch_to_high_stack(void) {
+  call_on_stack(wait_with_frame_pointer, high_stack_top);
+  sink = 0;
+}
+
+// Replaces the program's pages up to the end of its code with a copy, as a move to huge pages does.
+FRAME void remap_code(void) {
+  extern char __executable_start[], etext[];
+  const size_t size = (etext - __executable_start + 4095) & ~4095UL;
+  char* copy = mmap(0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memcpy(copy, __executable_start, size);
+  mprotect(copy, size, PROT_READ | PROT_EXEC);
+  mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, __executable_start);
+}
+
+// Loads each library, and calls its `run_library`, which waits for a line of input.
+FRAME void load_libraries(char** paths) {
+  for (; *paths; ++paths) {
+    void* library = dlopen(*paths, RTLD_NOW);
+    ((void (*)(void))dlsym(library, "run_library"))();
+    dlclose(library);
+  }
+}
+
+FRAME void run_mode(const char* mode, char** arguments) {
+  if (!strcmp(mode, "plain")) wait_for_input();
+  if (!strcmp(mode, "switch")) pass_stack_arguments(2 + is_running);
+  if (!strcmp(mode, "large")) use_large_frame();
+  if (!strcmp(mode, "aligned")) use_aligned_frame();
+  if (!strcmp(mode, "alloca")) use_alloca();
+  if (!strcmp(mode, "indirect-alloca")) alloca_function();
+  if (!strcmp(mode, "arrays")) recurse_with_arrays(2 + is_running);
+  if (!strcmp(mode, "assembly")) leave_stale_frames(), spin_without_rules();
+  if (!strcmp(mode, "indirect-assembly")) leave_stale_frames(), assembly_function();
+  if (!strcmp(mode, "generated")) call_generated_code();
+  if (!strcmp(mode, "null")) signal(SIGSEGV, handle_fault), null_function();
+  if (!strcmp(mode, "coroutine")) start_coroutine();
+  if (!strcmp(mode, "stacks")) call_on_stack(switch_to_high_stack, low_stack + sizeof(low_stack));
+  if (!strcmp(mode, "remap")) remap_code(), wait_for_input();
+  if (!strcmp(mode, "libraries")) load_libraries(arguments);
+  sink = 0;
+}
+
+int main(int argument_count, char** arguments) {
+  prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+  high_stack_top = (char*)mmap(0, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (1 << 16);
+  puts("ready");
+  fflush(stdout);
+  run_mode(arguments[1], arguments + 2);
+  return argument_count;
+}
