@@ -1,8 +1,10 @@
 #include "tgfs/launch/agent.h"
 
+#include <csignal>
 #include <iostream>
 
 #include "provider/process/capture/yama.h"
+#include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/interruption.h"
@@ -38,10 +40,12 @@ Status start_daemons(const AgentRequest& request) {
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
     relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));
   }
-  StartingDaemon node = start_host_daemon(request, request.node_arguments, request.host);
+  std::optional<StartingDaemon> node;
+  if (!request.node_arguments.empty())
+    node = start_host_daemon(request, request.node_arguments, request.host);
   if (Status launched = launch_with_ssh(request, print_report); !launched) return launched;
 
-  const Result<std::string> address = node.wait_until_ready(deadline);
+  const Result<std::string> address = node ? node->wait_until_ready(deadline) : "";
   if (!address && address.error().code == EINTR) return forward_error(address);
   print_report({.host = request.host,
                 .error = address ? "" : explain_start_error(address.error()),
@@ -58,31 +62,59 @@ Status stop_daemons(const AgentRequest& request) {
   return launch_with_ssh(request, print_report);
 }
 
-}  // namespace
-
-Status run_agent() {
-  if (Status written = write_output(format_greeting()); !written) return written;
+Result<AgentRequest> read_request(const std::optional<PublicKey>& key) {
+  if (const Status written = write_output(format_greeting(key)); !written) return forward_error(written);
   std::string line;
   std::getline(std::cin, line);
   std::optional<AgentRequest> request = parse_request(line);
   if (!request) return make_error(EBADMSG, "standard input has no launch request of tgfs {}", TGFS_VERSION);
+  return std::move(*request);
+}
 
-  catch_interruptions();
-  const bool is_slurm_task = request->host.empty();
-  if (is_slurm_task) {
-    const char* node_name = std::getenv("SLURMD_NODENAME");
-    if (node_name == nullptr) return make_error(EINVAL, "SLURMD_NODENAME is not set");
-    request->host = node_name;
-  } else {
-    catch_end_of_input();
-  }
-  if (request->should_stop) return stop_daemons(*request);
-
-  Status started = start_daemons(*request);
-  if (!started) std::ignore = end_session_processes(get_host_tag(*request));
-  // Slurm kills a task's descendants when the task exits.
-  if (is_slurm_task) wait_for_all_children();
+Status run_request(const AgentRequest& request) {
+  if (request.should_stop) return stop_daemons(request);
+  Status started = start_daemons(request);
+  if (!started) std::ignore = end_session_processes(get_host_tag(request));
   return started;
+}
+
+// Slurm's own SIGKILL ends the task, so it needs no interruption.
+Status run_slurm_task(AgentRequest request, const KeyPair& key_pair) {
+  if (request.should_stop) return run_request(request);
+  const TimePoint deadline = Clock::now() + request.timeout;
+  const Result<SessionKey> key = parse_key(request.launcher_key).and_then([&](const PublicKey& launcher) {
+    return fetch_session_key(request.join_address, key_pair, launcher, deadline - request.timeout / 2);
+  });
+  if (!key) {
+    print_report({.host = request.host, .error = explain_start_error(key.error()), .was_reached = true});
+    return {};
+  }
+  request.key_text = format_key(*key);
+  request.timeout = deadline - Clock::now();
+  Status started = run_request(request);
+  wait_for_all_children();  // Slurm kills a task's descendants when the task exits.
+  return started;
+}
+
+}  // namespace
+
+Status run_agent() {
+  ignore_job_signals();
+  const char* slurm_node_name = std::getenv("SLURMD_NODENAME");
+  const Result<KeyPair> key_pair = slurm_node_name != nullptr ? generate_key_pair() : KeyPair();
+  if (!key_pair) return forward_error(key_pair);
+  Result<AgentRequest> request =
+      read_request(slurm_node_name != nullptr ? std::optional(key_pair->public_key) : std::nullopt);
+  if (!request) return forward_error(request);
+  if (!request->host.empty()) {
+    catch_interruptions();
+    catch_end_of_input();
+    return run_request(*request);
+  }
+  if (slurm_node_name == nullptr) return make_error(EINVAL, "SLURMD_NODENAME is not set");
+  request->host = slurm_node_name;
+  std::signal(SIGPIPE, SIG_IGN);
+  return run_slurm_task(std::move(*request), *key_pair);
 }
 
 std::string get_relay_name(const std::string& host) { return "relay-" + host; }

@@ -7,6 +7,7 @@ namespace tgfs {
 namespace {
 
 constexpr std::string_view kGreetingPrefix = "tgfs-agent version ";
+constexpr std::string_view kKeyPrefix = " key ";
 constexpr std::string_view kRequestPrefix = "tgfs-agent " TGFS_VERSION " request ";
 constexpr std::string_view kReportPrefix = "tgfs-agent " TGFS_VERSION " report ";
 
@@ -39,18 +40,28 @@ Duration get_delegate_timeout(TimePoint deadline) {
   return std::max(deadline - Clock::now() - kReplyMargin, kReplyMargin);
 }
 
-std::string format_greeting() { return fmt::format("{}{}\n", kGreetingPrefix, TGFS_VERSION); }
+std::string format_greeting(const std::optional<PublicKey>& key) {
+  if (!key) return fmt::format("{}{}\n", kGreetingPrefix, TGFS_VERSION);
+  return fmt::format("{}{}{}{}", kGreetingPrefix, TGFS_VERSION, kKeyPrefix, format_key(*key));
+}
+
 std::string format_request(const AgentRequest& request) { return format_message(kRequestPrefix, request); }
 std::string format_report(const HostReport& report) { return format_message(kReportPrefix, report); }
 
 std::optional<Status> parse_greeting(const std::string& line) {
-  const std::optional<std::string> version = find_payload(line, kGreetingPrefix);
+  std::optional<std::string> version = find_payload(line, kGreetingPrefix);
   if (!version) return std::nullopt;
+  version = version->substr(0, version->find(kKeyPrefix));
   if (*version == TGFS_VERSION) return Status{};
   return make_error(EPROTONOSUPPORT,
                     "has tgfs {}, but the front end has {}; install the same version there, or give its path "
                     "with --remote-tgfs",
                     *version, TGFS_VERSION);
+}
+
+std::optional<PublicKey> parse_greeting_key(const std::string& line) {
+  const Result<PublicKey> key = parse_key(find_payload(line, kKeyPrefix).value_or(""));
+  return key ? std::optional(*key) : std::nullopt;
 }
 
 std::optional<AgentRequest> parse_request(const std::string& line) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/transport/key_grant.h"
 #include "tgfs/launch/host_list.h"
 #include "tgfs/launch/launch_plan.h"
 
@@ -19,8 +20,10 @@ struct AgentRequest {
   bool should_stop = false;    // Ends the session's daemons instead of starting them.
   bool should_resume = false;  // With `should_stop`: resumes the processes that they left stopped.
   std::string session_tag;
-  std::string key_text;
-  std::vector<std::string> node_arguments;
+  std::string key_text;      // Empty under srun, whose streams are not encrypted.
+  std::string launcher_key;  // Under srun: the public key for fetch_session_key.
+  std::string join_address;
+  std::vector<std::string> node_arguments;  // Empty to start only relays.
   std::vector<std::string> relay_arguments;
   RemoteSettings remote;
   uint32_t fan_out = 0;
@@ -29,8 +32,8 @@ struct AgentRequest {
   HostList delegated_hosts;  // The hosts that the agent reaches with ssh.
   HostList relay_hosts;
 
-  TGFS_FIELDS(should_stop, should_resume, session_tag, key_text, node_arguments, relay_arguments, remote,
-              fan_out, timeout, host, delegated_hosts, relay_hosts)
+  TGFS_FIELDS(should_stop, should_resume, session_tag, key_text, launcher_key, join_address, node_arguments,
+              relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts)
 };
 
 struct HostReport {
@@ -48,12 +51,14 @@ using ReportHandler = std::function<void(const HostReport&)>;
 // Returns the timeout for a delegate whose answer must arrive before `deadline`.
 Duration get_delegate_timeout(TimePoint deadline);
 
-std::string format_greeting();
+// Under srun, a greeting ends with the agent's public key.
+std::string format_greeting(const std::optional<PublicKey>& key);
 std::string format_request(const AgentRequest& request);
 std::string format_report(const HostReport& report);
 
 // Each returns nothing for a line of another kind. A greeting from another version of tgfs is an error.
 std::optional<Status> parse_greeting(const std::string& line);
+std::optional<PublicKey> parse_greeting_key(const std::string& line);
 std::optional<AgentRequest> parse_request(const std::string& line);
 std::optional<HostReport> parse_report(const std::string& line);
 

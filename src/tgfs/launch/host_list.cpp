@@ -8,6 +8,7 @@
 
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
+#include "base/sets/balanced_tree.h"
 #include "base/sets/name_set.h"
 
 namespace tgfs {
@@ -70,26 +71,16 @@ Result<HostList> parse_host_list(std::string_view text) {
 }
 
 std::vector<HostList> split_into_subtrees(const HostList& hosts, uint32_t fan_out) {
-  const ptrdiff_t host_count = std::ssize(hosts);
-  ptrdiff_t max_subtree_size = 1;
-  while (max_subtree_size * fan_out < host_count) max_subtree_size *= fan_out;
-  const ptrdiff_t subtree_count = (host_count + max_subtree_size - 1) / max_subtree_size;
   std::vector<HostList> subtrees;
-  for (ptrdiff_t index = 0; index < subtree_count; ++index) {
-    subtrees.emplace_back(hosts.begin() + host_count * index / subtree_count,
-                          hosts.begin() + host_count * (index + 1) / subtree_count);
-  }
+  for (const auto group : split_evenly(hosts, compute_level_sizes(hosts.size(), fan_out).front()))
+    subtrees.emplace_back(group.begin(), group.end());
   return subtrees;
 }
 
-HostList choose_relay_hosts(const HostList& hosts, uint32_t fan_out) {
+HostList choose_relay_hosts(const HostList& hosts, size_t relay_count) {
   HostList relay_hosts;
-  for (const HostList& subtree : split_into_subtrees(hosts, fan_out)) {
-    if (subtree.size() == 1) continue;
-    relay_hosts.push_back(subtree.front());
-    const HostList lower_hosts = choose_relay_hosts({subtree.begin() + 1, subtree.end()}, fan_out);
-    relay_hosts.insert(relay_hosts.end(), lower_hosts.begin(), lower_hosts.end());
-  }
+  for (const auto group : split_evenly(hosts, std::min(relay_count, hosts.size())))
+    relay_hosts.push_back(group.front());
   return relay_hosts;
 }
 

@@ -23,7 +23,7 @@ Result<HostList> parse_host_list(std::string_view text);
 // allows. The first host of a subtree launches the others and runs their relay.
 std::vector<HostList> split_into_subtrees(const HostList& hosts, uint32_t fan_out);
 
-// Returns the first host of each subtree, at any depth, that has further hosts.
-HostList choose_relay_hosts(const HostList& hosts, uint32_t fan_out);
+// Returns `relay_count` evenly spaced hosts, or all if there are fewer.
+HostList choose_relay_hosts(const HostList& hosts, size_t relay_count);
 
 }  // namespace tgfs

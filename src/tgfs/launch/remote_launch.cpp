@@ -1,5 +1,6 @@
 #include "tgfs/launch/remote_launch.h"
 
+#include "base/sets/balanced_tree.h"
 #include "runtime/session/session_key.h"
 #include "tgfs/command/command.h"
 #include "tgfs/command/progress_line.h"
@@ -17,13 +18,17 @@ constexpr Duration kAttachTimeout = std::chrono::seconds(4);
 
 struct LaunchOutcome {
   size_t report_count = 0;
-  size_t started_daemon_count = 0;
+  size_t relay_count = 0;
+  size_t node_count = 0;
+  HostList hosts_without_relay;  // Those whose node server started.
   MessagesByName errors;
   MessagesByName warnings;
 
   void add_report(const HostReport& report) {
     ++report_count;
-    started_daemon_count += (report.error.empty() ? 1 : 0) + (report.has_relay ? 1 : 0);
+    node_count += report.error.empty() ? 1 : 0;
+    relay_count += report.has_relay ? 1 : 0;
+    if (report.error.empty() && !report.has_relay) hosts_without_relay.push_back(report.host);
     if (!report.error.empty()) errors[report.host] = report.error;
     if (!report.warning.empty()) warnings[report.host] = report.warning;
   }
@@ -33,6 +38,18 @@ Status run_agents(const SessionDirectory& session, SessionKind kind, const Agent
                   const ReportHandler& on_report) {
   return kind == SessionKind::kSsh ? launch_with_ssh(request, on_report)
                                    : launch_with_srun(session, request, on_report);
+}
+
+// Under ssh, the hosts that launch others run the relays. Where such a host was slow or offline, or the front
+// end had to reach the hosts itself, these can be too few for the fan-out.
+Status start_missing_relays(AgentRequest request, LaunchOutcome& outcome) {
+  const size_t required_count = count_inner_vertices(outcome.node_count, request.fan_out);
+  if (outcome.relay_count >= required_count) return {};
+  request.node_arguments.clear();
+  request.delegated_hosts =
+      choose_relay_hosts(outcome.hosts_without_relay, required_count - outcome.relay_count);
+  return launch_with_ssh(request,
+                         [&](const HostReport& report) { outcome.relay_count += report.has_relay ? 1 : 0; });
 }
 
 Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const LaunchPlan& plan,
@@ -45,14 +62,18 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
     options.key_file = "-";
     return format_daemon_arguments(options);
   };
+  const bool is_ssh = plan.kind == SessionKind::kSsh;
+  const size_t relay_count = is_ssh ? 0 : count_inner_vertices(plan.hosts.size(), plan.fan_out);
   const AgentRequest request{.session_tag = get_session_tag(session),
-                             .key_text = format_key(*key),
+                             .key_text = is_ssh ? format_key(*key) : "",
+                             .join_address = join_address,
                              .node_arguments = format_arguments(DaemonMode::kNode),
                              .relay_arguments = format_arguments(DaemonMode::kRelay),
                              .remote = plan.remote,
                              .fan_out = plan.fan_out,
                              .timeout = timeout,
-                             .delegated_hosts = plan.hosts};
+                             .delegated_hosts = plan.hosts,
+                             .relay_hosts = choose_relay_hosts(plan.hosts, relay_count)};
   LaunchOutcome outcome;
   const ProgressLine progress;
   const ReportHandler on_report = [&](const HostReport& report) {
@@ -60,7 +81,8 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
     progress.show_text(fmt::format("waiting for {} of {} hosts", plan.hosts.size() - outcome.report_count,
                                    plan.hosts.size()));
   };
-  const Status launched = run_agents(session, plan.kind, request, on_report);
+  Status launched = run_agents(session, plan.kind, request, on_report);
+  if (launched && is_ssh) launched = start_missing_relays(request, outcome);
   if (!launched) return forward_error(launched);
   return outcome;
 }
@@ -83,7 +105,7 @@ Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, con
   Result<AdminClient> client = AdminClient::connect(session.get_path());
   if (!client) return forward_error(client);
   const auto topology =
-      wait_until_up(*client, outcome->started_daemon_count, {.stall_timeout = kAttachTimeout})
+      wait_until_up(*client, outcome->node_count + outcome->relay_count, {.stall_timeout = kAttachTimeout})
           .and_then([&](bool /*is_complete*/) { return client->get_topology(); });
   if (!topology) return forward_error(topology);
   for (const DaemonStatus& daemon : *topology) {

@@ -44,14 +44,17 @@ class SrunLauncher {
         on_report_(on_report),
         deadline_(Clock::now() + request_.timeout),
         hosts_(std::exchange(request_.delegated_hosts, {})),
-        pending_hosts_(hosts_.begin(), hosts_.end()) {}
+        pending_hosts_(hosts_.begin(), hosts_.end()),
+        relay_count_(std::ranges::count_if(request_.relay_hosts, [this](const std::string& host) {
+          return pending_hosts_.contains(host);
+        })) {}
 
   Status run() {
     while (!hosts_.empty()) {
       const Result<bool> is_complete = start_step().and_then([this] { return collect_greetings(); });
       if (!is_complete) return forward_error(is_complete);
       std::erase_if(hosts_, [this](const std::string& host) { return !pending_hosts_.contains(host); });
-      if (*is_complete) return collect_reports();
+      if (*is_complete) return request_.should_stop ? collect_reports() : grant_key_and_collect_reports();
       cancel_job_steps(request_.session_tag);
     }
     return {};
@@ -96,6 +99,7 @@ class SrunLauncher {
   // Returns whether every node answered. Leaves half of the remaining time for another step.
   Result<bool> collect_greetings() {
     std::set<std::string> silent_hosts = pending_hosts_;
+    agent_keys_.clear();
     const auto handle_line = [&](const std::string& line) {
       const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
       if (silent_hosts.erase(fields.first) == 0) {
@@ -104,6 +108,8 @@ class SrunLauncher {
                      make_error(ENOENT, "{}", explain_launcher_output(fields.second, request_.remote)));
                  !greeting) {
         complete_host({fields.first, greeting.error().message});
+      } else if (const std::optional<PublicKey> key = parse_greeting_key(line)) {
+        agent_keys_.push_back(*key);
       }
       return silent_hosts.empty();
     };
@@ -113,9 +119,20 @@ class SrunLauncher {
     return silent_hosts.empty();
   }
 
+  Status grant_key_and_collect_reports() {
+    const Result<KeyPair> key_pair = generate_key_pair();
+    if (!key_pair) return forward_error(key_pair);
+    request_.launcher_key = format_key(key_pair->public_key);
+    const std::string path = get_key_grants_path(session_.get_path());
+    Status status =
+        save_key_grants(path, *key_pair, agent_keys_).and_then([this] { return collect_reports(); });
+    unlink(path.c_str());
+    return status;
+  }
+
   Status collect_reports() {
     request_.timeout = get_delegate_timeout(deadline_);
-    request_.relay_hosts = choose_relay_hosts(hosts_, request_.fan_out);
+    request_.relay_hosts = choose_relay_hosts(hosts_, relay_count_);
     process_->send_input(format_request(request_));
     const auto handle_line = [this](const std::string& line) {
       if (const std::optional<HostReport> report = parse_report(line)) complete_host(*report);
@@ -150,6 +167,8 @@ class SrunLauncher {
   TimePoint deadline_;
   HostList hosts_;  // Of the current step.
   std::set<std::string> pending_hosts_;
+  size_t relay_count_;                 // As planned for all hosts. Those that answer run them.
+  std::vector<PublicKey> agent_keys_;  // Of the current step.
   std::unique_ptr<Subprocess> process_;
   int step_count_ = 0;
   std::string srun_message_;

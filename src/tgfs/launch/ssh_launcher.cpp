@@ -128,7 +128,8 @@ class SshLauncher {
     request.timeout = get_delegate_timeout(deadline_);
     request.host = connection.host;
     request.delegated_hosts = connection.delegated_hosts;
-    request.relay_hosts = connection.delegated_hosts.empty() ? HostList{} : HostList{connection.host};
+    const bool has_relay = !connection.delegated_hosts.empty() || request.node_arguments.empty();
+    request.relay_hosts = has_relay ? HostList{connection.host} : HostList{};
     connection.process->send_input(format_request(request));
     connection.hedge_time = kNever;
   }

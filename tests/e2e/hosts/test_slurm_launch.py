@@ -1,5 +1,7 @@
 """Launch through a real Slurm, as a user who is not root."""
 
+import base64
+
 import pytest
 from host_network import HOSTS, SHARED_DIRECTORY
 
@@ -78,3 +80,31 @@ def test_srun_options_in_the_environment_of_a_job_are_ignored(network, job_id):
     variables = ["SLURM_GPUS_PER_TASK=1", "SRUN_CPUS_PER_TASK=99", "SLURM_EXACT=1", "SLURM_LABELIO=1"]
     network.run_command(*variables, "tgfs", "up", "--slurm-job", job_id)
     assert network.get_responding_nodes() == set(HOSTS)
+
+
+def test_key_is_not_on_the_standard_input_of_srun(network, job_id):
+    input_file = network.write_file("srun_input", "")
+    script = f"#!/bin/bash\nexec {SHARED_DIRECTORY}/bin/tgfs agent < <(head -n1 | tee -a {input_file})\n"
+    agent = network.write_file("agent_wrapper", script, 0o755)
+    network.run_command("tgfs", "up", "--slurm-job", job_id, "--hosts", "cn5", "--remote-tgfs", agent)
+    key = network.get_path("home/session/key").read_text().strip()
+    request = base64.b64decode(network.get_path("srun_input").read_text().split()[-1])
+    assert b"--role" in request
+    assert key.encode() not in request
+    assert bytes.fromhex(key) not in request
+    assert not network.get_path("home/session/key_grants").exists()
+
+
+def test_signals_for_the_job_do_not_end_the_session(network, job_id):
+    network.run_command("tgfs", "up", "--slurm-job", job_id, "--fan-out", 3)
+    steps = network.run_command("squeue", "--steps", "--noheader", "--format=%j %i").stdout.split()
+    for name in ("USR1", "QUIT", "ABRT", "HUP", "TERM"):
+        network.run_command("scancel", f"--signal={name}", steps[steps.index("tgfs") + 1])
+
+    def has_every_node_ignored_sigterm():
+        report = network.read_group("nodes/@all:format=json/system/log")
+        return sum("ignored signal 15" in entry["content"] for entry in report["result"]) == len(HOSTS)
+
+    wait_until(has_every_node_ignored_sigterm)
+    assert "tgfs" in list_steps(network)
+    network.run_command("tgfs", "status")

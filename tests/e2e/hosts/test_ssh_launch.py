@@ -1,9 +1,10 @@
 """Launch through a real sshd, as a user who is not root and has no shared home directory."""
 
+import collections
 import re
 import time
 
-from host_network import HOSTS, SHARED_DIRECTORY
+from host_network import HOSTS, SHARED_DIRECTORY, USER_ID
 
 from tgfs_testing import wait_until
 
@@ -94,6 +95,20 @@ def test_hosts_that_accept_ssh_only_from_the_login_host_start(network):
     with network.drop_packets(HOSTS, "ip saddr != 192.0.2.1 tcp dport 22", verdict="reject"):
         assert start_and_list_ssh_callers(network).count("login") == len(HOSTS)
     assert network.get_responding_nodes() == set(HOSTS)
+
+
+def test_fan_out_holds_when_the_launching_hosts_are_offline(network):
+    with network.drop_packets(HOSTS[:1]):
+        network.run_command(*UP_COMMAND, "--timeout", "4s", expected_status=3)
+        daemons = [daemon for daemon in network.get_daemons().values() if daemon["state"] == "up"]
+        assert max(collections.Counter(daemon["parent"] for daemon in daemons).values()) <= 3
+
+
+def test_remote_daemons_have_logs(network):
+    network.run_command(*UP_COMMAND)
+    assert f"/tmp/tgfs-logs-{USER_ID}" in network.run_command("tgfs", "status").stdout
+    for name in (HOSTS[0], f"relay-{HOSTS[0]}"):
+        assert "joined" in network.run_command("tgfs", "read", f"nodes/{HOSTS[0]}/logs/{name}.log").stdout
 
 
 def test_interrupted_up_leaves_no_daemon_on_any_host(network):

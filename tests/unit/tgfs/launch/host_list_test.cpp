@@ -59,10 +59,10 @@ TEST(HostListTest, SubtreesPartitionTheHostsWithinTheFanOut) {
   }
 }
 
-TEST(HostListTest, ChoosesRelaysOnlyBeyondTheFanOut) {
-  EXPECT_THAT(choose_relay_hosts(*parse_host_list("n[1-32]"), 32), ElementsAre());
-  EXPECT_THAT(choose_relay_hosts(*parse_host_list("n[1-64]"), 32), ElementsAre("n1", "n33"));
-  EXPECT_EQ(choose_relay_hosts(*parse_host_list("n[1-16000]"), 32).size(), 16 + 16 * 32);
+TEST(HostListTest, SpacesRelaysEvenly) {
+  EXPECT_THAT(choose_relay_hosts(*parse_host_list("n[1-32]"), 0), ElementsAre());
+  EXPECT_THAT(choose_relay_hosts(*parse_host_list("n[1-64]"), 2), ElementsAre("n1", "n33"));
+  EXPECT_THAT(choose_relay_hosts(*parse_host_list("n[1-2]"), 3), ElementsAre("n1", "n2"));
 }
 
 }  // namespace
