@@ -45,7 +45,7 @@ TGFS_API void tgfs_disconnect(tgfs_session* session);
 
 /* Opens a file and fixes its membership. `flags` is O_RDONLY, O_WRONLY or O_RDWR, and for exported files any
  * of O_CREAT, O_TRUNC and O_APPEND. Fails with ENOENT if nothing matches, EINVAL for a bad selector or
- * option, and EHOSTUNREACH without a quorum. */
+ * option, and EHOSTUNREACH without a quorum, or if a node that may have a match did not answer. */
 TGFS_API tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags);
 
 /* Returns the number of bytes copied to `buffer`, or 0 at the end. Offset 0 reads every member afresh, and
@@ -57,9 +57,9 @@ TGFS_API ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t 
  * unless that is NULL. The bytes are followed by a NUL, and are valid until the next call on `file`. */
 TGFS_API const char* tgfs_read_all(tgfs_file* file, size_t* size);
 
-/* Applies one command or buffer to every member, at most once. Returns `size` if all applied it. Fails with
- * EIO if a member of a group did not; the file then refuses writes until the report is read. Control files
- * ignore `offset`. With O_TRUNC, the first write replaces each file atomically. */
+/* Applies one command or buffer to every member, at most once. Returns `size` if the report is complete.
+ * Fails with EIO if a group's is partial; `file` then refuses writes until it has read the report. Control
+ * files ignore `offset`. With O_TRUNC, the first write replaces each file atomically. */
 TGFS_API ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset);
 
 /* Returns false if the latest result or report of `file` is partial. */

@@ -8,10 +8,10 @@ from tgfs._results import Result, parse_result
 
 
 class WriteError(OSError):
-    """Not every member applied a write. `report` has the outcome for each."""
+    """The report of a write is partial: a member did not apply it, or a node or member is missing."""
 
     def __init__(self, report: Result) -> None:
-        super().__init__(errno.EIO, f"not every member applied the write ({report})")
+        super().__init__(errno.EIO, f"the write is not complete ({report})")
         self.report = report
 
     def __reduce__(self) -> tuple[type["WriteError"], tuple[Result]]:

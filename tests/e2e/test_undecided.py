@@ -118,6 +118,15 @@ def test_tools_name_a_dead_node(cluster, directories, command):
     assert "sim2: missing" in process.stderr
 
 
+def test_copy_names_a_dead_node(cluster, directories, tmp_path):
+    (tmp_path / "source").write_bytes(content := bytes(1 << 21))
+    kill_node(cluster, "sim2")
+    process = cluster.run("cp", tmp_path / "source", "logs/copy")
+    assert (process.returncode, process.stdout) == (3, f"copied {len(content)} bytes to sim[0-1,3]\n")
+    assert "sim2: missing" in process.stderr
+    assert (directories.paths[3] / "copy").read_bytes() == content
+
+
 def test_top_of_a_job_names_its_missing_ranks(cluster):
     kill_node(cluster, "sim2")
     cluster.run("remove", "sim2")

@@ -19,8 +19,10 @@ void OperationQueues::enqueue_operation(uint64_t group, TimePoint deadline, Star
 
 void OperationQueues::start_next(uint64_t group) {
   Queue& queue = queues_.at(group);
+  // Invariant: a group has one pending operation. Two could reach a node by different paths, in either order.
   if (queue.is_running || queue.waiting.empty()) return;
   queue.is_running = true;
+  // The last handle may close meanwhile, and the nodes must keep the members until the operation has ended.
   retain_group(group);
   take_operation(queue, queue.waiting.begin())([this, group] {
     queues_.at(group).is_running = false;
