@@ -21,6 +21,9 @@ constexpr Duration kQuestionLifetime = 20s;
 // After this time, nodes that had no answer are asked again.
 constexpr Duration kRetryInterval = 2s;
 
+// A provisional answer is cached for one exchange, so that its slower nodes get the same.
+Digest compute_provisional_key(const Digest& key, GatherId gather) { return {key.low + gather, ~key.high}; }
+
 }  // namespace
 
 void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
@@ -29,7 +32,6 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   if (!exchange) return;
   if (subjects_.size() >= kMaxSubjectCount) evict_idle_subjects();
   const TimePoint now = coordinator_.get_time();
-  const Timing& timing = coordinator_.get_timing();
   const Asker asker{link, request.gather};
   AnswerSender sender(environment_);
   for (SubjectQuestions& asked : request.subjects) {
@@ -37,8 +39,7 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
     subject.name = asked.subject;
     subject.holders |= asked.holders;
     subject.request_time = now;
-    subject.stall_timeout =
-        std::max(timing.hedge_delay, std::min(exchange->deadlines.timeout / 8, timing.suspect_timeout));
+    subject.timeout = exchange->deadlines.timeout;
     const bool is_idle = subject.questions.empty() && !subject.is_resolver_chosen;
     if (is_idle && (subject.compared_nodes.empty() || now >= subject.selection_time + kRetryInterval)) {
       begin_selection(subject);
@@ -47,6 +48,9 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
       const Digest key = compute_question_key(asked.subject, text);
       if (const auto answer = answers_.find_content(key)) {
         sender.add_answer(asker, key, answer);
+      } else if (const auto provisional =
+                     answers_.find_content(compute_provisional_key(key, request.gather))) {
+        sender.add_answer(asker, key, provisional, /*is_cacheable=*/false);
       } else if (subject.questions.size() < kMaxQuestionCount || subject.questions.contains(key)) {
         auto& askers = subject.questions.try_emplace(key, Question{std::move(text)}).first->second.askers;
         std::erase_if(askers,
@@ -141,7 +145,10 @@ bool QueryBroker::are_more_holders_expected(const Subject& subject) const {
 }
 
 bool QueryBroker::is_stalled(const Subject& subject, const Attempt& attempt) const {
-  return coordinator_.get_time() >= attempt.progress_time + subject.stall_timeout;
+  const Timing& timing = coordinator_.get_timing();
+  const Duration stall_timeout =
+      std::max(timing.hedge_delay, std::min(subject.timeout / 8, timing.suspect_timeout));
+  return coordinator_.get_time() >= attempt.progress_time + stall_timeout;
 }
 
 void QueryBroker::start_attempt(Subject& subject, NodeId node) {
@@ -163,7 +170,8 @@ void QueryBroker::poll_attempt(Subject& subject, NodeId node) {
   attempt.operation_number = coordinator_.begin_operation();
   attempt.exchange = coordinator_.start_exchange(
       {.operation_number = attempt.operation_number,
-       .body = ResolveOperation{subject.name, attempt.questions},
+       .body = ResolveOperation{subject.name, attempt.questions,
+                                subject.request_time + subject.timeout / 2 - now},
        .targets = RangeSet::from_value(node),
        .deadlines = {.timeout = timing.suspect_timeout,
                      .node = now + timing.progress_interval,
@@ -188,6 +196,9 @@ void QueryBroker::finish_poll(Subject& subject, NodeId node, const Coverage& cov
         state->read_byte_count - std::exchange(attempt.read_byte_count, state->read_byte_count);
     attempt.progress_time = coordinator_.get_time();
   }
+  if (state && std::exchange(attempt.wait_count, state->wait_count) != state->wait_count) {
+    attempt.progress_time = coordinator_.get_time();
+  }
   const bool is_silent = coverage.covered.empty() && coverage.unreachable.empty() && coverage.skipped.empty();
   if (state && state->has_result) {
     record_result(subject, node, std::move(*state));
@@ -210,7 +221,17 @@ void QueryBroker::record_result(Subject& subject, NodeId node, ResolveState stat
                          answer ? std::optional(make_bytes(std::move(*answer))) : std::nullopt);
   }
   const AnswerQuality quality = answers.empty() ? AnswerQuality::kNone : state.quality;
-  if (subject.is_resolver_chosen && quality >= subject.quality) return publish_answers(subject, answers);
+  if (state.is_provisional && quality != AnswerQuality::kNone) {
+    // Other nodes would only repeat the download.
+    cancel_attempts(subject);
+    begin_selection(subject);
+    subject.resolver = node;
+    subject.quality = quality;
+    subject.is_resolver_chosen = true;
+  }
+  if (subject.is_resolver_chosen && quality >= subject.quality) {
+    return publish_answers(subject, answers, state.is_provisional);
+  }
   if (subject.is_resolver_chosen) begin_selection(subject);
   subject.compared_nodes.insert(node);
   if (quality <= subject.quality) return;
@@ -226,13 +247,13 @@ void QueryBroker::cancel_attempts(Subject& subject) {
   }
 }
 
-void QueryBroker::publish_answers(Subject& subject, const Answers& answers) {
+void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool is_provisional) {
   AnswerSender sender(environment_);
   std::map<GatherId, bool> is_in_time;
   for (const auto& [key, answer] : answers) {
     const auto question = subject.questions.extract(key);
     if (question.empty()) continue;
-    if (answer) answers_.add_content(key, *answer);
+    if (answer && !is_provisional) answers_.add_content(key, *answer);
     answer_count_ += answer.has_value();
     for (const Asker& asker : question.mapped().askers) {
       const auto [position, is_new] = is_in_time.try_emplace(asker.second);
@@ -241,7 +262,9 @@ void QueryBroker::publish_answers(Subject& subject, const Answers& answers) {
         position->second =
             coordinator_.get_time() < exchange->deadlines.node - exchange->deadlines.timeout / 16;
       }
-      if (position->second) sender.add_answer(asker, key, answer);
+      if (!position->second) continue;
+      if (answer && is_provisional) answers_.add_content(compute_provisional_key(key, asker.second), *answer);
+      sender.add_answer(asker, key, answer, !is_provisional);
     }
   }
   sender.send_answers();

@@ -34,7 +34,8 @@ class QueryBroker {
     GatherId exchange = 0;
     uint64_t operation_number = 0;
     uint64_t read_byte_count = 0;
-    TimePoint progress_time;  // The start, or the last increase of `read_byte_count`.
+    uint64_t wait_count = 0;
+    TimePoint progress_time;  // The start, or the last increase of a count.
   };
 
   using Answers = std::vector<std::pair<Digest, std::optional<Bytes>>>;
@@ -45,7 +46,7 @@ class QueryBroker {
     RangeSet holders;
     std::map<NodeId, Attempt> attempts;
     TimePoint request_time;  // Of the latest question.
-    Duration stall_timeout{};
+    Duration timeout{};      // Of the operation that asked it.
 
     // The best node so far, with the answers that are held back until it is chosen.
     NodeId resolver = kNoNode;
@@ -71,7 +72,7 @@ class QueryBroker {
   void record_result(Subject& subject, NodeId node, ResolveState state);
   void cancel_attempts(Subject& subject);
 
-  void publish_answers(Subject& subject, const Answers& answers);
+  void publish_answers(Subject& subject, const Answers& answers, bool is_provisional = false);
   void schedule_tick();
   void evict_idle_subjects();
 

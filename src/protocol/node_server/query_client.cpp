@@ -62,6 +62,9 @@ TimePoint QueryClient::finish_event() {
       ++position;
     }
   }
+  resolver_.set_files_expected(
+      std::ranges::any_of(batches_, [](const BatchPointer& pending) { return !pending->results; }));
+  resolver_.advance_time();
   return wakeup;
 }
 
@@ -112,8 +115,8 @@ void QueryClient::record_content(Member& member, Result<Bytes> content) {
 }
 
 void QueryClient::collect_questions(PendingBatch& pending, QueryContext& queries) {
+  for (auto& [subject, file] : queries.take_files()) resolver_.add_file(subject, std::move(file));
   for (auto& [key, missing] : queries.take_new_questions()) {
-    resolver_.add_file(missing.subject, queries.get_file(missing.subject));
     if (pending.open_questions.contains(key)) continue;
     // The answer may have arrived while the member was on its worker thread.
     if (const auto answer = cache_->find_answer(key)) {
@@ -156,7 +159,7 @@ void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
     for (const QueryAnswer& received : reply.answers) {
       if (pending->open_questions.erase(received.key) == 0) continue;
       const std::optional<Bytes> answer = copy_answer(received);
-      if (answer) cache_->add_answer(received.key, *answer);
+      if (answer && received.is_cacheable) cache_->add_answer(received.key, *answer);
       for (auto& [index, member] : pending->members) {
         if (!member.is_running) member.queries->set_answer(received.key, answer);
       }

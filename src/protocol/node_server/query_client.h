@@ -65,7 +65,7 @@ class QueryClient {
   void handle_reply(LinkId link, const QueryReply& reply);
   // Another front end may choose other resolvers, so its epoch ends all reads and empties the cache.
   void set_epoch(uint64_t epoch);
-  // Does all work that is due, and returns the next deadline.
+  // Does all work that is due, also the resolver's, and returns the next deadline.
   TimePoint finish_event();
 
  private:

@@ -7,6 +7,7 @@ namespace {
 
 // A subject holds no open file until this node is chosen as its resolver.
 constexpr size_t kMaxSubjectCount = 512;
+constexpr size_t kMaxAlternativeCount = 32;
 
 }  // namespace
 
@@ -14,8 +15,9 @@ void QueryResolver::add_file(const QuerySubject& subject, std::shared_ptr<Querya
   if (subjects_.size() >= kMaxSubjectCount && !subjects_.contains(subject)) evict_subject();
   SubjectState& state = subjects_[subject];
   state.last_use = ++use_count_;
-  // A replaced alternative has never been used, so its destructor does not block.
-  if (file != state.file) (state.file ? state.alternative_file : state.file) = std::move(file);
+  state.alternative_files.push_front(std::move(file));
+  // The file has never been used, so its destructor does not block.
+  if (state.alternative_files.size() > kMaxAlternativeCount) state.alternative_files.pop_back();
 }
 
 void QueryResolver::evict_subject() {
@@ -31,7 +33,6 @@ void QueryResolver::evict_subject() {
 
 void QueryResolver::resolve_questions(ResolveOperation operation, TimePoint deadline, Completion on_done) {
   waiting_operations_.push_back({std::move(operation), deadline, std::move(on_done)});
-  advance_time();
 }
 
 void QueryResolver::advance_time() {
@@ -42,52 +43,67 @@ void QueryResolver::advance_time() {
   }
 }
 
+TimePoint QueryResolver::get_wakeup() const {
+  TimePoint wakeup = kNever;
+  for (const WaitingOperation& waiting : waiting_operations_) wakeup = std::min(wakeup, waiting.deadline);
+  return wakeup;
+}
+
 std::optional<Result<ResolveState>> QueryResolver::advance_operation(const WaitingOperation& waiting) {
   const auto position = subjects_.find(waiting.operation.subject);
   if (position == subjects_.end()) return make_error(ESTALE, "the node server no longer knows the file");
   SubjectState& subject = position->second;
   subject.last_use = ++use_count_;
+  const bool is_due = environment_.get_time() >= waiting.deadline;
+  const bool has_result =
+      subject.finished_job && subject.finished_job->questions == waiting.operation.questions;
+  // The process that asked first may have lost a file that the next one has.
+  const bool lacks_file = has_result && subject.finished_job->result.quality <= AnswerQuality::kWithoutFile;
   ResolveState state;
-  if (subject.finished_job && subject.finished_job->questions == waiting.operation.questions) {
+  if (has_result && (!lacks_file || is_due || (subject.alternative_files.empty() && !are_files_expected_))) {
     state = std::move(std::exchange(subject.finished_job, nullptr)->result);
-  } else if (!subject.is_running) {
+  } else if (!subject.is_running && (!has_result || !subject.alternative_files.empty())) {
     start_job(waiting.operation, subject);
   }
-  if (!state.has_result && environment_.get_time() < waiting.deadline) return std::nullopt;
+  if (!state.has_result && !is_due) return std::nullopt;
   state.read_byte_count = subject.progress->read_byte_count;
+  state.wait_count = subject.progress->wait_count;
   return state;
 }
 
 void QueryResolver::start_job(const ResolveOperation& operation, SubjectState& subject) {
   subject.is_running = true;
+  subject.finished_job = nullptr;
   subject.progress->read_byte_count = 0;
-  const auto job =
-      std::make_shared<Job>(Job{operation.questions, subject.file, std::move(subject.alternative_file)});
-  // The job's reference must be the last one if the alternative replaces the file. See `evict_subject`.
-  subject.file = nullptr;
-  environment_.run_blocking(
-      [job, topic = operation.subject.topic, progress = subject.progress] { run_job(*job, topic, progress); },
-      [this, job, &subject] {
-        subject.is_running = false;
-        FilePointer added_file = std::exchange(subject.file, std::move(job->file));
-        if (!subject.alternative_file && added_file != subject.file) subject.alternative_file = added_file;
-        subject.finished_job = job;
-        advance_time();
-        on_worker_done_();
-      });
+  // The job owns the files, so that those it rejects are closed on its thread.
+  const auto job = std::make_shared<Job>(
+      Job{operation.questions, std::move(subject.file), std::exchange(subject.alternative_files, {})});
+  const QueryParameters parameters{operation.subject.topic, subject.progress, operation.download_timeout};
+  environment_.run_blocking([job, parameters] { run_job(*job, parameters); },
+                            [this, job, &subject] {
+                              subject.is_running = false;
+                              subject.file = std::move(job->file);
+                              subject.finished_job = job;
+                              on_worker_done_();
+                            });
 }
 
-void QueryResolver::run_job(Job& job, uint8_t topic, const std::shared_ptr<QueryProgress>& progress) {
-  QueryAnswers best = job.file->answer_questions(topic, job.questions, progress);
-  if (job.alternative_file && best.quality != AnswerQuality::kFull) {
-    QueryAnswers other = job.alternative_file->answer_questions(topic, job.questions, progress);
-    if (other.quality > best.quality) {
-      best = std::move(other);
-      job.file = job.alternative_file;
-    }
+void QueryResolver::run_job(Job& job, QueryParameters parameters) {
+  std::deque<FilePointer> files = std::exchange(job.alternative_files, {});
+  if (job.file) files.push_front(job.file);
+  job.file = files.front();
+  QueryAnswers best;
+  for (size_t index = 0; index < files.size() && best.quality != AnswerQuality::kFull && !best.is_provisional;
+       ++index) {
+    // Most files have no debug file anywhere, and each search costs their file system several lookups.
+    if (best.quality == AnswerQuality::kWithoutDebugFile && index > 1) break;
+    parameters.min_quality = static_cast<AnswerQuality>(static_cast<int>(best.quality) + 1);
+    QueryAnswers answers = files[index]->answer_questions(job.questions, parameters);
+    if (answers.quality <= best.quality) continue;
+    best = std::move(answers);
+    job.file = files[index];
   }
-  job.alternative_file = nullptr;
-  job.result = {.has_result = true, .quality = best.quality};
+  job.result = {.has_result = true, .is_provisional = best.is_provisional, .quality = best.quality};
   size_t byte_count = 0;
   for (std::string& answer : best.answers) {
     if (byte_count >= kMaxAnswerBatchBytes) break;
@@ -96,12 +112,6 @@ void QueryResolver::run_job(Job& job, uint8_t topic, const std::shared_ptr<Query
     byte_count += answer.size();
     added = std::move(answer);
   }
-}
-
-TimePoint QueryResolver::get_wakeup() const {
-  TimePoint wakeup = kNever;
-  for (const WaitingOperation& waiting : waiting_operations_) wakeup = std::min(wakeup, waiting.deadline);
-  return wakeup;
 }
 
 }  // namespace tgfs

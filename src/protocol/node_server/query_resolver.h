@@ -1,6 +1,7 @@
 // Answers the front end's questions about the files that this node has itself asked about.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -19,8 +20,11 @@ class QueryResolver {
       : environment_(environment), on_worker_done_(std::move(on_worker_done)) {}
 
   void add_file(const QuerySubject& subject, std::shared_ptr<QueryableFile> file);
-  // Calls `on_done` once, with the result or at `deadline`, possibly before it returns.
+  // Calls `on_done` once, with the result or at `deadline`, from `advance_time`.
   void resolve_questions(ResolveOperation operation, TimePoint deadline, Completion on_done);
+  // Tells whether processes are being read whose files may be added.
+  void set_files_expected(bool are_files_expected) { are_files_expected_ = are_files_expected; }
+  // Also due after each other call, and after the end of a job.
   void advance_time();
   TimePoint get_wakeup() const;
 
@@ -31,15 +35,15 @@ class QueryResolver {
   struct Job {
     std::vector<std::string> questions;
     FilePointer file;
-    FilePointer alternative_file;
+    std::deque<FilePointer> alternative_files;
     ResolveState result;
   };
 
   struct SubjectState {
-    FilePointer file;  // Has given the best answers.
-    // Of the latest process that asked. It replaces `file` if its answers are better: the first process may
-    // have exited, or be in a container without the debug file.
-    FilePointer alternative_file;
+    FilePointer file;  // Has given the best answers. Null before the first job and during a job.
+    // Unused files of the latest processes that asked, newest first. One replaces `file` if its answers are
+    // better: a process may have exited, have lost its file, or be in a container without the debug file.
+    std::deque<FilePointer> alternative_files;
     std::shared_ptr<QueryProgress> progress = std::make_shared<QueryProgress>();
     bool is_running = false;
     std::shared_ptr<Job> finished_job;  // Until the front end collects its result.
@@ -52,7 +56,7 @@ class QueryResolver {
     Completion on_done;
   };
 
-  static void run_job(Job& job, uint8_t topic, const std::shared_ptr<QueryProgress>& progress);
+  static void run_job(Job& job, QueryParameters parameters);
   void start_job(const ResolveOperation& operation, SubjectState& subject);
   // Returns nothing while `waiting` must wait.
   std::optional<Result<ResolveState>> advance_operation(const WaitingOperation& waiting);
@@ -60,6 +64,7 @@ class QueryResolver {
 
   Environment& environment_;
   std::function<void()> on_worker_done_;
+  bool are_files_expected_ = false;
   std::map<QuerySubject, SubjectState> subjects_;
   std::list<WaitingOperation> waiting_operations_;
   uint64_t use_count_ = 0;

@@ -6,9 +6,10 @@ namespace tgfs {
 
 static_assert(kMaxAnswerBatchBytes + kMaxAnswerBytes < kMaxMessageBytes / 2);
 
-void AnswerSender::add_answer(const Asker& asker, const Digest& key, const std::optional<Bytes>& answer) {
+void AnswerSender::add_answer(const Asker& asker, const Digest& key, const std::optional<Bytes>& answer,
+                              bool is_cacheable) {
   Batch& batch = batches_[asker];
-  batch.answers.push_back({key, answer ? std::optional(answer->view) : std::nullopt});
+  batch.answers.push_back({key, answer ? std::optional(answer->view) : std::nullopt, answer && is_cacheable});
   if (answer) batch.owners.push_back(answer->owner);
   batch.byte_count += sizeof key + (answer ? answer->view.size() : 0);
   if (batch.byte_count >= kMaxAnswerBatchBytes)

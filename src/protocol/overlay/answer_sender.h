@@ -16,7 +16,8 @@ class AnswerSender {
   explicit AnswerSender(Environment& environment) : environment_(environment) {}
 
   // An empty `answer` means that no node has one.
-  void add_answer(const Asker& asker, const Digest& key, const std::optional<Bytes>& answer);
+  void add_answer(const Asker& asker, const Digest& key, const std::optional<Bytes>& answer,
+                  bool is_cacheable = true);
   void send_answers();
 
  private:

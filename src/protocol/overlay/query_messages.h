@@ -37,9 +37,10 @@ struct QueryRequest {
 
 struct QueryAnswer {
   Digest key;
-  std::optional<std::string_view> bytes;  // Empty if no node can answer. Such an answer is not cached.
+  std::optional<std::string_view> bytes;  // Empty if no node can answer.
+  bool is_cacheable = false;
 
-  TGFS_FIELDS(key, bytes)
+  TGFS_FIELDS(key, bytes, is_cacheable)
 };
 
 // A parent to a child. Applies only to the reads of `gather`, whose nodes thus all get an answer or all lack
@@ -57,17 +58,20 @@ struct QueryReply {
 struct ResolveOperation {
   QuerySubject subject;
   std::vector<std::string> questions;
+  Duration download_timeout{};
 
-  TGFS_FIELDS(subject, questions)
+  TGFS_FIELDS(subject, questions, download_timeout)
 };
 
 struct ResolveState {
   uint64_t read_byte_count = 0;  // For these questions.
+  uint64_t wait_count = 0;
   bool has_result = false;
+  bool is_provisional = false;
   AnswerQuality quality = AnswerQuality::kNone;
   std::vector<std::optional<std::string>> answers;  // To the first questions.
 
-  TGFS_FIELDS(read_byte_count, has_result, quality, answers)
+  TGFS_FIELDS(read_byte_count, wait_count, has_result, is_provisional, quality, answers)
 };
 
 }  // namespace tgfs

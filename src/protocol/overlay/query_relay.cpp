@@ -57,8 +57,9 @@ void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
       if (gather.parent != Asker{link, reply.gather}) continue;
       const auto waiting = gather.waiting_links.extract(received.key);
       if (waiting.empty()) continue;
-      if (answer) answers_.add_content(received.key, *answer);
-      for (const LinkId child : waiting.mapped()) sender.add_answer({child, id}, received.key, answer);
+      if (answer && received.is_cacheable) answers_.add_content(received.key, *answer);
+      for (const LinkId child : waiting.mapped())
+        sender.add_answer({child, id}, received.key, answer, received.is_cacheable);
     }
   }
   sender.send_answers();

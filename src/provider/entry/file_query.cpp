@@ -44,6 +44,7 @@ std::vector<std::pair<Digest, QueryContext::MissingQuestion>> QueryContext::take
 }
 
 void QueryContext::abandon_questions() {
+  has_expired_ = true;
   for (const auto& [key, question] : std::exchange(missing_questions_, {}))
     received_answers_[key] = std::nullopt;
 }
@@ -62,14 +63,15 @@ Result<Bytes> read_with_local_answers(absl::FunctionRef<Result<Bytes>(QueryConte
   AnswerCache cache;
   QueryContext queries(cache);
   Result<Bytes> content = read(queries);
+  std::map<QuerySubject, std::shared_ptr<QueryableFile>> files;
   while (content && queries.needs_continuation()) {
     std::map<QuerySubject, std::vector<std::string>> questions_by_subject;
     for (const auto& [key, missing] : queries.take_new_questions()) {
       questions_by_subject[missing.subject].push_back(missing.question);
     }
+    files.merge(queries.take_files());
     for (const auto& [subject, questions] : questions_by_subject) {
-      QueryAnswers result = queries.get_file(subject)->answer_questions(subject.topic, questions,
-                                                                        std::make_shared<QueryProgress>());
+      QueryAnswers result = files.at(subject)->answer_questions(questions, {.topic = subject.topic});
       for (size_t index = 0; index < questions.size(); ++index) {
         std::optional<Bytes> answer;
         if (result.quality != AnswerQuality::kNone) answer = make_bytes(std::move(result.answers[index]));

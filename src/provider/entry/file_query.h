@@ -16,6 +16,7 @@
 
 #include "base/common/codec.h"
 #include "base/common/content_cache.h"
+#include "base/common/time.h"
 
 namespace tgfs {
 
@@ -44,6 +45,8 @@ enum class AnswerQuality : uint8_t {
 struct QueryAnswers {
   AnswerQuality quality = AnswerQuality::kNone;
   std::vector<std::string> answers;  // One for each question, unless `quality` is kNone.
+  // A download may soon give better answers, so these serve only the reads that are waiting.
+  bool is_provisional = false;
 };
 
 // A larger answer is dropped.
@@ -52,6 +55,15 @@ inline constexpr size_t kMaxAnswerBytes = size_t{1} << 20;
 // Shows that a slow resolver is not hung.
 struct QueryProgress {
   std::atomic<uint64_t> read_byte_count = 0;
+  std::atomic<uint64_t> wait_count = 0;  // Increases during a wait that has a timeout.
+};
+
+struct QueryParameters {
+  uint8_t topic = 0;
+  std::shared_ptr<QueryProgress> progress = std::make_shared<QueryProgress>();  // The same in each call.
+  Duration download_timeout{};
+  // The caller already has answers of any lower quality, so the file need not compute such.
+  AnswerQuality min_quality = AnswerQuality::kNone;
 };
 
 // One node's access to a file. Created without I/O.
@@ -62,8 +74,8 @@ class QueryableFile {
   // Runs on a worker thread, and may block forever, as may the destructor. Calls with one topic do not
   // overlap. An answer must depend only on the question and on the contents of the file and of its debug
   // files.
-  virtual QueryAnswers answer_questions(uint8_t topic, std::span<const std::string> questions,
-                                        const std::shared_ptr<QueryProgress>& progress) = 0;
+  virtual QueryAnswers answer_questions(std::span<const std::string> questions,
+                                        const QueryParameters& parameters) = 0;
 };
 
 // The answers that a node server has received. Thread-safe.
@@ -103,6 +115,8 @@ class QueryContext {
   std::optional<Bytes> find_answer(const QuerySubject& subject, std::string_view question,
                                    absl::FunctionRef<std::shared_ptr<QueryableFile>()> open_file);
   bool has_missing_answers() const { return !missing_questions_.empty(); }
+  // Whether this is the last call, at the deadline, which cannot block.
+  bool has_expired() const { return has_expired_; }
   void set_continuation(Continuation continuation) { continuation_ = std::move(continuation); }
 
   // The remaining methods are for the node server.
@@ -113,9 +127,8 @@ class QueryContext {
   void renew_questions() { has_new_questions_ = true; }
   // Records that no missing answer will arrive.
   void abandon_questions();
-  const std::shared_ptr<QueryableFile>& get_file(const QuerySubject& subject) const {
-    return files_.at(subject);
-  }
+  // Returns each file once.
+  std::map<QuerySubject, std::shared_ptr<QueryableFile>> take_files() { return std::exchange(files_, {}); }
   // Does nothing unless `key` is missing. An empty `answer` means that no node has one.
   void set_answer(const Digest& key, const std::optional<Bytes>& answer);
   Result<Bytes> run_continuation(Blocking blocking);
@@ -127,6 +140,7 @@ class QueryContext {
   // Kept here as well as in the cache, so that a read ends even if its answers exceed the cache.
   std::map<Digest, std::optional<Bytes>> received_answers_;
   bool has_new_questions_ = false;
+  bool has_expired_ = false;
   Continuation continuation_;
 };
 

@@ -7,13 +7,16 @@
 namespace tgfs::process {
 namespace {
 
-using unwind::FrameStyle;
+using symbols::FrameStyle;
 
 // One file of each process. Its functions run on a worker thread.
 struct FileType {
   std::string_view name;
   Result<std::string> (*generate_content)(ProviderState&, const Process&) = nullptr;
   Status (*apply_write)(ProviderState&, const ProcessPointer&, std::string_view data) = nullptr;
+  // Replaces `generate_content` for content that needs answers about files.
+  Result<Bytes> (*read_with_queries)(const std::shared_ptr<ProviderState>&, const ProcessPointer&,
+                                     const ByteRange&, QueryContext&) = nullptr;
 
   Attributes get_attributes() const {
     return apply_write != nullptr ? kWritableFileAttributes : kReadOnlyFileAttributes;
@@ -22,12 +25,14 @@ struct FileType {
 
 template <ThreadSelection kSelection, FrameStyle kStyle,
           InterpreterView kView = InterpreterView::kPythonFrames>
-Result<std::string> generate_stacks(ProviderState& state, const Process& process) {
-  return read_stacks(process, state.modules, kSelection, kStyle, kView);
+constexpr FileType make_stack_type(std::string_view name) {
+  return {
+      .name = name,
+      .read_with_queries = [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
+                              const ByteRange& range, QueryContext& queries) {
+        return read_stacks({process, {state, &state->modules}, kSelection, kStyle, kView, range}, queries);
+      }};
 }
-
-template <ThreadSelection kSelection, FrameStyle kStyle>
-constexpr auto kGenerateNativeStacks = generate_stacks<kSelection, kStyle, InterpreterView::kNativeFrames>;
 
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
@@ -35,13 +40,17 @@ constexpr auto kFileTypes = std::to_array<FileType>({
      [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
        return state.controller.apply_command(process, data);
      }},
-    {"native_stack", kGenerateNativeStacks<ThreadSelection::kMain, FrameStyle::kFunction>},
-    {"native_stack_source", kGenerateNativeStacks<ThreadSelection::kMain, FrameStyle::kSource>},
-    {"native_thread_stacks", kGenerateNativeStacks<ThreadSelection::kAll, FrameStyle::kFunction>},
-    {"native_thread_stacks_source", kGenerateNativeStacks<ThreadSelection::kAll, FrameStyle::kSource>},
+    make_stack_type<ThreadSelection::kMain, FrameStyle::kFunction, InterpreterView::kNativeFrames>(
+        "native_stack"),
+    make_stack_type<ThreadSelection::kMain, FrameStyle::kSource, InterpreterView::kNativeFrames>(
+        "native_stack_source"),
+    make_stack_type<ThreadSelection::kAll, FrameStyle::kFunction, InterpreterView::kNativeFrames>(
+        "native_thread_stacks"),
+    make_stack_type<ThreadSelection::kAll, FrameStyle::kSource, InterpreterView::kNativeFrames>(
+        "native_thread_stacks_source"),
     {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
-    {"stack", generate_stacks<ThreadSelection::kMain, FrameStyle::kFunction>},
-    {"stack_source", generate_stacks<ThreadSelection::kMain, FrameStyle::kSource>},
+    make_stack_type<ThreadSelection::kMain, FrameStyle::kFunction>("stack"),
+    make_stack_type<ThreadSelection::kMain, FrameStyle::kSource>("stack_source"),
     {"status",
      [](ProviderState& state, const Process& process) {
        return read_status(process, state.node_name, state.scanner, state.cpu_usage)
@@ -50,8 +59,8 @@ constexpr auto kFileTypes = std::to_array<FileType>({
                     state.python_status.read_fields(process, {state.shared_from_this(), &state.modules});
            });
      }},
-    {"thread_stacks", generate_stacks<ThreadSelection::kAll, FrameStyle::kFunction>},
-    {"thread_stacks_source", generate_stacks<ThreadSelection::kAll, FrameStyle::kSource>},
+    make_stack_type<ThreadSelection::kAll, FrameStyle::kFunction>("thread_stacks"),
+    make_stack_type<ThreadSelection::kAll, FrameStyle::kSource>("thread_stacks_source"),
     {"variables",
      [](ProviderState& state, const Process& process) { return read_variables(process, state.modules); }},
 });
@@ -75,7 +84,13 @@ class ProcessFile : public Entry {
   uint64_t get_ordering_key() const override { return process_->get_key(); }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    return read_with_local_answers(
+        [&](QueryContext& queries) { return read_with_queries(range, blocking, queries); });
+  }
+
+  Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
+    if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
     auto content = type_.generate_content(*state_, *process_);
     if (!content) return explain_read_error(*process_, content.error());
     return select_range(make_bytes(std::move(*content)), range);

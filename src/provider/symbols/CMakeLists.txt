@@ -1,1 +1,1 @@
-tgfs_add_module(symbols tgfs_unwind)
+tgfs_add_module(symbols tgfs_entry tgfs_unwind static::iberty static::zstd)

@@ -1,51 +1,113 @@
 #include "provider/symbols/debug_file.h"
 
 #include <elfutils/libdwelf.h>
-#include <fmt/format.h>
+#include <lzma.h>
 #include <zlib.h>
 
-namespace tgfs::unwind {
+#include "provider/symbols/debuginfod.h"
+
+namespace tgfs::symbols {
 namespace {
 
-// Returns the build ID in hexadecimal, or an empty string.
-std::string get_build_id(const ElfFile& file) {
-  const void* bytes = nullptr;
-  const ssize_t size = dwelf_elf_gnu_build_id(file.get_handle(), &bytes);
-  if (size <= 0) return {};
-  return fmt::format("{:02x}", fmt::join(std::span(static_cast<const uint8_t*>(bytes), size), ""));
-}
+using std::filesystem::path;
 
-uint64_t compute_checksum(const ElfFile& file) {
-  size_t size = 0;
-  const void* bytes = elf_rawfile(file.get_handle(), &size);
-  return crc32_z(0, static_cast<const Bytef*>(bytes), size);
+constexpr std::string_view kDebugRoot = "/usr/lib/debug";
+constexpr size_t kChunkBytes = size_t{1} << 20;
+constexpr size_t kMaxEmbeddedFileBytes = size_t{256} << 20;
+
+uint64_t compute_checksum(ElfFile& file) {
+  uint64_t checksum = 0;
+  std::string chunk;
+  for (uint64_t offset = 0; offset < file.get_size(); offset += chunk.size()) {
+    chunk.resize(std::min(kChunkBytes, file.get_size() - offset));
+    file.read_bytes(offset, chunk);
+    checksum = crc32_z(checksum, reinterpret_cast<const Bytef*>(chunk.data()), chunk.size());
+  }
+  return checksum;
 }
 
 }  // namespace
 
-std::unique_ptr<ElfFile> find_debug_file(const ElfFile& file, const std::filesystem::path& path) {
-  const std::filesystem::path debug_root = "/usr/lib/debug";
-  const std::string build_id = get_build_id(file);
-  std::vector<std::filesystem::path> candidate_paths;
-  if (!build_id.empty()) {
-    candidate_paths.push_back(debug_root / ".build-id" / build_id.substr(0, 2) /
-                              (build_id.substr(2) + ".debug"));
-  }
-  GElf_Word checksum = 0;
-  if (const char* link_name = dwelf_elf_gnu_debuglink(file.get_handle(), &checksum)) {
-    const std::filesystem::path directory = path.parent_path();
-    for (const auto& parent : {directory, directory / ".debug", debug_root / directory.relative_path()}) {
-      candidate_paths.push_back(parent / link_name);
-    }
-  }
-  for (const auto& candidate_path : candidate_paths) {
-    auto candidate = ElfFile::open_path(candidate_path);
-    if (!candidate || candidate_path == path) continue;
-    if (build_id.empty() ? compute_checksum(*candidate) == checksum : get_build_id(*candidate) == build_id) {
-      return candidate;
-    }
-  }
-  return nullptr;
+DebugFileSearch::DebugFileSearch(const unwind::LoadedFile& loaded_file, const QueryParameters& parameters)
+    : loaded_file_(loaded_file),
+      progress_(parameters.progress),
+      download_deadline_(Clock::now() + parameters.download_timeout) {
+  if (auto descriptor = loaded_file.open_file())
+    file_ = ElfFile::open_descriptor(std::move(*descriptor), progress_);
+  if (file_) opened_files_.push_back(file_);
 }
 
-}  // namespace tgfs::unwind
+AnswerQuality DebugFileSearch::get_quality_without_debug_file() const {
+  // The vDSO has no file on any node.
+  return !file_ && loaded_file_.path.starts_with('/') ? AnswerQuality::kWithoutFile
+                                                      : AnswerQuality::kWithoutDebugFile;
+}
+
+ElfFilePointer DebugFileSearch::find_file(const std::string& build_id, std::vector<path> paths,
+                                          const std::function<bool(ElfFile&)>& is_match) {
+  if (!build_id.empty()) {
+    paths.insert(paths.begin(),
+                 path(kDebugRoot) / ".build-id" / build_id.substr(0, 2) / (build_id.substr(2) + ".debug"));
+  }
+  const auto open_match = [&](const std::string& candidate_path) -> ElfFilePointer {
+    auto candidate = ElfFile::open_path(candidate_path, progress_);
+    return candidate && is_match(*candidate) ? opened_files_.emplace_back(std::move(candidate)) : nullptr;
+  };
+  for (const std::string& root : {loaded_file_.get_root_path(), std::string()}) {
+    for (const path& candidate_path : paths) {
+      if (auto match = open_match(root + candidate_path.string())) return match;
+    }
+  }
+  const auto downloaded_path = download_debug_file(build_id, download_deadline_, *progress_);
+  is_download_pending_ |= !downloaded_path && downloaded_path.error().code == EINPROGRESS;
+  return downloaded_path ? open_match(*downloaded_path) : nullptr;
+}
+
+ElfFilePointer DebugFileSearch::find_file_with(std::string_view section_name) {
+  if (file_ && file_->find_section(section_name) != nullptr) return file_;
+  std::vector<path> paths;
+  GElf_Word checksum = 0;
+  if (const char* link_name = file_ ? dwelf_elf_gnu_debuglink(file_->get_handle(), &checksum) : nullptr) {
+    const path directory = path(loaded_file_.path).parent_path();
+    for (const auto& parent : {directory, directory / ".debug", kDebugRoot / directory.relative_path()}) {
+      paths.push_back(parent / link_name);
+    }
+  }
+  const std::string& build_id = loaded_file_.code->get_image().build_id;
+  return find_file(build_id, std::move(paths), [&](ElfFile& candidate) {
+    if (candidate.find_section(section_name) == nullptr) return false;
+    return build_id.empty() ? compute_checksum(candidate) == checksum : candidate.read_build_id() == build_id;
+  });
+}
+
+ElfFilePointer DebugFileSearch::find_supplementary_file(const ElfFile& file, const path& path,
+                                                        const std::string& build_id) {
+  std::error_code error;
+  const auto file_path = std::filesystem::read_symlink(get_descriptor_path(file.get_descriptor()), error);
+  return find_file(build_id, {file_path.parent_path() / path},
+                   [&](ElfFile& candidate) { return candidate.read_build_id() == build_id; });
+}
+
+ElfFilePointer open_embedded_debug_file(ElfFile& file) {
+  const Section* section = file.find_section(".gnu_debugdata");
+  if (section == nullptr || section->header.sh_size > kMaxEmbeddedFileBytes) return nullptr;
+  std::string input(section->header.sh_size, '\0');
+  file.read_bytes(section->header.sh_offset, input);
+
+  lzma_stream stream = LZMA_STREAM_INIT;
+  lzma_ret result = lzma_stream_decoder(&stream, kMaxEmbeddedFileBytes, 0);
+  stream.next_in = reinterpret_cast<const uint8_t*>(input.data());
+  stream.avail_in = input.size();
+  std::string image;
+  while (result == LZMA_OK && image.size() < kMaxEmbeddedFileBytes) {
+    image.resize(stream.total_out + kChunkBytes);
+    stream.next_out = reinterpret_cast<uint8_t*>(image.data()) + stream.total_out;
+    stream.avail_out = kChunkBytes;
+    result = lzma_code(&stream, LZMA_FINISH);
+  }
+  image.resize(stream.total_out);
+  lzma_end(&stream);
+  return result == LZMA_STREAM_END ? ElfFile::open_image(std::move(image), file.get_progress()) : nullptr;
+}
+
+}  // namespace tgfs::symbols

@@ -4,10 +4,10 @@
 #include <string>
 #include <string_view>
 
-namespace tgfs::unwind {
+namespace tgfs::symbols {
 
-// Demangles a C++ symbol, and a Fortran module procedure of gfortran or Intel Fortran as `module::procedure`.
-// Returns any other symbol unchanged.
+// Demangles a symbol of C++ or Rust, and a Fortran module procedure of gfortran, Intel Fortran or LLVM Flang
+// as `module::procedure`. Returns any other symbol unchanged.
 std::string demangle_symbol(std::string_view symbol);
 
-}  // namespace tgfs::unwind
+}  // namespace tgfs::symbols

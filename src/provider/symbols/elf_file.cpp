@@ -1,90 +1,112 @@
 #include "provider/symbols/elf_file.h"
 
-#include <cstring>
+#include <elfutils/libdwelf.h>
 
-namespace tgfs::unwind {
+#include <algorithm>
+
+namespace tgfs::symbols {
 namespace {
-
-constexpr uint64_t kMaxImageBytes = uint64_t{128} << 20;
 
 void initialize_libelf() { [[maybe_unused]] static const unsigned version = elf_version(EV_CURRENT); }
 
 }  // namespace
 
-std::unique_ptr<ElfFile> ElfFile::open_path(const std::string& path) {
+ElfFilePointer ElfFile::open_descriptor(FileDescriptor descriptor, ProgressPointer progress) {
   initialize_libelf();
-  auto file = std::make_unique<ElfFile>();
-  // Opening a mapped device could have side effects.
-  if (stat(path.c_str(), &file->file_status_) != 0 || !S_ISREG(file->file_status_.st_mode)) return nullptr;
-  file->descriptor_.reset(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file->descriptor_ || fstat(file->descriptor_.get(), &file->file_status_) != 0) return nullptr;
-  if (!file->adopt_handle(elf_begin(file->descriptor_.get(), ELF_C_READ, nullptr))) return nullptr;
-  return file;
+  struct stat status {};
+  if (!descriptor || fstat(descriptor.get(), &status) != 0) return nullptr;
+  auto file = std::make_shared<ElfFile>();
+  file->descriptor_ = std::move(descriptor);
+  file->size_ = status.st_size;
+  file->modification_time_ = status.st_mtim;
+  file->progress_ = std::move(progress);
+  file->handle_ = elf_begin(file->descriptor_.get(), ELF_C_READ, nullptr);
+  return file->read_section_headers() ? file : nullptr;
 }
 
-std::unique_ptr<ElfFile> ElfFile::copy_from_memory(Memory& memory, uint64_t base_address) {
-  initialize_libelf();
-  auto header = memory.read_value<Elf64_Ehdr>(base_address);
-  if (!header || std::memcmp(header->e_ident, ELFMAG, SELFMAG) != 0) return nullptr;
+ElfFilePointer ElfFile::open_path(const std::string& path, ProgressPointer progress) {
+  // Opening a device could have side effects, and opening a FIFO would block.
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return nullptr;
+  return open_descriptor(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)), std::move(progress));
+}
 
-  auto file = std::make_unique<ElfFile>();
-  std::vector<char>& image = file->image_;
-  for (size_t index = 0; index < header->e_phnum; ++index) {
-    const auto segment =
-        memory.read_value<Elf64_Phdr>(base_address + header->e_phoff + index * sizeof(Elf64_Phdr));
-    if (!segment || segment->p_type != PT_LOAD) continue;
-    if (segment->p_offset > kMaxImageBytes || segment->p_filesz > kMaxImageBytes - segment->p_offset)
-      return nullptr;
-    if (image.empty()) file->load_bias_ = base_address - (segment->p_vaddr - segment->p_offset);
-    image.resize(std::max(image.size(), segment->p_offset + segment->p_filesz));
-    memory.read_bytes(file->load_bias_ + segment->p_vaddr,
-                      std::as_writable_bytes(std::span(image).subspan(segment->p_offset, segment->p_filesz)));
+ElfFilePointer ElfFile::open_image(std::string image, ProgressPointer progress) {
+  initialize_libelf();
+  auto file = std::make_shared<ElfFile>();
+  file->image_ = std::move(image);
+  file->size_ = file->image_.size();
+  file->progress_ = std::move(progress);
+  file->handle_ = elf_memory(file->image_.data(), file->image_.size());
+  return file->read_section_headers() ? file : nullptr;
+}
+
+bool ElfFile::read_section_headers() {
+  size_t name_section_index = 0;
+  if (elf64_getehdr(handle_) == nullptr) return false;
+  if (elf_getshdrstrndx(handle_, &name_section_index) != 0) return true;
+  sections_.emplace_back();
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(handle_, section)) != nullptr;) {
+    const Elf64_Shdr* header = elf64_getshdr(section);
+    if (header == nullptr) return false;
+    const char* name = elf_strptr(handle_, name_section_index, header->sh_name);
+    sections_.push_back({name != nullptr ? name : "", *header});
+    if (Section& added = sections_.back(); added.name.starts_with(".zdebug_")) {
+      added.name.erase(1, 1);
+      added.has_gnu_compression = true;
+    }
+    if (header->sh_size == 0 || header->sh_offset > size_ || header->sh_size > size_ - header->sh_offset) {
+      sections_.back().header.sh_type = SHT_NOBITS;
+    }
   }
-  if (image.size() < sizeof(Elf64_Ehdr)) return nullptr;
-
-  header->e_shoff = header->e_shnum = header->e_shstrndx = 0;  // Section headers are not loaded.
-  std::memcpy(image.data(), &*header, sizeof(Elf64_Ehdr));
-  if (!file->adopt_handle(elf_memory(image.data(), image.size()))) return nullptr;
-  return file;
-}
-
-bool ElfFile::adopt_handle(Elf* handle) {
-  handle_ = handle;
-  const Elf64_Phdr* segments = elf64_getphdr(handle_);
-  size_t segment_count = 0;
-  if (segments == nullptr || elf_getphdrnum(handle_, &segment_count) != 0) return false;
-  segments_ = {segments, segment_count};
   return true;
 }
 
-bool ElfFile::is_modified() const {
-  // AT_STATX_DONT_SYNC uses cached attributes, so an unreachable file server does not block the call.
-  struct statx current {};
-  if (!descriptor_ ||
-      statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MTIME, &current) != 0) {
-    return false;
-  }
-  return current.stx_mtime.tv_sec != file_status_.st_mtim.tv_sec ||
-         current.stx_mtime.tv_nsec != file_status_.st_mtim.tv_nsec;
+std::string format_build_id(const void* bytes, size_t size) {
+  return fmt::format("{:02x}", fmt::join(std::span(static_cast<const uint8_t*>(bytes), size), ""));
 }
 
-std::optional<uint64_t> ElfFile::find_code_address(uint64_t file_offset) const {
-  for (const Elf64_Phdr& segment : segments_) {
-    if (segment.p_type == PT_LOAD && file_offset - segment.p_offset < segment.p_filesz) {
-      return segment.p_vaddr + (file_offset - segment.p_offset);
-    }
-  }
-  return std::nullopt;
+std::string ElfFile::read_build_id() const {
+  const void* bytes = nullptr;
+  const ssize_t size = dwelf_elf_gnu_build_id(handle_, &bytes);
+  return size > 0 ? format_build_id(bytes, size) : "";
 }
 
-Elf_Data* ElfFile::read_data(uint64_t address, uint64_t size, Elf_Type type) const {
-  for (const Elf64_Phdr& segment : segments_) {
-    if (segment.p_type == PT_LOAD && address - segment.p_vaddr < segment.p_filesz) {
-      const auto file_offset = static_cast<int64_t>(segment.p_offset + (address - segment.p_vaddr));
-      return elf_getdata_rawchunk(handle_, file_offset, size, type);
-    }
-  }
-  return nullptr;
+const Section* ElfFile::find_section(std::string_view name) const {
+  const auto found = std::ranges::find_if(sections_, [name](const Section& section) {
+    return section.name == name && section.header.sh_type != SHT_NOBITS;
+  });
+  return found == sections_.end() ? nullptr : &*found;
 }
 
-}  // namespace tgfs::unwind
+const Section* ElfFile::find_section(uint32_t type) const {
+  const auto found = std::ranges::find_if(
+      sections_, [type](const Section& section) { return section.header.sh_type == type; });
+  return found == sections_.end() ? nullptr : &*found;
+}
+
+bool ElfFile::read_bytes(uint64_t offset, std::span<char> buffer) {
+  const bool is_in_file = offset <= size_ && buffer.size() <= size_ - offset;
+  if (is_in_file && !descriptor_) return image_.copy(buffer.data(), buffer.size(), offset) == buffer.size();
+  while (is_in_file && !buffer.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor_.get(), buffer.data(), buffer.size(), offset));
+    has_read_error_ |= count <= 0;
+    if (count <= 0) break;
+    progress_->read_byte_count += count;
+    offset += count;
+    buffer = buffer.subspan(count);
+  }
+  std::ranges::fill(buffer, 0);
+  return buffer.empty();
+}
+
+bool ElfFile::is_intact() const {
+  if (!descriptor_) return true;
+  struct stat status {};
+  return !has_read_error_ && fstat(descriptor_.get(), &status) == 0 &&
+         static_cast<uint64_t>(status.st_size) == size_ &&
+         status.st_mtim.tv_sec == modification_time_.tv_sec &&
+         status.st_mtim.tv_nsec == modification_time_.tv_nsec;
+}
+
+}  // namespace tgfs::symbols

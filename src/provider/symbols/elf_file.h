@@ -1,27 +1,37 @@
-// An ELF object, read from a file or rebuilt from a process's memory.
+// An ELF file whose contents are read on demand.
 #pragma once
 
 #include <libelf.h>
 #include <sys/stat.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/common/file_descriptor.h"
-#include "provider/unwind/machine_state.h"
+#include "provider/entry/file_query.h"
 
-namespace tgfs::unwind {
+namespace tgfs::symbols {
 
-// Not thread-safe, except for the methods that do not use the libelf handle.
+using ProgressPointer = std::shared_ptr<QueryProgress>;
+
+struct Section {
+  std::string name;  // `.debug_X` also for `.zdebug_X`.
+  Elf64_Shdr header{};
+  bool has_gnu_compression = false;
+};
+
+class ElfFile;
+using ElfFilePointer = std::shared_ptr<ElfFile>;
+
+// The file is never mapped, so that its truncation cannot raise SIGBUS. Not thread-safe.
 class ElfFile {
  public:
-  // Returns null unless `path` is a 64-bit ELF file. Sections are read on demand and never mapped, so that
-  // truncation of the file cannot raise SIGBUS.
-  static std::unique_ptr<ElfFile> open_path(const std::string& path);
-  // Copies the segments of the object whose header is mapped at `base_address`. The result has call frame
-  // information and dynamic symbols, but no sections. Returns null on failure.
-  static std::unique_ptr<ElfFile> copy_from_memory(Memory& memory, uint64_t base_address);
+  // Each returns null unless it is given a 64-bit ELF file. Reads are counted in `progress`.
+  static ElfFilePointer open_descriptor(FileDescriptor descriptor, ProgressPointer progress);
+  static ElfFilePointer open_path(const std::string& path, ProgressPointer progress);
+  static ElfFilePointer open_image(std::string image, ProgressPointer progress);
 
   ElfFile() = default;
   ElfFile(const ElfFile&) = delete;
@@ -29,27 +39,36 @@ class ElfFile {
   ~ElfFile() { elf_end(handle_); }
 
   Elf* get_handle() const { return handle_; }
-  std::span<const Elf64_Phdr> get_segments() const { return segments_; }
-  uint64_t get_inode() const { return file_status_.st_ino; }
-  // The difference between run-time and link-time addresses in a copy from memory. 0 for a file.
-  uint64_t get_load_bias() const { return load_bias_; }
-  // Whether the file was rewritten in place after it was opened.
-  bool is_modified() const;
+  const FileDescriptor& get_descriptor() const { return descriptor_; }
+  uint64_t get_size() const { return size_; }
+  const ProgressPointer& get_progress() const { return progress_; }
+  // Returns the build ID in hexadecimal, or an empty string.
+  std::string read_build_id() const;
 
-  // Returns the link-time address of the instruction at `file_offset`.
-  std::optional<uint64_t> find_code_address(uint64_t file_offset) const;
-  // Returns `size` bytes at the link-time `address`, or null.
-  Elf_Data* read_data(uint64_t address, uint64_t size, Elf_Type type) const;
+  // By section index. The contents of a section that is not within the file count as absent (SHT_NOBITS).
+  std::span<const Section> get_sections() const { return sections_; }
+  // Each returns the first such section that has contents, or null.
+  const Section* find_section(std::string_view name) const;
+  const Section* find_section(uint32_t type) const;
+
+  // Returns false, and fills `buffer` with zeros, if the range is not within the file or cannot be read.
+  bool read_bytes(uint64_t offset, std::span<char> buffer);
+  // Whether every read has succeeded and the file has not been rewritten. If not, its results are invalid.
+  bool is_intact() const;
 
  private:
-  bool adopt_handle(Elf* handle);
+  bool read_section_headers();
 
   FileDescriptor descriptor_;
-  struct stat file_status_ {};
-  std::vector<char> image_;
-  uint64_t load_bias_ = 0;
+  std::string image_;  // Instead of a descriptor.
+  uint64_t size_ = 0;
+  timespec modification_time_{};
+  ProgressPointer progress_;
   Elf* handle_ = nullptr;
-  std::span<const Elf64_Phdr> segments_;
+  std::vector<Section> sections_;
+  bool has_read_error_ = false;
 };
 
-}  // namespace tgfs::unwind
+std::string format_build_id(const void* bytes, size_t size);
+
+}  // namespace tgfs::symbols

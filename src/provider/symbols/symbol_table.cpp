@@ -1,81 +1,143 @@
 #include "provider/symbols/symbol_table.h"
 
-#include <map>
-#include <tuple>
+#include <algorithm>
 
-namespace tgfs::unwind {
+namespace tgfs::symbols {
 namespace {
 
-template <typename Element>
-std::span<const Element> get_elements(const Elf_Data* data) {
-  if (data == nullptr || data->d_buf == nullptr) return {};
-  return {static_cast<const Element*>(data->d_buf), data->d_size / sizeof(Element)};
-}
+constexpr size_t kSymbolsPerRead = 8192;
+// Each takes 16 bytes.
+constexpr size_t kMaxSymbolCount = size_t{1} << 24;
+constexpr uint32_t kMaxSymbolSize = (1U << 28) - 1;
+constexpr size_t kMaxNameBytes = size_t{64} << 10;
 
-SymbolTable make_table(const Elf_Data* symbol_data, const Elf_Data* name_data) {
-  const auto names = get_elements<char>(name_data);
-  return {get_elements<Elf64_Sym>(symbol_data), {names.data(), names.size()}};
-}
-
-std::map<int64_t, uint64_t> read_dynamic_tags(const ElfFile& file) {
-  std::map<int64_t, uint64_t> values;
-  for (const Elf64_Phdr& segment : file.get_segments()) {
-    if (segment.p_type != PT_DYNAMIC) continue;
-    for (const auto& entry :
-         get_elements<Elf64_Dyn>(file.read_data(segment.p_vaddr, segment.p_filesz, ELF_T_DYN))) {
-      values.emplace(entry.d_tag, entry.d_un.d_val);
-    }
+std::string read_string(ElfFile& file, const Elf64_Shdr& strings, uint64_t offset) {
+  std::string text;
+  for (size_t size = 512; offset < strings.sh_size; size *= 8) {
+    text.resize(std::min({size, kMaxNameBytes, strings.sh_size - offset}));
+    file.read_bytes(strings.sh_offset + offset, text);
+    if (text.size() < size || text.find('\0') != std::string::npos) break;
   }
-  return values;
+  return text;
 }
 
-// Among symbols that contain one address, the innermost has priority, then a global over a weak or local
-// alias.
-auto get_priority(const Elf64_Sym& symbol) {
-  const int binding = ELF64_ST_BIND(symbol.st_info);
-  return std::tuple(symbol.st_value, binding == STB_GLOBAL, binding == STB_WEAK);
+bool is_code_symbol(const Elf64_Sym& symbol, std::span<const Section> sections) {
+  const int type = ELF64_ST_TYPE(symbol.st_info);
+  if (symbol.st_shndx == SHN_UNDEF || symbol.st_shndx == SHN_ABS || symbol.st_name == 0) return false;
+  if (type == STT_FUNC || type == STT_GNU_IFUNC) return true;
+  // Assembly code often has no `.type`. A hidden local one is a marker of the toolchain (annobin).
+  const bool is_marker = symbol.st_size == 0 && ELF64_ST_VISIBILITY(symbol.st_other) == STV_HIDDEN &&
+                         ELF64_ST_BIND(symbol.st_info) == STB_LOCAL;
+  return (type == STT_NOTYPE || type == STT_OBJECT) && !is_marker && symbol.st_shndx < sections.size() &&
+         (sections[symbol.st_shndx].header.sh_flags & SHF_EXECINSTR) != 0;
 }
 
 }  // namespace
 
-SymbolTable read_static_symbols(const ElfFile& file) {
-  Elf* handle = file.get_handle();
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(handle, section)) != nullptr;) {
-    const Elf64_Shdr* header = elf64_getshdr(section);
-    if (header != nullptr && header->sh_type == SHT_SYMTAB) {
-      return make_table(elf_getdata(section, nullptr),
-                        elf_getdata(elf_getscn(handle, header->sh_link), nullptr));
+void SymbolTable::add_section(const ElfFilePointer& file, const Section& section) {
+  const std::span<const Section> sections = file->get_sections();
+  if (section.header.sh_link >= sections.size()) return;
+  const Elf64_Shdr strings = sections[section.header.sh_link].header;
+  if (strings.sh_type != SHT_STRTAB) return;
+  const size_t count = std::min(section.header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
+  symbols_.reserve(symbols_.size() + count);
+  std::vector<Elf64_Sym> buffer;
+  for (size_t index = 0; index < count; index += buffer.size()) {
+    buffer.resize(std::min(kSymbolsPerRead, count - index));
+    file->read_bytes(section.header.sh_offset + index * sizeof(Elf64_Sym),
+                     {reinterpret_cast<char*>(buffer.data()), buffer.size() * sizeof(Elf64_Sym)});
+    append_symbols(buffer, sections);
+  }
+  name_readers_.emplace_back(
+      [file, strings](uint32_t offset) { return read_string(*file, strings, offset); });
+  if (section.header.sh_type != SHT_SYMTAB) return;
+  std::ranges::copy_if(sections, std::back_inserter(complete_code_sections_),
+                       [](const Section& other) { return (other.header.sh_flags & SHF_EXECINSTR) != 0; });
+}
+
+void SymbolTable::add_symbols(std::span<const Elf64_Sym> symbols, std::string names) {
+  append_symbols(symbols, {});
+  name_readers_.emplace_back([names = std::move(names)](uint32_t offset) {
+    return offset < names.size() ? std::string(names.c_str() + offset) : std::string();
+  });
+}
+
+void SymbolTable::append_symbols(std::span<const Elf64_Sym> symbols, std::span<const Section> sections) {
+  for (const Elf64_Sym& symbol : symbols) {
+    if (!is_code_symbol(symbol, sections)) continue;
+    const int binding = ELF64_ST_BIND(symbol.st_info);
+    // An untyped local label may be a mapping symbol of Arm (`$x`), at the start of a function.
+    const bool is_label = binding == STB_LOCAL && ELF64_ST_TYPE(symbol.st_info) == STT_NOTYPE;
+    symbols_.push_back(
+        {.start = symbol.st_value,
+         .name_offset = symbol.st_name,
+         .size = static_cast<uint32_t>(std::min<uint64_t>(symbol.st_size, kMaxSymbolSize)),
+         .priority = binding == STB_GLOBAL ? 3U : (binding == STB_WEAK ? 2U : (is_label ? 0U : 1U)),
+         .table_index = static_cast<uint32_t>(name_readers_.size())});
+  }
+}
+
+std::string SymbolTable::read_name(const Symbol& symbol) const {
+  std::string name = name_readers_[symbol.table_index](symbol.name_offset);
+  name.resize(std::min(name.size(), name.find_first_of(std::string_view("@\0", 2))));
+  return name.starts_with('$') ? "" : name;
+}
+
+std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion> questions) const {
+  // Each has the symbols that start after the previous question's address, and not after this one's.
+  struct Candidates {
+    const Symbol* covering = nullptr;  // Of all symbols: the innermost whose size includes the address.
+    const Symbol* nearest = nullptr;
+    uint64_t first_start = UINT64_MAX;
+    uint64_t first_sized_start = UINT64_MAX;
+  };
+  const auto select_better = [](const Symbol*& best, const Symbol& symbol) {
+    if (best == nullptr || symbol.start > best->start ||
+        (symbol.start == best->start && symbol.priority > best->priority)) {
+      best = &symbol;
+    }
+  };
+  std::vector<Candidates> candidates(questions.size() + 1);
+  for (const Symbol& symbol : symbols_) {
+    size_t index =
+        std::ranges::lower_bound(questions, symbol.start, {}, &NameQuestion::address) - questions.begin();
+    Candidates& gap = candidates[index];
+    select_better(gap.nearest, symbol);
+    gap.first_start = std::min(gap.first_start, symbol.start);
+    if (symbol.size != 0) gap.first_sized_start = std::min(gap.first_sized_start, symbol.start);
+    for (; index < questions.size() && questions[index].address - symbol.start < symbol.size; ++index) {
+      select_better(candidates[index].covering, symbol);
     }
   }
-  return {};
-}
-
-SymbolTable read_dynamic_symbols(const ElfFile& file) {
-  auto tags = read_dynamic_tags(file);
-  // No tag holds the symbol table's size. It ends where the next of these tables starts.
-  const uint64_t start = tags[DT_SYMTAB];
-  uint64_t end = UINT64_MAX;
-  for (const int64_t tag : {DT_STRTAB, DT_HASH, DT_GNU_HASH, DT_VERSYM}) {
-    if (tags[tag] > start) end = std::min(end, tags[tag]);
+  for (size_t index = questions.size(); index-- > 0;) {
+    Candidates& gap = candidates[index];
+    gap.first_start = std::min(gap.first_start, candidates[index + 1].first_start);
+    gap.first_sized_start = std::min(gap.first_sized_start, candidates[index + 1].first_sized_start);
   }
-  if (start == 0 || end == UINT64_MAX) return {};
-  // The dynamic loader relocates these addresses in memory, except in the vDSO.
-  const uint64_t bias = start >= file.get_load_bias() ? file.get_load_bias() : 0;
-  return make_table(file.read_data(start - bias, end - start, ELF_T_SYM),
-                    file.read_data(tags[DT_STRTAB] - bias, tags[DT_STRSZ], ELF_T_BYTE));
-}
 
-// A linear search: a stack has few distinct addresses, and callers cache each result, so sorting costs more.
-std::string_view find_symbol_name(const SymbolTable& table, uint64_t address) {
-  const Elf64_Sym* best = nullptr;
-  for (const Elf64_Sym& symbol : table.symbols) {
-    if (address - symbol.st_value >= symbol.st_size) continue;
-    if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_TYPE(symbol.st_info) == STT_TLS) continue;
-    if (best == nullptr || get_priority(symbol) > get_priority(*best)) best = &symbol;
+  std::vector<FoundSymbol> results;
+  const Symbol* nearest = nullptr;
+  for (size_t index = 0; index < questions.size(); ++index) {
+    const NameQuestion& question = questions[index];
+    if (candidates[index].nearest != nullptr) nearest = candidates[index].nearest;
+    const Candidates& next = candidates[index + 1];
+    if (const Symbol* symbol = candidates[index].covering) {
+      results.push_back({read_name(*symbol), std::min(symbol->start + symbol->size, next.first_sized_start)});
+      continue;
+    }
+    // A symbol of size 0 extends to the next symbol, unless another function may start between them.
+    const auto contains_both = [&](const Section& section) {
+      return nearest->start >= section.header.sh_addr &&
+             question.address - section.header.sh_addr < section.header.sh_size;
+    };
+    const bool has_name =
+        nearest != nullptr && nearest->size == 0 &&
+        (nearest->start == question.address ||
+         (!question.is_function_start && std::ranges::any_of(complete_code_sections_, contains_both)));
+    results.push_back({has_name ? read_name(*nearest) : "",
+                       has_name && question.is_function_start ? next.first_sized_start : next.first_start});
   }
-  if (best == nullptr || best->st_name >= table.names.size()) return {};
-  const std::string_view name = table.names.substr(best->st_name);
-  return name.substr(0, name.find_first_of(std::string_view("@\0", 2)));
+  return results;
 }
 
-}  // namespace tgfs::unwind
+}  // namespace tgfs::symbols

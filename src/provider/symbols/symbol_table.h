@@ -1,24 +1,52 @@
-// Function symbols of an ELF object.
+// The function symbols of an ELF object, without their names, which are read on demand.
 #pragma once
 
-#include <string_view>
+#include <functional>
+#include <string>
+#include <vector>
 
 #include "provider/symbols/elf_file.h"
 
-namespace tgfs::unwind {
+namespace tgfs::symbols {
 
-// Points into the data of its ElfFile.
-struct SymbolTable {
-  std::span<const Elf64_Sym> symbols;
-  std::string_view names;
+struct NameQuestion {
+  uint64_t address = 0;            // Link-time.
+  bool is_function_start = false;  // According to the call frame information.
+
+  auto operator<=>(const NameQuestion&) const = default;
+  TGFS_FIELDS(address, is_function_start)
 };
 
-// Reads `.symtab`. The table is empty if `file` is stripped.
-SymbolTable read_static_symbols(const ElfFile& file);
-// Reads the exported symbols through the dynamic segment, which needs no section headers.
-SymbolTable read_dynamic_symbols(const ElfFile& file);
+struct FoundSymbol {
+  std::string name;  // Mangled, without its version. Empty if no symbol covers the address.
+  uint64_t end = 0;  // The same holds for the addresses of the function up to this one.
+};
 
-// Returns the mangled name of the function that contains `address`, without its version, or an empty string.
-std::string_view find_symbol_name(const SymbolTable& table, uint64_t address);
+class SymbolTable {
+ public:
+  // `section` has the type SHT_SYMTAB or SHT_DYNSYM.
+  void add_section(const ElfFilePointer& file, const Section& section);
+  // Adds a table that has no section headers.
+  void add_symbols(std::span<const Elf64_Sym> symbols, std::string names);
 
-}  // namespace tgfs::unwind
+  // `questions` is sorted. One pass answers them all: a job has few distinct frames, so sorting costs more.
+  std::vector<FoundSymbol> find_symbols(std::span<const NameQuestion> questions) const;
+
+ private:
+  struct Symbol {
+    uint64_t start;
+    uint32_t name_offset;
+    uint32_t size : 28;
+    uint32_t priority : 2;  // Among aliases: global, then weak, then local.
+    uint32_t table_index : 2;
+  };
+
+  void append_symbols(std::span<const Elf64_Sym> symbols, std::span<const Section> sections);
+  std::string read_name(const Symbol& symbol) const;
+
+  std::vector<Symbol> symbols_;
+  std::vector<std::function<std::string(uint32_t offset)>> name_readers_;  // By table index.
+  std::vector<Section> complete_code_sections_;  // In which every function has a symbol.
+};
+
+}  // namespace tgfs::symbols

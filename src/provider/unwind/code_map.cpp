@@ -25,7 +25,8 @@ std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& f
   auto rules = read_frame_rules(get_code_memory(), file->code->get_image(), file->load_bias, address);
   if (!is_cacheable(*file, failed_read_count)) return no_rules;
   if (!rules) {
-    auto file_rules = get_file_rule_source().find_rules(file, address);
+    if (file_rule_source_ == nullptr) return no_rules;
+    auto file_rules = file_rule_source_->find_rules(file, address);
     if (!file_rules) return no_rules;
     rules = std::move(*file_rules);
   }

@@ -20,6 +20,9 @@ class CodeMap {
   // Whether `address` is in executable memory. Fast for the arbitrary values that are on a stack.
   virtual bool is_code(uint64_t address) = 0;
 
+  // Without a source, only the call frame information in memory is used. `source` outlives the later calls.
+  void set_file_rule_source(FileRuleSource* source) { file_rule_source_ = source; }
+
   // Never returns null. `file` may be null.
   std::shared_ptr<const FrameRules> find_rules(const LoadedFilePointer& file, uint64_t address);
   std::shared_ptr<const FrameRules> find_rules(uint64_t address) {
@@ -42,10 +45,11 @@ class CodeMap {
   virtual size_t get_failed_read_count() = 0;
   // Whether `file` is still loaded. If not, what was just read may belong to another file.
   virtual bool is_still_loaded(const LoadedFile& file) = 0;
-  virtual FileRuleSource& get_file_rule_source() = 0;
 
  private:
   bool is_cacheable(const LoadedFile& file, size_t earlier_failed_read_count);
+
+  FileRuleSource* file_rule_source_ = nullptr;
 };
 
 }  // namespace tgfs::unwind

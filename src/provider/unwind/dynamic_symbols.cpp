@@ -6,6 +6,7 @@ namespace tgfs::unwind {
 namespace {
 
 constexpr size_t kMaxTagCount = 1024;
+constexpr uint64_t kMaxTableBytes = uint64_t{64} << 20;
 // Ends the search of a corrupt table.
 constexpr size_t kMaxChainLength = 1024;
 
@@ -19,6 +20,27 @@ class SymbolFinder {
     if (symbols_ == 0 || strings_ == 0) return std::nullopt;
     if (gnu_hash_ != 0) return search_gnu_hash();
     return system_v_hash_ != 0 ? search_system_v_hash() : std::nullopt;
+  }
+
+  std::optional<DynamicSymbols> read_tables() {
+    read_table_addresses();
+    // No tag holds the size of the symbol table. It ends where the next table starts.
+    uint64_t end = UINT64_MAX;
+    for (const uint64_t start : {strings_, gnu_hash_, system_v_hash_, versions_}) {
+      if (start > symbols_) end = std::min(end, start);
+    }
+    if (symbols_ == 0 || end - symbols_ > kMaxTableBytes || string_byte_count_ > kMaxTableBytes)
+      return std::nullopt;
+    DynamicSymbols tables{std::vector<Elf64_Sym>((end - symbols_) / sizeof(Elf64_Sym)),
+                          std::string(string_byte_count_, '\0')};
+    const auto read_all = [this](uint64_t address, std::span<std::byte> buffer) {
+      return memory_.read_bytes(address, buffer) == buffer.size();
+    };
+    if (!read_all(symbols_, std::as_writable_bytes(std::span(tables.symbols))) ||
+        !read_all(strings_, std::as_writable_bytes(std::span(tables.names)))) {
+      return std::nullopt;
+    }
+    return tables;
   }
 
  private:
@@ -35,6 +57,8 @@ class SymbolFinder {
       if (tag.d_tag == DT_SYMTAB) symbols_ = address;
       if (tag.d_tag == DT_STRTAB) strings_ = address;
       if (tag.d_tag == DT_GNU_HASH) gnu_hash_ = address;
+      if (tag.d_tag == DT_VERSYM) versions_ = address;
+      if (tag.d_tag == DT_STRSZ) string_byte_count_ = tag.d_un.d_val;
       if (tag.d_tag == DT_HASH) system_v_hash_ = address;
     }
   }
@@ -85,6 +109,8 @@ class SymbolFinder {
   const std::string name_;
   uint64_t symbols_ = 0;
   uint64_t strings_ = 0;
+  uint64_t string_byte_count_ = 0;
+  uint64_t versions_ = 0;
   uint64_t gnu_hash_ = 0;
   uint64_t system_v_hash_ = 0;
 };
@@ -98,6 +124,10 @@ std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& fi
 std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const ElfImage& image, uint64_t load_bias,
                                             std::string_view name) {
   return SymbolFinder(memory, image, load_bias, name).find_address();
+}
+
+std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const LoadedFile& file) {
+  return SymbolFinder(memory, file.code->get_image(), file.load_bias, "").read_tables();
 }
 
 }  // namespace tgfs::unwind

@@ -10,4 +10,12 @@ std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& fi
 std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const ElfImage& image, uint64_t load_bias,
                                             std::string_view name);
 
+struct DynamicSymbols {
+  std::vector<Elf64_Sym> symbols;
+  std::string names;
+};
+
+// Copies `.dynsym` and `.dynstr`. Returns nothing if `file` has none, or they cannot be read.
+std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const LoadedFile& file);
+
 }  // namespace tgfs::unwind

@@ -84,13 +84,7 @@ std::string make_object(const ElfImage& image, const std::string& common_record,
 
 // libdw shows only the bounds of one row of rules, so this walks from row to row.
 uint64_t find_function_end(Dwarf_CFI* frame_information, uint64_t address) {
-  for (Dwarf_Frame* frame = nullptr; dwarf_cfi_addrframe(frame_information, address, &frame) == 0;) {
-    Dwarf_Addr end = 0;
-    dwarf_frame_info(frame, nullptr, &end, nullptr);
-    std::free(frame);
-    if (end <= address) break;
-    address = end;
-  }
+  while (const auto end = find_row_end(frame_information, address)) address = *end;
   return address;
 }
 

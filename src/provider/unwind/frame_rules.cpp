@@ -32,6 +32,15 @@ std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_
   return rules;
 }
 
+std::optional<uint64_t> find_row_end(Dwarf_CFI* frame_information, uint64_t address) {
+  Dwarf_Frame* frame = nullptr;
+  if (dwarf_cfi_addrframe(frame_information, address, &frame) != 0) return std::nullopt;
+  Dwarf_Addr end = 0;
+  dwarf_frame_info(frame, nullptr, &end, nullptr);
+  std::free(frame);
+  return end > address ? std::optional(end) : std::nullopt;
+}
+
 Registers compute_caller_registers(const FrameRules& rules, const Registers& registers, Memory& memory) {
   ExpressionContext context{registers, memory};
   context.frame_address = evaluate_value(rules.frame_address, context);

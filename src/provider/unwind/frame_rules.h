@@ -22,6 +22,9 @@ struct FrameRules {
 // Returns nothing if `frame_information` is null or does not cover `address`.
 std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_t address);
 
+// Returns the first address above `address` that has other rules, or nothing as find_frame_rules does.
+std::optional<uint64_t> find_row_end(Dwarf_CFI* frame_information, uint64_t address);
+
 Registers compute_caller_registers(const FrameRules& rules, const Registers& registers, Memory& memory);
 
 }  // namespace tgfs::unwind

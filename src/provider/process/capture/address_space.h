@@ -37,7 +37,6 @@ class AddressSpace : public unwind::CodeMap {
  protected:
   size_t get_failed_read_count() override { return memory_.get_failed_read_count(); }
   bool is_still_loaded(const unwind::LoadedFile& file) override;
-  unwind::FileRuleSource& get_file_rule_source() override { return modules_.symbolizer; }
 
  private:
   using FilePointer = std::shared_ptr<const MappedFile>;

@@ -3,13 +3,11 @@
 
 #include "provider/process/capture/code_layout.h"
 #include "provider/python/discovery.h"
-#include "provider/symbols/symbolizer.h"
 
 namespace tgfs::process {
 
 // Thread-safe.
 struct ModuleCache {
-  unwind::Symbolizer symbolizer;
   CodeCache code;
   python::InstallationFinder python_installations;
 };

@@ -6,6 +6,7 @@
 #include "fixture.h"
 #include "provider/process/capture/thread_capture.h"
 #include "provider/symbols/demangle.h"
+#include "provider/symbols/stack_text.h"
 
 namespace tgfs::process {
 namespace {
@@ -70,10 +71,10 @@ TEST_F(StackTest, DemanglesNamesAndExpandsInlinedCalls) {
 }
 
 TEST(DemangleTest, DemanglesFortranModuleProcedures) {
-  EXPECT_EQ(unwind::demangle_symbol("__halo_MOD_exchange_rows"), "halo::exchange_rows");
-  EXPECT_EQ(unwind::demangle_symbol("halo_mp_exchange_rows_"), "halo::exchange_rows");
+  EXPECT_EQ(symbols::demangle_symbol("__halo_MOD_exchange_rows"), "halo::exchange_rows");
+  EXPECT_EQ(symbols::demangle_symbol("halo_mp_exchange_rows_"), "halo::exchange_rows");
   for (const char* symbol : {"mpi_barrier_", "_", "__", "_Zinvalid", "i"})
-    EXPECT_EQ(unwind::demangle_symbol(symbol), symbol);
+    EXPECT_EQ(symbols::demangle_symbol(symbol), symbol);
 }
 
 TEST_F(StackTest, UnwindsThroughSignalFrameOnAlternateStack) {
@@ -143,8 +144,16 @@ TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
   AddressSpace address_space(*process, target.get_pid(), modules, process->open_file("mem").value(),
                              process->open_file("stat").value());
   const auto threads = capture_threads(*process, address_space, ThreadSelection::kMain);
-  EXPECT_EQ(modules.symbolizer.format_stack(threads.value().front().stack, unwind::FrameStyle::kFunction),
-            expected);
+  const auto format_stack = [&](QueryContext& queries, Blocking /*blocking*/) -> Result<Bytes> {
+    std::string text;
+    symbols::append_stack(text, threads.value().front().stack, symbols::FrameStyle::kFunction, "", queries);
+    return make_bytes(std::move(text));
+  };
+  const auto content = read_with_local_answers([&](QueryContext& queries) {
+    queries.set_continuation(format_stack);
+    return format_stack(queries, Blocking::kAllowed);
+  });
+  EXPECT_EQ(content.value().view, expected);
 }
 
 TEST_F(StackTest, ListsEveryThread) {
