@@ -44,6 +44,19 @@ class Model::ProcessEntry final : public Entry {
         [&] { return select_range(model_.read_file(process_, file_->name == "status"), range); });
   }
 
+  Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
+    auto content = read(range, blocking);
+    if (!content || !model_.options_.has_symbols || file_->name == "status") return content;
+    // Either content is right: the name may be missing at the deadline.
+    const Step step = process_.reads.back().step;
+    for (const std::string& frame : {SymbolModel::format_frame(content->view, AnswerQuality::kFull),
+                                     std::string(SymbolModel::kUnnamedFrame)}) {
+      process_.reads.push_back(
+          {step, std::make_shared<const std::string>(std::string(content->view) + frame)});
+    }
+    return model_.symbols_.name_stack(process_.node, *content, queries);
+  }
+
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (!get_attributes().is_writable) return Entry::write(request, blocking);
     Status status = check_access(blocking);
@@ -96,6 +109,7 @@ Model::Model(Scheduler& scheduler, const ModelOptions& options)
     : job_ranks{options.rank_count},
       scheduler_(scheduler),
       options_(options),
+      symbols_(scheduler, options.node_count),
       processes_by_rank_(options.rank_count),
       nodes_(options.node_count) {
   const uint32_t block_size = (options.rank_count + options.node_count - 1) / options.node_count;

@@ -8,6 +8,7 @@
 
 #include "provider/entry/entry.h"
 #include "simulator/scheduler.h"
+#include "simulator/symbol_model.h"
 
 namespace tgfs::simulation {
 
@@ -43,6 +44,7 @@ struct ModelOptions {
   uint32_t class_count = 3;
   size_t stack_bytes = 1000;
   bool should_log_reads = true;
+  bool has_symbols = false;  // A stack ends with a frame that a resolver names.
 };
 
 std::string get_node_name(uint32_t node);
@@ -63,6 +65,7 @@ class Model {
   void cancel_stuck_writes(uint32_t node) { ++nodes_[node].crash_count; }
 
   const ModelOptions& get_options() const { return options_; }
+  SymbolModel& get_symbols() { return symbols_; }
   // Returns every process that `rank` has had, oldest first.
   const std::vector<ModelProcess*>& get_processes(uint32_t rank) const { return processes_by_rank_.at(rank); }
   ModelProcess& get_latest_process(uint32_t rank) const { return *get_processes(rank).back(); }
@@ -90,6 +93,7 @@ class Model {
 
   Scheduler& scheduler_;
   ModelOptions options_;
+  SymbolModel symbols_;
   std::deque<ModelProcess> processes_;
   std::vector<std::vector<ModelProcess*>> processes_by_rank_;
   std::vector<Node> nodes_;

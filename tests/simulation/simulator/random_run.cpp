@@ -17,6 +17,7 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.relay_count = scheduler.draw_below(options.model.node_count / (options.fan_out - 1) + 2);
   options.max_latency = scheduler.draw_one<Duration>({100us, 2ms, 20ms});
   options.has_preferred_parents = scheduler.draw_percent(50);
+  options.model.has_symbols = scheduler.draw_percent(50);
   return options;
 }
 
