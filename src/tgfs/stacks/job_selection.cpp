@@ -1,5 +1,6 @@
 #include "tgfs/stacks/job_selection.h"
 
+#include "provider/entry/basic_entries.h"
 #include "tgfs/file_tools/group_report.h"
 
 namespace tgfs::stacks {
@@ -27,6 +28,9 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
     if (requested_job.empty() || job.name.starts_with(requested_job + '.')) matches.push_back(job.name);
   }
   if (matches.size() == 1) return matches.front();
+  // An alias resolves, but is not listed.
+  const bool is_name = !requested_job.empty() && check_entry_name(requested_job);
+  if (matches.empty() && is_name && session.stat_path("jobs/" + requested_job)) return requested_job;
 
   std::string message =
       requested_job.empty() ? "no job was found" : fmt::format("the job '{}' was not found", requested_job);
@@ -36,7 +40,7 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
   if (listing->entries.empty()) {
     return make_error(
         ENOENT,
-        "{}: none of your processes on the session's nodes is a rank of Open MPI, MPICH, Slurm or torchrun. "
+        "{}: none of your processes on the session's nodes is a rank of an MPI, Slurm, Flux or PyTorch job. "
         "For a job on other hosts, pass --hosts SET or --slurm-job ID",
         message);
   }

@@ -65,8 +65,9 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
 Result<ExitStatus> print_stacks(const std::string& session_directory, Options options) {
   auto session = client::Session::connect(session_directory);
   if (!session) return forward_error(session);
-  // A job's exact name saves the listing, which reaches every node.
-  if (RE2::FullMatch(options.job, R"(\w[\w.-]*)")) {
+  // A job's exact name saves the listing, which reaches every node. The ID of a Slurm job is an alias
+  // that can name a different step on each node.
+  if (RE2::FullMatch(options.job, R"(\w[\w.-]*)") && !RE2::FullMatch(options.job, R"(\d+)")) {
     auto status = print_job(*session, session_directory, options);
     if (status || (status.error().code != ENOENT && status.error().code != EHOSTUNREACH)) return status;
   }

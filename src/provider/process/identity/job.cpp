@@ -35,16 +35,6 @@ std::string describe_candidates(const Candidates& candidates) {
   return fmt::format("{}", fmt::join(descriptions, ", "));
 }
 
-std::optional<Error> explain_access(const ProcessEvidence& process) {
-  const auto explain = [&](int code, std::string_view state) {
-    return Error{code, fmt::format("{} may be a rank, but {}", describe_process(process), state)};
-  };
-  if (process.access == Access::kNotDumpable) return explain(EPERM, "it is not dumpable");
-  if (process.access == Access::kBlocked) return explain(ETIMEDOUT, "reading its memory blocks");
-  if (process.access == Access::kExiting) return explain(ESRCH, "it is exiting");
-  return std::nullopt;
-}
-
 class RankIdentifier {
  public:
   RankIdentifier(const ProcessTree& tree, const std::vector<const Task*>& tasks, const Job& previous)
@@ -335,6 +325,16 @@ class RankIdentifier {
 };
 
 }  // namespace
+
+std::optional<Error> explain_access(const ProcessEvidence& process) {
+  const auto explain = [&](int code, std::string_view state) {
+    return Error{code, fmt::format("{} may be a rank, but {}", describe_process(process), state)};
+  };
+  if (process.access == Access::kNotDumpable) return explain(EPERM, "it is not dumpable");
+  if (process.access == Access::kBlocked) return explain(ETIMEDOUT, "reading its memory blocks");
+  if (process.access == Access::kExiting) return explain(ESRCH, "it is exiting");
+  return std::nullopt;
+}
 
 std::optional<Job> identify_ranks(const ProcessTree& tree, const std::vector<const Task*>& tasks,
                                   const Job& previous) {

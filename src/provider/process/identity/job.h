@@ -33,4 +33,7 @@ struct Job {
 std::optional<Job> identify_ranks(const ProcessTree& tree, const std::vector<const Task*>& tasks,
                                   const Job& previous);
 
+// Returns why `process` has no claim although it may be a rank, or nothing if it was readable.
+std::optional<Error> explain_access(const ProcessEvidence& process);
+
 }  // namespace tgfs::process

@@ -72,6 +72,20 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
   job.aliases.erase("");
 }
 
+// The ranks of an execute-only or setuid program show no variables, but a launcher's child is probably a rank.
+void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
+  for (const EvidencePointer& process : tree.get_processes()) {
+    if (process->access != Access::kNotDumpable || process->has_claims() || process->stat.is_forked) continue;
+    const ProcessEvidence* parent = tree.find_parent(*process);
+    if (parent == nullptr || !parent->launcher || process->launcher) continue;
+    if (parent->launcher->launcher == Launcher::kTgfs) continue;
+    if (std::ranges::any_of(tree.get_children(parent->pid), &ProcessEvidence::has_claims)) continue;
+    Job& job = jobs[parent->launcher->job_name.empty() ? "unreadable" : parent->launcher->job_name];
+    job.is_listed = true;
+    job.description.absent_ranks.push_back({std::nullopt, explain_access(*process).value_or(Error{})});
+  }
+}
+
 }  // namespace
 
 JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
@@ -92,6 +106,7 @@ JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
     add_aliases(tree, job_tasks, *job);
     jobs.emplace(name, std::move(*job));
   }
+  add_unreadable_jobs(tree, jobs);
   return jobs;
 }
 

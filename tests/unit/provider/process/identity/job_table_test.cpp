@@ -158,5 +158,11 @@ TEST_F(JobTableTest, UnreadableSiblingOfARankIsNamed) {
   EXPECT_THAT(absent.cause.message, HasSubstr(fmt::format("PID {} (solver) may be a rank", sibling.pid)));
 }
 
+TEST_F(JobTableTest, JobWithOnlyUnreadableRanksIsListedWithTheCause) {
+  ProcessEvidence& rank = get_process(start_program(start_program(kInitPid, "slurmstepd"), "solver"));
+  rank.access = Access::kNotDumpable;
+  EXPECT_THAT(scan_only_job("unreadable").description.absent_ranks.at(0).cause.message, HasSubstr("not dumpable"));
+}
+
 }  // namespace
 }  // namespace tgfs::process
