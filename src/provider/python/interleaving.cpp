@@ -45,17 +45,23 @@ std::vector<size_t> match_frames_by_count(const unwind::Stack& native_stack, con
 
 // Returns the index of the native frame that evaluates each Python frame, in ascending order. A Python frame
 // whose native frame is missing follows its caller.
-std::vector<size_t> match_frames_by_address(const unwind::Stack& native_stack, const Stack& python_stack) {
+std::vector<size_t> match_frames_by_address(const unwind::Stack& native_stack, const Stack& python_stack,
+ const Installation& installation) {
   std::map<uint64_t, size_t> indexes_by_end;
   for (size_t index = 0; index < native_stack.frames.size(); ++index)
     indexes_by_end[native_stack.frames[index].frame_address] = index;
   std::vector<size_t> indexes;
+  const auto outermost = std::ranges::find_if(
+      native_stack.frames, [&](const unwind::Frame& frame) { return is_evaluation_frame(frame, installation); });
+  const bool has_outermost = native_stack.is_complete && outermost != native_stack.frames.end();
   size_t index = 0;
   for (const Frame& frame : python_stack.frames) {
     const auto entry = indexes_by_end.upper_bound(frame.native_stack_address);
     if (entry != indexes_by_end.end() &&
         native_stack.frames[entry->second].stack_pointer <= frame.native_stack_address) {
       index = std::max(index, entry->second);
+    } else if (indexes.empty() && has_outermost) {
+      index = outermost - native_stack.frames.begin();
     }
     indexes.push_back(index);
   }
@@ -71,9 +77,9 @@ bool is_evaluation_frame(const unwind::Frame& frame, const Installation& install
 void interleave_frames(unwind::Stack& native_stack, const Stack& python_stack,
                        const Installation& installation) {
   if (python_stack.frames.empty()) return;
-  const std::vector<size_t> indexes = python_stack.frames.back().native_stack_address == 0
+  const std::vector<size_t> indexes = installation.interpreter->version.minor == 9
                                           ? match_frames_by_count(native_stack, python_stack, installation)
-                                          : match_frames_by_address(native_stack, python_stack);
+                                          : match_frames_by_address(native_stack, python_stack, installation);
   std::vector<unwind::Frame> frames;
   frames.reserve(native_stack.frames.size() + indexes.size());
   size_t python_index = 0;

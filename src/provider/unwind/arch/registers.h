@@ -24,6 +24,7 @@ inline constexpr uint16_t kElfMachine = EM_X86_64;
 inline constexpr RegisterNumber kStackPointer = kRsp;
 inline constexpr RegisterNumber kFramePointer = kRbp;
 inline constexpr RegisterNumber kProgramCounter = kRip;
+inline constexpr RegisterNumber kFirstArgumentRegister = kRdi;  // Of a function or a system call.
 // Where call frame information stores the return address.
 inline constexpr RegisterNumber kReturnAddressColumn = kRip;
 inline constexpr std::array kCalleeSavedRegisters = {kRbx, kRbp, kR12, kR13, kR14, kR15};

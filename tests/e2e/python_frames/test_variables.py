@@ -1,0 +1,86 @@
+"""`variables` and `globals/NAME` of Python processes."""
+
+import contextlib
+import subprocess
+import sys
+
+import pytest
+
+from tgfs_testing.processes import run_in_pid_namespace, run_target
+
+EXPECTED_VARIABLES = r"""global_step: 41
+trainer: <Trainer>
+inspected: <Trainer>
+point: <Point>
+namespace: <types.SimpleNamespace>
+fit.self: <Trainer>
+fit.step: 41
+fit.extra: <tuple, length 1>
+fit.negative: -5
+fit.large: 1267650600228229401496703205376
+fit.huge: <int>
+fit.ratio: 0.1
+fit.whole: 2.0
+fit.is_ready: True
+fit.nothing: None
+fit.name: "größe \"\n"
+fit.long_text: <str, length 81>
+fit.batch: <list, length 3>
+fit.queue: <collections.deque, length 1>
+fit.impostor: <int>
+fit.wait: <function>
+fit.captured: 42
+wait.captured: 42
+"""
+EXPECTED_GLOBALS = {
+    "global_step": "41",
+    "trainer.epoch": "3",
+    "trainer.options.rate": "0.25",
+    "inspected.epoch": "4",
+    "point.y": "6",
+    "namespace.seed": "9",
+    "json.decoder.counter": "11",
+    "posixpath.sep": '"/"',
+}
+
+
+def test_values(python_program, read_process_file, targets):
+    with run_target(python_program, targets / "values.py", 41) as process:
+        variables = read_process_file(process.pid, "variables")
+        assert variables.replace("Trainer.fit.<locals>.", "").replace("Trainer.", "") == EXPECTED_VARIABLES
+        for name, value in EXPECTED_GLOBALS.items():
+            assert read_process_file(process.pid, f"globals/{name}") == f"{value}\n", name
+        for name in ["missing", "point.x", "trainer.missing", "global_step.real", "."]:
+            with pytest.raises((FileNotFoundError, IsADirectoryError)):
+                read_process_file(process.pid, f"globals/{name}")
+
+
+@run_in_pid_namespace
+def test_filter_finds_lagging_rank(session, targets):
+    with contextlib.ExitStack() as stack:
+        for rank, step in enumerate([90, 17, 90]):
+            stack.enter_context(run_target(sys.executable, targets / "values.py", step, job="job", rank=rank))
+        session.start(mount=False)
+        for path in ["min:field=Trainer.fit.step/variables", "min/globals/global_step"]:
+            assert "min: 17\nmembers: 1\n" in session.run("read", f"jobs/job/@all:filter={path}").stdout
+
+
+def test_globals_of_spawned_worker(read_process_file, tmp_path):
+    """`sys.modules["__main__"]` of such a worker keeps the initial values."""
+    script = tmp_path / "spawn.py"
+    script.write_text("""
+import multiprocessing, os
+step = 0
+def work():
+    global step
+    step = 5
+    print(os.getpid(), flush=True)
+    multiprocessing.parent_process().join()
+if __name__ == "__main__":
+    multiprocessing.get_context("spawn").Process(target=work).start()
+""")
+    with subprocess.Popen([sys.executable, script], stdout=subprocess.PIPE) as parent:
+        try:
+            assert read_process_file(int(parent.stdout.readline()), "globals/step") == "5\n"
+        finally:
+            parent.kill()
