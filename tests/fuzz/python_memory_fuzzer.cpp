@@ -32,10 +32,13 @@ void run_readers(FakeProcess& process) {
     const auto stack = read_frames(reader, state.address);
     if (!stack) continue;
     require_property(stack->frames.size() <= kMaxFrameCount, "the frame count is bounded");
-    require_property(read_variables(reader, *stack).size() <= kMaxVariableCount, "the variable count is bounded");
-    find_global_variable(reader, *stack, find_main_interpreter(process.interpreter, process), "__name__.real");
+    require_property(read_variables(reader, *stack).size() <= kMaxVariableCount,
+                     "the variable count is bounded");
+    find_global_variable(reader, *stack, find_main_interpreter(process.interpreter, process),
+                         "__name__.real");
     for (const Frame& frame : stack->frames)
-      require_property(read_state_leaves(reader, frame).size() <= kMaxStateLeafCount, "the leaf count is bounded");
+      require_property(read_state_leaves(reader, frame).size() <= kMaxStateLeafCount,
+                       "the leaf count is bounded");
   }
 }
 

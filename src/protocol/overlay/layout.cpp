@@ -11,19 +11,29 @@ PathKind classify_by_depth(const Path& path, size_t file_depth) {
                                                             : PathKind::kGeneratedFile;
 }
 
+// Classifies a path below a process's directory, whose entries are at `entry_depth`.
+PathKind classify_process_path(const Path& path, size_t entry_depth) {
+  if (has_literal_component(path, entry_depth - 1, "globals"))
+    return classify_by_depth(path, entry_depth + 1);
+  if (has_literal_component(path, entry_depth - 1, "children"))
+    return classify_process_path(path, entry_depth + 2);  // children/INDEX/FILE
+  return classify_by_depth(path, entry_depth);
+}
+
 }  // namespace
 
 PathKind classify_path(const Path& path) {
   const size_t depth = path.components.size();
   if (depth <= 1) return PathKind::kDirectory;
   if (has_literal_component(path, 0, kJobsDirectory))
-    return classify_by_depth(path, 4);  // jobs/JOB/RANK/FILE
+    return classify_process_path(path, 4);  // jobs/JOB/RANK/FILE
   if (!has_literal_component(path, 0, kNodesDirectory)) return PathKind::kUnknown;
   if (depth <= 3) return PathKind::kDirectory;
   if (has_literal_component(path, 2, "system")) return classify_by_depth(path, 4);  // nodes/NODE/system/FILE
-  if (has_literal_component(path, 2, "proc")) return classify_by_depth(path, 5);  // nodes/NODE/proc/PID/FILE
+  if (has_literal_component(path, 2, "proc"))
+    return classify_process_path(path, 5);  // nodes/NODE/proc/PID/FILE
   if (has_literal_component(path, 2, kJobsDirectory))
-    return classify_by_depth(path, 6);  // nodes/NODE/jobs/JOB/RANK/FILE
+    return classify_process_path(path, 6);  // nodes/NODE/jobs/JOB/RANK/FILE
   if (has_literal_component(path, 2, "files")) return depth == 4 ? PathKind::kDirectory : PathKind::kExported;
   return PathKind::kUnknown;
 }

@@ -46,13 +46,14 @@ std::vector<size_t> match_frames_by_count(const unwind::Stack& native_stack, con
 // Returns the index of the native frame that evaluates each Python frame, in ascending order. A Python frame
 // whose native frame is missing follows its caller.
 std::vector<size_t> match_frames_by_address(const unwind::Stack& native_stack, const Stack& python_stack,
- const Installation& installation) {
+                                            const Installation& installation) {
   std::map<uint64_t, size_t> indexes_by_end;
   for (size_t index = 0; index < native_stack.frames.size(); ++index)
     indexes_by_end[native_stack.frames[index].frame_address] = index;
   std::vector<size_t> indexes;
-  const auto outermost = std::ranges::find_if(
-      native_stack.frames, [&](const unwind::Frame& frame) { return is_evaluation_frame(frame, installation); });
+  const auto outermost = std::ranges::find_if(native_stack.frames, [&](const unwind::Frame& frame) {
+    return is_evaluation_frame(frame, installation);
+  });
   const bool has_outermost = native_stack.is_complete && outermost != native_stack.frames.end();
   size_t index = 0;
   for (const Frame& frame : python_stack.frames) {

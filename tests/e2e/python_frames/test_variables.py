@@ -50,8 +50,8 @@ def test_values(python_program, read_process_file, targets):
         assert variables.replace("Trainer.fit.<locals>.", "").replace("Trainer.", "") == EXPECTED_VARIABLES
         for name, value in EXPECTED_GLOBALS.items():
             assert read_process_file(process.pid, f"globals/{name}") == f"{value}\n", name
-        for name in ["missing", "point.x", "trainer.missing", "global_step.real", "."]:
-            with pytest.raises((FileNotFoundError, IsADirectoryError)):
+        for name in ["missing", "point.x", "trainer.missing", "global_step.real", "..."]:
+            with pytest.raises(FileNotFoundError):
                 read_process_file(process.pid, f"globals/{name}")
 
 

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "provider/process/polling.h"
 #include "provider/python/interleaving.h"
 
 namespace tgfs::process {
 namespace {
 
-constexpr int kMaxAttemptCount = 4;
+constexpr Duration kRetryTimeout = std::chrono::milliseconds(200);
 
 // Returns the thread's ID in each PID namespace from that of /proc down to its own.
 std::vector<pid_t> read_namespace_ids(const Process& process, pid_t thread_id) {
@@ -106,11 +107,26 @@ bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
          });
 }
 
+bool PythonCapture::is_waiting_for_gil(const ThreadSnapshot& snapshot) const {
+  // The futex call, and the pthread functions around it, take an address in the GIL.
+  const uint64_t argument = snapshot.registers[unwind::kFirstArgumentRegister].value_or(0);
+  const auto gil = python::read_gil(*find_interpreter(), address_space_.get_memory());
+  return gil && gil->start_address <= argument && argument < gil->end_address;
+}
+
 void PythonCapture::insert_frames(CapturedThread& thread) const {
   if (!installation_) return;
-  if (const python::Stack* frames = find_frames(thread.snapshot.thread_id))
-    return python::interleave_frames(thread.stack, *frames, *installation_);
   auto& frames = thread.stack.frames;
+  if (const python::Stack* python_frames = find_frames(thread.snapshot.thread_id)) {
+    // Whether a thread holds the GIL or waits for it depends on the other threads, and would split classes.
+    if (is_waiting_for_gil(thread.snapshot)) {
+      const auto caller = std::find_if(frames.rbegin(), frames.rend(), [&](const unwind::Frame& frame) {
+        return installation_->contains_frame(frame);
+      });
+      if (caller != frames.rend()) frames.erase(caller.base(), frames.end());
+    }
+    return python::interleave_frames(thread.stack, *python_frames, *installation_);
+  }
   const auto position = std::ranges::find_if(
       frames, [&](const unwind::Frame& frame) { return python::is_evaluation_frame(frame, *installation_); });
   if (position == frames.end() && !is_inconsistent(thread)) return;
@@ -127,14 +143,23 @@ Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelecti
     record_frames(snapshot.thread_id, frames_hook);
     if (snapshot_hook) snapshot_hook(snapshot);
   };
-  const auto needs_retry = [&](const CapturedThread& thread) { return is_inconsistent(thread); };
-  for (int attempt = 1;; ++attempt) {
-    auto threads = process::capture_threads(process_, address_space_, selection, hook, options);
-    if (!threads || attempt == kMaxAttemptCount) return threads;
-    // The list of files dates from the previous read. Unwinding refreshes it after an exec or a dlopen.
-    if (!discover_installation() && std::ranges::none_of(*threads, needs_retry)) return threads;
+  Result<std::vector<CapturedThread>> threads;
+  size_t attempt_count = 0;
+  // A running thread needs CPU time to leave an inconsistent state. For another one, only the list of thread
+  // states can be at fault.
+  const auto needs_retry = [&](const CapturedThread& thread) {
+    return is_inconsistent(thread) && (attempt_count == 1 || !thread.snapshot.blocked_context);
+  };
+  wait_until(kRetryTimeout, [&] {
+    ++attempt_count;
     thread_states_.reset();
-  }
+    threads = process::capture_threads(process_, address_space_, selection, hook, options);
+    // The list of files dates from the previous read. Unwinding refreshes it after an exec or a dlopen.
+    if (threads && discover_installation())
+      threads = process::capture_threads(process_, address_space_, selection, hook, options);
+    return !threads || std::ranges::none_of(*threads, needs_retry);
+  });
+  return threads;
 }
 
 std::optional<python::Gil> PythonCapture::read_gil() {

@@ -41,6 +41,7 @@ class PythonCapture {
 
   std::optional<python::Gil> read_gil();
   // Returns the ID that the thread has in the process's own PID namespace.
+  bool is_waiting_for_gil(const ThreadSnapshot& snapshot) const;
   pid_t get_namespace_thread_id(pid_t thread_id);
 
  private:

@@ -18,7 +18,8 @@ class FakeProcess : public unwind::Memory {
 
   explicit FakeProcess(unsigned minor_version) {
     // Later versions get their offsets from the target, so they can use those of 3.12.
-    const auto row = std::ranges::find(get_layout_table(), std::min(minor_version, 12U), &LayoutRow::minor_version);
+    const auto row =
+        std::ranges::find(get_layout_table(), std::min(minor_version, 12U), &LayoutRow::minor_version);
     interpreter = {{minor_version, 9}, row->constants, allocate_block(512)};
     Layout& layout = interpreter.layout;
     if (minor_version >= 13) layout.thread_frame = layout.thread_cframe;
@@ -51,7 +52,9 @@ class FakeProcess : public unwind::Memory {
   uint64_t inner_cframe = 0;
 
  private:
-  uint64_t allocate_block(size_t size) { return kStartAddress + std::exchange(used_size_, used_size_ + (size + 7) / 8 * 8); }
+  uint64_t allocate_block(size_t size) {
+    return kStartAddress + std::exchange(used_size_, used_size_ + (size + 7) / 8 * 8);
+  }
 
   void write_text(uint64_t address, std::string_view text) {
     std::memcpy(&bytes_.at(address - kStartAddress), text.data(), text.size());
@@ -118,8 +121,9 @@ class FakeProcess : public unwind::Memory {
     write_value(code + layout.code_name, add_string(name));
     write_value(code + layout.code_file, add_string("/work/train.py"));
     write_value(code + layout.code_first_line, kFirstLine, 4);
-    write_value(code + layout.code_line_table,
-                add_bytes(minor_version == 9 ? "\0\1"sv : minor_version == 10 ? "\2\1"sv : "\xd8\0\0"sv));
+    write_value(code + layout.code_line_table, add_bytes(minor_version == 9    ? "\0\1"sv
+                                                         : minor_version == 10 ? "\2\1"sv
+                                                                               : "\xd8\0\0"sv));
     write_value(code + layout.code_local_names, add_tuple({add_string("step"), add_string("items")}));
     write_value(code + layout.code_global_names, add_tuple({}));
     if (minor_version >= 11) {
@@ -166,7 +170,8 @@ class FakeProcess : public unwind::Memory {
     write_value(interpreter_state + layout.interpreter_modules, add_globals());
     outer_frame = add_called_frame("outer", 0);
     inner_frame = add_called_frame("inner", outer_frame);
-    if (minor_version != 11 && minor_version != 12) write_value(thread_state + layout.thread_frame, inner_frame);
+    if (minor_version != 11 && minor_version != 12)
+      write_value(thread_state + layout.thread_frame, inner_frame);
     if (minor_version < 10 || minor_version > 12) return;
     inner_cframe = add_cframe(inner_frame, add_cframe(outer_frame, thread_state + layout.thread_root_cframe));
     write_value(thread_state + layout.thread_cframe, inner_cframe);

@@ -32,7 +32,9 @@ class FramesTest : public testing::TestWithParam<unsigned> {
   const Layout& layout_ = process_.interpreter.layout;
 };
 
-TEST_P(FramesTest, ReadsFramesOutermostFirst) { EXPECT_THAT(describe_frames(), ElementsAre("outer:11", "inner:11")); }
+TEST_P(FramesTest, ReadsFramesOutermostFirst) {
+  EXPECT_THAT(describe_frames(), ElementsAre("outer:11", "inner:11"));
+}
 
 TEST_P(FramesTest, RejectsCycle) {
   process_.write_value(process_.outer_frame + layout_.frame_previous, process_.inner_frame);
@@ -58,8 +60,8 @@ TEST_P(FramesTest, UnreadableValueDoesNotHideOtherVariables) {
   std::vector<std::string> lines;
   for (const auto& [name, value] : read_variables(reader, read_frames(reader, process_.thread_state).value()))
     lines.push_back(fmt::format("{}: {}", name, value));
-  EXPECT_THAT(lines, ElementsAre("outer.step: <unreadable>", "outer.items: <tuple, length 1>", "inner.step: 7",
-                                 "inner.items: <tuple, length 1>"));
+  EXPECT_THAT(lines, ElementsAre("outer.step: <unreadable>", "outer.items: <tuple, length 1>",
+                                 "inner.step: 7", "inner.items: <tuple, length 1>"));
 }
 
 TEST_P(FramesTest, StateLeavesFollowValuesAndNotAddresses) {
