@@ -18,7 +18,7 @@ Status parse_selector(std::string_view text, PathComponent& component,
     return make_error(EINVAL, "selector {} has no set: write @all, or names and ranges", quote_excerpt(text));
   }
   if (component.text != "all") {
-    auto names = NameSet::parse(component.text);
+    auto names = NameSet::parse_selector(component.text);
     if (!names) return forward_error(names);
     if (names->contains(".") || names->contains("..")) {
       return make_error(EINVAL, "selector {} names '.' or '..'", quote_excerpt(text));

@@ -13,6 +13,12 @@ namespace {
 
 constexpr size_t kMaxDimensionCount = 16;
 
+// The peak memory of an open in which all names are missing. See journal/memory-budgets.md.
+constexpr uint64_t kBytesPerRange = 288;
+constexpr uint64_t kBytesPerSteppedName = 144;
+constexpr uint64_t kBytesPerPattern = 864;  // For each distinct text around the last number.
+constexpr uint64_t kCopiesPerTextByte = 8;
+
 // A range list in brackets, and the text that follows it.
 struct Dimension {
   std::vector<NumberRange> ranges;
@@ -121,6 +127,37 @@ Status check_size(std::span<const Term> terms) {
   return {};
 }
 
+uint64_t estimate_term_bytes(const Term& term, size_t prefix_size) {
+  uint64_t text_size = prefix_size + term.prefix.size();
+  uint64_t pattern_count = 1;
+  uint64_t range_count = 1;
+  uint64_t stepped_count = 0;
+  uint64_t name_count = 1;
+  std::string_view prefix = term.prefix;
+  for (const Dimension& dimension : term.dimensions) {
+    const bool stays_folded =
+        &dimension == &term.dimensions.back() && is_last_number(prefix, dimension.suffix);
+    pattern_count = stays_folded ? name_count : name_count * dimension.value_count;
+    range_count = stays_folded ? name_count * dimension.ranges.size() : pattern_count;
+    for (const NumberRange& range : dimension.ranges) {
+      if (stays_folded && range.step > 1) stepped_count += name_count * range.size();
+    }
+    name_count *= dimension.value_count;
+    text_size += dimension.suffix.size();
+    prefix = dimension.suffix.empty() ? std::string_view("0") : dimension.suffix;
+  }
+  return (pattern_count - 1) * kBytesPerPattern + stepped_count * kBytesPerSteppedName +
+         range_count * (kBytesPerRange + text_size * kCopiesPerTextByte);
+}
+
+// Returns whether the terms are single names that differ only in their last number.
+bool have_same_pattern(const Term& left, const Term& right) {
+  if (!left.dimensions.empty() || !right.dimensions.empty()) return false;
+  const NameParts left_parts = split_name(left.prefix);
+  const NameParts right_parts = split_name(right.prefix);
+  return left_parts.prefix == right_parts.prefix && left_parts.suffix == right_parts.suffix;
+}
+
 Status parse_terms(std::string_view text, std::vector<Term>& terms) {
   if (text.empty()) return {};
   for (size_t begin = 0; begin <= text.size();) {
@@ -198,6 +235,35 @@ Result<NameSet> NameSet::parse(std::string_view text) {
   NameSet set;
   set.data_ = std::move(data);
   return set;
+}
+
+Result<NameSet> NameSet::parse_selector(std::string_view text) {
+  const auto make_size_error = [text] {
+    return make_error(
+        E2BIG,
+        "set {} is too irregular: a selector has at most {} ranges, or {} names in ranges with a step, "
+        "or about {} names that differ in more than their last number",
+        quote_excerpt(text), kMaxExpansionBytes / kBytesPerRange, kMaxExpansionBytes / kBytesPerSteppedName,
+        kMaxExpansionBytes / (kBytesPerRange + kBytesPerPattern));
+  };
+  // This bounds the memory of the parser.
+  const uint64_t part_count = std::ranges::count(text, ',') + std::ranges::count(text, '[');
+  if (part_count * kBytesPerRange > kMaxExpansionBytes) return make_size_error();
+  Result<NameSet> set = parse(text);
+  if (set && set->estimate_expansion_bytes() > kMaxExpansionBytes) return make_size_error();
+  return set;
+}
+
+uint64_t NameSet::estimate_expansion_bytes(size_t prefix_size) const {
+  if (!data_) return 0;
+  uint64_t byte_count = 0;
+  const Term* previous = nullptr;
+  for (const Term& term : data_->terms) {
+    byte_count += estimate_term_bytes(term, prefix_size);
+    if (previous != nullptr && !have_same_pattern(*previous, term)) byte_count += kBytesPerPattern;
+    previous = &term;
+  }
+  return byte_count;
 }
 
 bool NameSet::contains(std::string_view name) const {

@@ -20,6 +20,14 @@ class NameSet {
   // Decodes `%XX` escapes. Returns EINVAL for bad syntax and E2BIG for more than kMaxSize names.
   static Result<NameSet> parse(std::string_view text);
   static constexpr uint64_t kMaxSize = uint64_t{1} << 25;
+  // As `parse`, for a set that a daemon compares with a group's members. Also returns E2BIG, without using
+  // that memory, if `estimate_expansion_bytes` would exceed kMaxExpansionBytes.
+  static Result<NameSet> parse_selector(std::string_view text);
+  static constexpr uint64_t kMaxExpansionBytes = uint64_t{144} << 20;
+
+  // Returns the most memory that a NameTable needs to find, or to fold, these names after a prefix of
+  // `prefix_size` bytes.
+  uint64_t estimate_expansion_bytes(size_t prefix_size = 0) const;
 
   bool contains(std::string_view name) const;
   // Returns each name once, in the order written.

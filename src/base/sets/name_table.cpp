@@ -108,15 +108,24 @@ RangeSet NameTable::find_indexes(const NameSet& names) const {
 }
 
 std::vector<NameRun> NameTable::find_missing(std::span<const NameRun> expected) const {
-  const NameTable expected_table({expected.begin(), expected.end()});
-  const SortedNames& expected_names = expected_table.data_->sorted;
-  const KeySets expected_keys = collect_keys(expected_names);
+  std::vector<NameRun> normalized;
+  if (!std::ranges::all_of(expected, is_normalized))
+    expected = normalized = normalize_runs({expected.begin(), expected.end()});
+  SortedNames expected_names = sort_names(expected);
+  KeySets expected_keys = collect_keys(expected_names);
+  expected_names.spans = std::vector<NameSpan>();
   const KeySets present_keys = collect_keys(data_->sorted, expected_names.patterns);
   std::vector<NameRun> missing;
   for (size_t pattern = 0; pattern < expected_keys.size(); ++pattern) {
-    const RangeSet missing_keys = expected_keys[pattern] - present_keys[pattern];
+    const RangeSet missing_keys = std::exchange(expected_keys[pattern], {}) - present_keys[pattern];
     for (const Range& keys : missing_keys.get_ranges()) {
-      missing.push_back(make_run(expected_names.patterns[pattern], keys));
+      NameRun run = make_run(expected_names.patterns[pattern], keys);
+      // Single names join into runs with a stride, so the missing part of a stepped range takes one run.
+      if (run.count == 1) {
+        append_name(missing, tgfs::get_name(run, 0));
+      } else {
+        missing.push_back(std::move(run));
+      }
     }
   }
   return missing;

@@ -7,13 +7,6 @@
 namespace tgfs {
 namespace {
 
-bool is_normalized(const NameRun& run) {
-  if (run.width == 0) return run.count == 1 && run.suffix.empty() && split_name(run.prefix).digit_count == 0;
-  constexpr uint64_t kLimit = kPowersOfTen[kMaxDigitCount];
-  return run.count > 0 && run.width <= kMaxDigitCount && run.first < kLimit &&
-         uint64_t{run.count - 1} * run.stride < kLimit - run.first && is_last_number(run.prefix, run.suffix);
-}
-
 // Returns `prefix` with the length of each number before it, so that `n9/` sorts before `n10/`.
 std::string make_sort_key(std::string_view prefix) {
   std::string key;
@@ -114,6 +107,13 @@ void sort_spans(std::vector<NameSpan>& spans, size_t pattern_count) {
 }
 
 }  // namespace
+
+bool is_normalized(const NameRun& run) {
+  if (run.width == 0) return run.count == 1 && run.suffix.empty() && split_name(run.prefix).digit_count == 0;
+  constexpr uint64_t kLimit = kPowersOfTen[kMaxDigitCount];
+  return run.count > 0 && run.width <= kMaxDigitCount && run.first < kLimit &&
+         uint64_t{run.count - 1} * run.stride < kLimit - run.first && is_last_number(run.prefix, run.suffix);
+}
 
 std::vector<NameRun> normalize_runs(std::vector<NameRun> runs) {
   if (std::ranges::all_of(runs, is_normalized)) return runs;

@@ -51,6 +51,7 @@ struct SortedNames {
 
 // Returns the same sequence of names in non-empty runs that vary the number at which `split_name` splits.
 std::vector<NameRun> normalize_runs(std::vector<NameRun> runs);
+bool is_normalized(const NameRun& run);
 
 // `runs` is normalized, and outlives the result.
 SortedNames sort_names(std::span<const NameRun> runs);
