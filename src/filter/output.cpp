@@ -100,6 +100,12 @@ void Output::append_record(Format format,
   append("}");
 }
 
+void Output::claim_bytes(uint64_t size) {
+  if (memory_ == nullptr) return;
+  if (Status status = memory_->resize(memory_->size() + size); !status)
+    throw OutputRefusal{std::move(status.error())};
+}
+
 void Output::release_bytes(uint64_t size) {
   if (memory_ != nullptr) std::ignore = memory_->resize(memory_->size() - std::min(size, memory_->size()));
 }
@@ -124,12 +130,8 @@ void Output::flush_buffer() {
 }
 
 void Output::add_chunk(std::string text) {
-  if (memory_ != nullptr) {
-    if (text.capacity() > text.size() + text.size() / 4 + kMinOwnedChunkBytes) text.shrink_to_fit();
-    if (Status status = memory_->resize(memory_->size() + text.capacity()); !status) {
-      throw OutputRefusal{std::move(status.error())};
-    }
-  }
+  if (text.capacity() > text.size() + text.size() / 4 + kMinOwnedChunkBytes) text.shrink_to_fit();
+  claim_bytes(text.capacity());
   chunks_.push_back(make_bytes(std::move(text)));
 }
 

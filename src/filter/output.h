@@ -57,6 +57,8 @@ class Output {
     append("]");
   }
 
+  // Adds `size` bytes that the caller has allocated to the reservation.
+  void claim_bytes(uint64_t size);
   // Subtracts `size` bytes that the caller has freed from the reservation.
   void release_bytes(uint64_t size);
   Chunks take_chunks();

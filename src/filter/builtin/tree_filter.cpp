@@ -1,11 +1,12 @@
 // The filter `tree`: the classes of stacks, rendered as a call-prefix tree.
 
 #include "base/common/lines.h"
+#include "base/common/prefix_tree.h"
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "filter/builtin/builtin_filters.h"
+#include "filter/builtin/class_collector.h"
 #include "filter/builtin/class_state.h"
-#include "filter/builtin/prefix_tree.h"
 #include "filter/output.h"
 #include "filter/transform.h"
 
@@ -14,8 +15,23 @@ namespace {
 
 constexpr uint32_t kNone = PrefixNode::kNone;
 
+std::vector<PrefixNode> build_class_tree(std::span<const ContentClass> classes, Output& output) {
+  std::vector<std::string_view> stacks;
+  stacks.reserve(classes.size());
+  for (const ContentClass& entry : classes) stacks.push_back(entry.content);
+  const auto count_members = [classes](std::span<const uint32_t> indexes) {
+    uint64_t count = 0;
+    for (const uint32_t index : indexes) count += classes[index].member_count;
+    return count;
+  };
+  // A node takes more memory than a short frame. A vector that grows holds its elements up to three times.
+  return build_prefix_tree(stacks, count_members, [&output](size_t node_count) {
+    output.claim_bytes(3 * node_count * sizeof(PrefixNode));
+  });
+}
+
 void render_json(Output& output, std::span<ContentClass> classes) {
-  output.append_json_array(build_prefix_tree(classes), [&](const PrefixNode& node) {
+  output.append_json_array(build_class_tree(classes, output), [&](const PrefixNode& node) {
     output.append(R"({"frame": )");
     output.append_json_string(node.frame);
     output.append(R"(, "parent": )");
@@ -23,7 +39,7 @@ void render_json(Output& output, std::span<ContentClass> classes) {
     output.append(R"(, "count": )");
     output.append(fmt::format_int(node.member_count).c_str());
     output.append(R"(, "members": ")");
-    if (node.class_index != kNone) output.append_owned(std::move(classes[node.class_index].members));
+    if (node.stack_index != kNone) output.append_owned(std::move(classes[node.stack_index].members));
     output.append("\"}");
   });
 }
@@ -31,7 +47,7 @@ void render_json(Output& output, std::span<ContentClass> classes) {
 // Indents only where the tree branches, so that deep stacks stay narrow.
 void render_text(Output& output, std::span<ContentClass> classes) {
   std::string indentation;
-  for (std::vector<uint32_t> indentation_sizes; const PrefixNode& node : build_prefix_tree(classes)) {
+  for (std::vector<uint32_t> indentation_sizes; const PrefixNode& node : build_class_tree(classes, output)) {
     indentation.resize(node.parent == kNone ? 0 : indentation_sizes[node.parent]);
     output.append_formatted("{:>8}  {}", node.member_count, indentation);
     if (!node.is_first_child || !node.is_last_child) {
@@ -41,9 +57,9 @@ void render_text(Output& output, std::span<ContentClass> classes) {
     indentation_sizes.push_back(static_cast<uint32_t>(indentation.size()));
     output.append_escaped(node.frame);
     output.append("\n");
-    if (node.class_index == kNone) continue;
+    if (node.stack_index == kNone) continue;
     output.append_formatted("{:>8}  {}  members: ", "", indentation);
-    output.append_owned(std::move(classes[node.class_index].members));
+    output.append_owned(std::move(classes[node.stack_index].members));
     output.append("\n");
   }
 }
@@ -58,11 +74,11 @@ void render_dot(Output& output, std::span<const ContentClass> classes) {
   constexpr size_t kMaxFrameBytes = 1024;
   constexpr size_t kMaxMembersBytes = 64;
   output.append("digraph stacks {\n  node [shape=box];\n");
-  for (size_t index = 0; const PrefixNode& node : build_prefix_tree(classes)) {
+  for (size_t index = 0; const PrefixNode& node : build_class_tree(classes, output)) {
     output.append_formatted("  n{} [label=\"", index);
     output.append_owned(format_dot_label(node.frame, kMaxFrameBytes));
-    if (node.class_index != kNone) {
-      const ContentClass& entry = classes[node.class_index];
+    if (node.stack_index != kNone) {
+      const ContentClass& entry = classes[node.stack_index];
       output.append_formatted("\\n{}: {}", format_member_count(entry.member_count),
                               format_dot_label(entry.members, kMaxMembersBytes));
     }

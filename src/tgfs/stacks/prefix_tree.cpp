@@ -1,71 +1,72 @@
 #include "tgfs/stacks/prefix_tree.h"
 
-#include <algorithm>
-#include <map>
+#include <utility>
 
+#include "base/common/prefix_tree.h"
 #include "tgfs/stacks/range_union.h"
 
 namespace tgfs::stacks {
 namespace {
 
-using ClassList = std::vector<const StackClass*>;
+constexpr uint32_t kNone = PrefixNode::kNone;
 
-struct PendingNode {
-  TreeNode node;
-  ClassList classes;
-  size_t end_index = 0;  // The index after the node's last frame, in the frames of each class.
-  uint64_t rank_count = 0;
-};
-
-// All `classes` have equal frames up to and including `frame_index`.
-PendingNode make_node(ClassList classes, size_t frame_index) {
-  auto frames = std::span(classes.front()->frames).subspan(frame_index);
-  RangeUnion ranks;
-  for (const StackClass* stack_class : classes) {
-    const auto other = std::span(stack_class->frames).subspan(frame_index);
-    frames = {frames.begin(), std::mismatch(frames.begin(), frames.end(), other.begin(), other.end()).first};
-    ranks.add_set(stack_class->ranks);
-  }
-  PendingNode pending{{frames, ranks.build_set()}, std::move(classes), frame_index + frames.size()};
-  pending.rank_count = pending.node.ranks.size();
-  for (const StackClass* stack_class : pending.classes) {
-    if (stack_class->frames.size() == pending.end_index) pending.node.ending_class = stack_class;
-  }
-  std::erase(pending.classes, pending.node.ending_class);
-  pending.node.has_children = !pending.classes.empty();
-  return pending;
+// The nodes' `frame` fields are not valid.
+std::vector<PrefixNode> build_frame_tree(const std::vector<StackClass>& classes) {
+  std::vector<std::string> texts;
+  for (const StackClass& stack_class : classes)
+    texts.push_back(fmt::format("{}\n", fmt::join(stack_class.frames, "\n")));
+  const std::vector<std::string_view> stacks(texts.begin(), texts.end());
+  return tgfs::build_prefix_tree(stacks, [&classes](std::span<const uint32_t> indexes) {
+    RangeUnion ranks;
+    for (const uint32_t index : indexes) ranks.add_set(classes[index].ranks);
+    return ranks.build_set().size();
+  });
 }
 
-// Returns one node for each distinct frame at `frame_index`, smallest first.
-std::vector<PendingNode> make_siblings(const ClassList& classes, size_t frame_index) {
-  std::map<std::string_view, ClassList, std::greater<>> classes_by_frame;
-  for (const StackClass* stack_class : classes)
-    classes_by_frame[stack_class->frames[frame_index]].push_back(stack_class);
-  std::vector<PendingNode> siblings;
-  for (auto& [frame, frame_classes] : classes_by_frame)
-    siblings.push_back(make_node(std::move(frame_classes), frame_index));
-  std::stable_sort(siblings.begin(), siblings.end(),
-                   [](const auto& left, const auto& right) { return left.rank_count < right.rank_count; });
-  for (size_t index = 1; index < siblings.size(); ++index) siblings[index].node.is_last_child = false;
-  return siblings;
+// Sets `frames` and `ranks`. A node's frames are those from its element of `frame_ranges` in any class below
+// it.
+void fill_nodes(std::span<TreeNode> nodes, std::span<const Range> frame_ranges) {
+  std::vector<RangeUnion> ranks(nodes.size());
+  const StackClass* next_class = nullptr;  // In preorder, the first class at or after a node is below it.
+  for (size_t index = nodes.size(); index-- > 0;) {
+    TreeNode& node = nodes[index];
+    if (node.ending_class != nullptr) {
+      next_class = node.ending_class;
+      ranks[index].add_set(next_class->ranks);
+    }
+    const Range range = frame_ranges[index];
+    node.frames = std::span(next_class->frames).subspan(range.begin, range.end - range.begin);
+    node.ranks = std::exchange(ranks[index], {}).build_set();
+    if (node.parent) ranks[*node.parent].add_set(node.ranks);
+  }
 }
 
 }  // namespace
 
 std::vector<TreeNode> build_prefix_tree(const std::vector<StackClass>& classes) {
-  ClassList all_classes;
-  for (const StackClass& stack_class : classes) all_classes.push_back(&stack_class);
   std::vector<TreeNode> nodes;
-  for (std::vector<PendingNode> pending = make_siblings(all_classes, 0); !pending.empty();) {
-    PendingNode current = std::move(pending.back());
-    pending.pop_back();
-    for (PendingNode& child : make_siblings(current.classes, current.end_index)) {
-      child.node.parent = nodes.size();
-      child.node.depth = current.node.depth + 1;
-      pending.push_back(std::move(child));
+  std::vector<Range> frame_ranges;
+  std::vector<size_t> node_indexes;  // For each frame.
+  for (const PrefixNode& frame : build_frame_tree(classes)) {
+    const bool is_only_child = frame.parent != kNone && frame.is_first_child && frame.is_last_child;
+    if (!is_only_child || nodes.back().ending_class != nullptr) {
+      TreeNode node{.is_last_child = frame.is_last_child};
+      uint64_t first_frame = 0;
+      if (frame.parent != kNone) {
+        const size_t parent = node_indexes[frame.parent];
+        nodes[parent].has_children = true;
+        node.parent = parent;
+        node.depth = nodes[parent].depth + 1;
+        first_frame = frame_ranges[parent].end;
+      }
+      nodes.push_back(std::move(node));
+      frame_ranges.push_back({first_frame, first_frame});
     }
-    nodes.push_back(std::move(current.node));
+    ++frame_ranges.back().end;
+    if (frame.stack_index != kNone) nodes.back().ending_class = &classes[frame.stack_index];
+    node_indexes.push_back(nodes.size() - 1);
   }
+  fill_nodes(nodes, frame_ranges);
   return nodes;
 }
 

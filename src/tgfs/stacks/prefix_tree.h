@@ -1,4 +1,4 @@
-// The call-prefix tree of a report's classes.
+// The call-prefix tree of a report's classes, with one node for each run of frames without a branch.
 #pragma once
 
 #include "tgfs/stacks/report.h"
