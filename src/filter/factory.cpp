@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "filter/builtin/builtin_filters.h"
-#include "filter/plugin/plugin_filter.h"
 #include "filter/transform.h"
 
 namespace tgfs {
@@ -33,6 +31,8 @@ constexpr auto kBuiltinFilters = std::to_array<BuiltinFilter>({
     {"grep", create_grep_filter},
 });
 
+}  // namespace
+
 tl::unexpected<Error> make_unknown_filter_error(std::string_view name, std::string_view plugin_cause) {
   std::string names;
   for (const BuiltinFilter& builtin : kBuiltinFilters) (names += names.empty() ? "" : ", ") += builtin.name;
@@ -40,36 +40,26 @@ tl::unexpected<Error> make_unknown_filter_error(std::string_view name, std::stri
                     plugin_cause);
 }
 
-}  // namespace
-
 struct FilterFactory::State {
   struct CacheEntry {
     FilterSpec spec;
     std::shared_ptr<Filter> filter;
   };
 
-  std::string plugin_directory;
-  PluginIsolation isolation;
+  std::shared_ptr<PluginSource> plugins;
   std::vector<CacheEntry> cache;  // Most recently used first.
-  std::map<std::string, std::shared_ptr<PluginHost>> plugin_hosts;
 
-  Result<std::shared_ptr<Filter>> load_plugin(const FilterSpec& spec) {
-    if (plugin_directory.empty()) {
+  Result<std::shared_ptr<Filter>> load_plugin(const FilterSpec& spec) const {
+    if (!plugins) {
       return make_unknown_filter_error(spec.name, "the session has no --plugin-directory");
     }
     if (spec.name.find('/') != std::string::npos || spec.name.find('\0') != std::string::npos) {
       return make_unknown_filter_error(spec.name, "a plug-in's name must not contain '/' or NUL");
     }
-    const std::string path = fmt::format("{}/{}.so", plugin_directory, spec.name);
-    if (::access(path.c_str(), R_OK) != 0) {
-      return make_unknown_filter_error(spec.name, make_system_error(path).value().message);
-    }
-    std::shared_ptr<PluginHost>& host = plugin_hosts[spec.name];
-    if (!host) host = std::make_shared<PluginHost>(path, isolation);
-    return create_plugin_filter(host, spec);
+    return plugins->create_filter(spec);
   }
 
-  Result<std::shared_ptr<Filter>> create_filter(const FilterSpec& spec) {
+  Result<std::shared_ptr<Filter>> create_filter(const FilterSpec& spec) const {
     const auto* builtin = std::ranges::find(kBuiltinFilters, spec.name, &BuiltinFilter::name);
     const bool is_builtin = builtin != kBuiltinFilters.end();
     FilterOptions options(spec);
@@ -87,8 +77,8 @@ bool is_builtin_filter(std::string_view name) {
   return std::ranges::find(kBuiltinFilters, name, &BuiltinFilter::name) != kBuiltinFilters.end();
 }
 
-FilterFactory::FilterFactory(std::string plugin_directory, PluginIsolation isolation)
-    : state_(std::make_unique<State>(State{std::move(plugin_directory), isolation})) {}
+FilterFactory::FilterFactory(std::shared_ptr<PluginSource> plugins)
+    : state_(std::make_unique<State>(State{std::move(plugins)})) {}
 
 FilterFactory::~FilterFactory() = default;
 
@@ -105,8 +95,14 @@ Result<std::shared_ptr<Filter>> FilterFactory::get_filter(const FilterSpec& spec
   return cache.front().filter;
 }
 
+Result<std::shared_ptr<Filter>> FilterFactory::get_checked_filter(const FilterSpec& spec) {
+  return get_filter(spec).and_then([](const std::shared_ptr<Filter>& filter) {
+    return filter->check_options().map([&filter] { return filter; });
+  });
+}
+
 void FilterFactory::stop_idle_plugins(TimePoint now) {
-  for (const auto& [name, host] : state_->plugin_hosts) host->stop_if_idle(now);
+  if (state_->plugins) state_->plugins->stop_idle_plugins(now);
 }
 
 }  // namespace tgfs

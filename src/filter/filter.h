@@ -85,6 +85,10 @@ class Collector {
   virtual Result<Chunks> render_within(Format format, MemoryReservation& /*memory*/) {
     return render(format);
   }
+  // Returns the memory that it holds besides the contents.
+  virtual uint64_t count_overhead_bytes() const { return 0; }
+  // Returns the number of members in its states, if it knows them.
+  virtual std::optional<uint64_t> count_members() const { return std::nullopt; }
   // Returns how many bytes of contents the output has beyond one copy of each.
   virtual uint64_t count_repeated_bytes() { return 0; }
 };

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/common/host_name.h"
+#include "filter/plugin/plugin_directory.h"
 #include "runtime/session/host_logs.h"
 #include "runtime/transport/host_address.h"
 #include "runtime/transport/key_grant.h"
@@ -49,7 +50,8 @@ class SettingsLoader {
   Status find_plugin_directory() {
     if (options_.plugin_directory.empty()) return {};
     std::error_code error;
-    settings_.config.plugin_directory = std::filesystem::absolute(options_.plugin_directory, error);
+    settings_.config.plugins =
+        create_plugin_directory(std::filesystem::absolute(options_.plugin_directory, error));
     // Another host may lack the directory: its members then fail only the reads that name a plug-in.
     if (is_front_end() && !std::filesystem::is_directory(options_.plugin_directory, error) && !error) {
       error = std::make_error_code(std::errc::not_a_directory);

@@ -39,6 +39,8 @@ class Environment {
   // Runs `work` on another thread, then `on_done` on the state machine's. Work that blocks forever does not
   // delay other work.
   virtual void run_blocking(std::function<void()> work, std::function<void()> on_done) = 0;
+  // Ensures that a thread is free for the next `run_blocking`. Returns EAGAIN if none can start.
+  virtual Status reserve_thread() { return {}; }
 
   // Ends the daemon after a bounded attempt to deliver the messages already sent.
   virtual void request_exit(Status status) = 0;

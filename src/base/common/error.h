@@ -30,6 +30,13 @@ tl::unexpected<Error> make_error(int code, fmt::format_string<Arguments...> form
 // Returns the current errno with the message "<context>: <strerror>".
 tl::unexpected<Error> make_system_error(std::string_view context);
 
+// Returns the EAGAIN of a failure to start a `task_kind`: "process" or "thread".
+inline tl::unexpected<Error> make_pid_limit_error(std::string_view task_kind) {
+  return make_error(
+      EAGAIN, "cannot start a {}: the host has reached kernel.pid_max, or the user `ulimit -u` or pids.max",
+      task_kind);
+}
+
 // Returns the error of the failed `result`, for a function with another result type.
 template <typename Value>
 tl::unexpected<Error> forward_error(const Result<Value>& result) {

@@ -81,6 +81,15 @@ NameTable::NameTable(std::vector<NameRun> runs) {
 
 uint32_t NameTable::size() const { return data_->offsets.back(); }
 
+uint64_t NameTable::count_storage_bytes() const {
+  uint64_t byte_count = data_->runs.capacity() * (sizeof(NameRun) + sizeof(uint32_t)) +
+                        data_->sorted.spans.capacity() * sizeof(NameSpan);
+  for (const NameRun& run : data_->runs) byte_count += run.prefix.size() + run.suffix.size();
+  for (const NamePattern& pattern : data_->sorted.patterns)
+    byte_count += sizeof pattern + pattern.prefix.size();
+  return byte_count;
+}
+
 std::string NameTable::get_name(uint32_t index) const {
   const size_t run_index = data_->find_run(index);
   return tgfs::get_name(data_->runs[run_index], index - data_->offsets[run_index]);

@@ -26,6 +26,7 @@ class NameTable {
   explicit NameTable(std::vector<NameRun> runs = {});
 
   uint32_t size() const;
+  uint64_t count_storage_bytes() const;
   std::string get_name(uint32_t index) const;
   // Returns the indexes of the names that occur more than once.
   RangeSet find_duplicates() const;

@@ -88,6 +88,18 @@ RangeSet ClassCollector::find_members(ContentState state) {
   return indexes;
 }
 
+uint64_t ClassCollector::count_overhead_bytes() const {
+  // The digest index and `first_indexes_`; in the rendering, a sort key and the folded names.
+  constexpr size_t kOtherBytesPerSlot = 64;
+  return slots_.size() * (sizeof(ContentSlot) + kOtherBytesPerSlot) + partition_.count_storage_bytes();
+}
+
+std::optional<uint64_t> ClassCollector::count_members() const {
+  uint64_t member_count = 0;
+  for (const ContentSlot& slot : slots_) member_count += slot.member_count;
+  return member_count;
+}
+
 Result<Chunks> ClassCollector::render_output(Format format, Output output) {
   try {
     render_classes(format, output);

@@ -29,6 +29,8 @@ class ClassCollector : public Collector {
   std::span<ContentSlot> get_contents() final { return slots_; }
   void reassign_holders(const RangeSet& excluded_nodes) final;
   RangeSet find_members(ContentState state) override;
+  uint64_t count_overhead_bytes() const final;
+  std::optional<uint64_t> count_members() const final;
   Result<Chunks> render(Format format) final { return render_output(format, Output()); }
   Result<Chunks> render_within(Format format, MemoryReservation& memory) final {
     return render_output(format, Output(&memory));

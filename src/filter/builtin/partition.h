@@ -40,6 +40,10 @@ class Partition {
   void for_each_run(const std::function<void(const Run&)>& visit);
   // Returns the folded names of the members with each label, at index `label - 1`.
   std::vector<std::string> format_members();
+  uint64_t count_storage_bytes() const {
+    return std::visit([](const auto& storage) { return storage.capacity() * sizeof storage.front(); },
+                      storage_);
+  }
 
  private:
   using Runs = std::vector<Run>;

@@ -1,8 +1,12 @@
 #include "filter/plugin/plugin_filter.h"
 
+#include <unistd.h>
+
+#include <atomic>
 #include <nlohmann/json.hpp>
 
 #include "filter/builtin/class_state.h"
+#include "filter/factory.h"
 #include "filter/output.h"
 
 namespace tgfs {
@@ -36,7 +40,23 @@ class PluginFilter final : public Filter {
 
   std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override;
 
+  bool may_block() const override { return true; }
+  bool has_valid_options() const override { return has_valid_options_; }
+
+  Status check_options() override {
+    if (has_valid_options_) return {};
+    if (::access(host_->get_path().c_str(), R_OK) != 0) {
+      return make_unknown_filter_error(spec_.name, make_system_error(host_->get_path()).value().message);
+    }
+    if (const auto reply = host_->send_request({spec_, PluginCheckRequest{}}); !reply) {
+      return add_plugin_name({reply.error().code == EAGAIN ? EAGAIN : EINVAL, reply.error().message});
+    }
+    has_valid_options_ = true;
+    return {};
+  }
+
   Result<PluginReply> send_request(PluginRequest::Body body) {
+    if (const Status status = check_options(); !status) return forward_error(status);
     auto reply = host_->send_request({spec_, std::move(body)});
     if (!reply) return add_plugin_name(reply.error());
     return reply;
@@ -49,6 +69,7 @@ class PluginFilter final : public Filter {
  private:
   std::shared_ptr<PluginHost> host_;
   FilterSpec spec_;
+  std::atomic<bool> has_valid_options_ = false;
 };
 
 // Returns the rendered output of `reply` with the names of its member lists.
@@ -81,10 +102,7 @@ class PluginCollector final : public Collector {
       state_ += state;
       return {};
     }
-    // A merge that hangs costs the front end one timeout a read, not one for each state.
-    if (timeout_error_) return tl::unexpected(*timeout_error_);
     auto merged = filter_.merge_states(std::array<std::string_view, 2>{state_, state});
-    if (!merged && merged.error().code == ETIMEDOUT) timeout_error_ = merged.error();
     return merged.map([this](std::string& result) { state_ = std::move(result); });
   }
 
@@ -120,7 +138,6 @@ class PluginCollector final : public Collector {
   const MemberTable& members_;
   uint64_t max_bytes_;
   std::string state_;
-  std::optional<Error> timeout_error_;
 };
 
 std::unique_ptr<Collector> PluginFilter::create_collector(const MemberTable& members, uint64_t max_bytes) {
@@ -129,11 +146,8 @@ std::unique_ptr<Collector> PluginFilter::create_collector(const MemberTable& mem
 
 }  // namespace
 
-Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec) {
-  auto filter = std::make_shared<PluginFilter>(std::move(host), std::move(spec));
-  const auto reply = filter->send_request(PluginCheckRequest{});
-  if (!reply) return make_error(EINVAL, "{}", reply.error().message);
-  return filter;
+std::shared_ptr<Filter> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec) {
+  return std::make_shared<PluginFilter>(std::move(host), std::move(spec));
 }
 
 }  // namespace tgfs

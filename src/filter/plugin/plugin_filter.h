@@ -8,7 +8,7 @@
 
 namespace tgfs {
 
-// Returns EINVAL if the plug-in does not load, or refuses the options of `spec`.
-Result<std::shared_ptr<Filter>> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec);
+// Does not load the plug-in yet.
+std::shared_ptr<Filter> create_plugin_filter(std::shared_ptr<PluginHost> host, FilterSpec spec);
 
 }  // namespace tgfs

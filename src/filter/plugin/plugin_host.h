@@ -1,37 +1,34 @@
-// Decides where a daemon runs one plug-in, and for how long it stays loaded.
+// The child processes that run one plug-in for a daemon: one for each concurrent request.
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/common/time.h"
-#include "filter/factory.h"
-#include "filter/plugin/plugin_library.h"
 #include "filter/plugin/plugin_process.h"
 
 namespace tgfs {
 
+// Thread-safe.
 class PluginHost {
  public:
-  PluginHost(std::string path, PluginIsolation isolation) : path_(std::move(path)), isolation_(isolation) {}
-  ~PluginHost() { unload_plugin(); }
+  explicit PluginHost(std::string path) : path_(std::move(path)) {}
 
-  // Loads the plug-in if necessary, and blocks until it replies or fails.
+  const std::string& get_path() const { return path_; }
+  // Starts a process if none is idle, and blocks until it replies or fails.
   Result<PluginReply> send_request(const PluginRequest& request);
-  // Unloads the plug-in once calls of this function have seen no request for a while.
+  // Ends the idle processes once calls of this function have seen no request for a while.
   void stop_if_idle(TimePoint now);
 
  private:
-  Result<PluginReply> dispatch_request(const PluginRequest& request);
-  Result<PluginReply> call_library(const PluginRequest& request);
-  void unload_plugin();
+  std::unique_ptr<PluginProcess> take_process();
 
   std::string path_;
-  PluginIsolation isolation_;
-  PluginProcess process_;
-  std::unique_ptr<PluginLibrary> library_;  // Set while the plug-in is loaded into this process instead.
-  FileDescriptor private_copy_;
+  std::mutex mutex_;  // Never held during a request.
+  std::vector<std::unique_ptr<PluginProcess>> idle_processes_;
   std::optional<TimePoint> idle_since_;
 };
 

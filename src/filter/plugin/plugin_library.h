@@ -15,7 +15,6 @@ class PluginLibrary {
   // If the file at `path` does not load, every reply has that error.
   explicit PluginLibrary(const std::string& path);
 
-  bool is_loaded() const { return plugin_.has_value(); }
   PluginReply handle_request(const PluginRequest& request) const;
 
  private:

@@ -18,6 +18,8 @@ namespace {
 // For a plug-in that blocks SIGALRM or stops its process.
 constexpr timeval kSocketTimeout{3 * kPluginTimeout.count(), 0};
 
+constexpr size_t kMaxIdleBufferBytes = size_t{2} << 20;
+
 // Answers requests until the daemon closes `socket`. SIGALRM ends a plug-in that exceeds its time.
 void serve_plugin(const std::string& path, int socket) noexcept {
   ::alarm(kPluginTimeout.count());
@@ -34,14 +36,25 @@ void serve_plugin(const std::string& path, int socket) noexcept {
   }
 }
 
+// Makes the kernel kill this process when the write end of `pipe` closes. PR_SET_PDEATHSIG would do so when
+// the worker thread that called fork(2) ends.
+void arm_lifetime_pipe(int pipe) {
+  ::fcntl(pipe, F_SETOWN, ::getpid());
+  ::fcntl(pipe, F_SETSIG, SIGKILL);
+  ::fcntl(pipe, F_SETFL, O_ASYNC);
+}
+
 // Runs after fork(2). glibc reinitializes the locks of malloc, stdio and the dynamic loader in the child, so
 // this is safe in a daemon that has other threads.
-[[noreturn]] void run_child(const std::string& path, int socket) {
+[[noreturn]] void run_child(const std::string& path, int socket, int lifetime_pipe) {
   constexpr int kSocketDescriptor = STDERR_FILENO + 1;
+  constexpr int kPipeDescriptor = kSocketDescriptor + 1;
+  const int pipe_copy = ::fcntl(lifetime_pipe, F_DUPFD, kPipeDescriptor);
   ::dup2(socket, kSocketDescriptor);
-  ::fcntl(kSocketDescriptor, F_SETFD, FD_CLOEXEC);
-  ::closefrom(kSocketDescriptor + 1);
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::dup2(pipe_copy, kPipeDescriptor);
+  for (const int descriptor : {kSocketDescriptor, kPipeDescriptor}) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  ::closefrom(kPipeDescriptor + 1);
+  arm_lifetime_pipe(kPipeDescriptor);
   ::prctl(PR_SET_NAME, "tgfs-filter");
   const rlimit no_core_files{};  // Every node would write one.
   ::setrlimit(RLIMIT_CORE, &no_core_files);
@@ -55,8 +68,6 @@ void serve_plugin(const std::string& path, int socket) noexcept {
   ::_exit(EXIT_SUCCESS);
 }
 
-}  // namespace
-
 tl::unexpected<Error> make_termination_error(int wait_status) {
   if (WIFEXITED(wait_status))
     return make_error(EOWNERDEAD, "exited with status {}", WEXITSTATUS(wait_status));
@@ -65,6 +76,8 @@ tl::unexpected<Error> make_termination_error(int wait_status) {
   }
   return make_error(EOWNERDEAD, "crashed: {}", ::strsignal(WTERMSIG(wait_status)));
 }
+
+}  // namespace
 
 bool PluginProcess::is_running() const {
   pollfd hangup{socket_.get()};
@@ -78,6 +91,7 @@ Result<PluginReply> PluginProcess::send_request(const PluginRequest& request) {
       send_plugin_message(socket_.get(), buffer_)
           .and_then([&] { return receive_plugin_message(socket_.get(), buffer_, 2 * kMaxPluginResultBytes); })
           .and_then(decode_value<PluginReply>);
+  if (buffer_.capacity() > kMaxIdleBufferBytes) std::string().swap(buffer_);
   if (reply) return reply;
   const int wait_status = stop_process();
   const int code = reply.error().code;
@@ -94,9 +108,14 @@ Status PluginProcess::start_process(const std::string& path) {
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
     ::setsockopt(parent_socket.get(), SOL_SOCKET, option, &kSocketTimeout, sizeof kSocketTimeout);
   }
+  auto pipe = create_pipe();
+  if (!pipe) return forward_error(pipe);
+  auto& [read_end, write_end] = *pipe;
   pid_ = ::fork();
+  if (pid_ < 0 && errno == EAGAIN) return make_pid_limit_error("process");
   if (pid_ < 0) return make_system_error("cannot start a process");
-  if (pid_ == 0) run_child(path, child_socket.get());
+  if (pid_ == 0) run_child(path, child_socket.get(), read_end.get());
+  lifetime_pipe_ = std::move(write_end);
   socket_ = std::move(parent_socket);
   return {};
 }
@@ -107,6 +126,7 @@ int PluginProcess::stop_process() {
   ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
   TEMP_FAILURE_RETRY(::waitpid(pid_, &wait_status, 0));
   socket_.reset();
+  lifetime_pipe_.reset();
   std::string().swap(buffer_);
   return wait_status;
 }

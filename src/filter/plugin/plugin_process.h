@@ -14,6 +14,7 @@ class PluginProcess {
  public:
   ~PluginProcess() { stop_process(); }
 
+  // Returns EAGAIN if the host has no PID left.
   Status start_process(const std::string& path);
   // Returns the wait status. Does nothing if no process was started.
   int stop_process();
@@ -22,12 +23,10 @@ class PluginProcess {
   Result<PluginReply> send_request(const PluginRequest& request);
 
  private:
-  FileDescriptor socket_;  // Open from start_process to stop_process.
+  FileDescriptor socket_;         // Open from start_process to stop_process.
+  FileDescriptor lifetime_pipe_;  // Closing it kills the process, also when the daemon is killed.
   pid_t pid_ = 0;
   std::string buffer_;  // Reused, so that a request causes no page faults.
 };
-
-// Returns the error for a plug-in that ended with `wait_status` during a request.
-tl::unexpected<Error> make_termination_error(int wait_status);
 
 }  // namespace tgfs

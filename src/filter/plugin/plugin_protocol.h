@@ -17,8 +17,7 @@
 
 namespace tgfs {
 
-// The plug-in process ends with SIGALRM if one request takes longer. The daemon's event loop waits for the
-// reply, so this must stay below Timing::suspect_timeout.
+// The plug-in process ends with SIGALRM if one request takes longer.
 inline constexpr std::chrono::seconds kPluginTimeout{1};
 inline constexpr size_t kMaxPluginResultBytes = size_t{16} << 20;
 

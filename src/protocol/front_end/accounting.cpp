@@ -74,6 +74,24 @@ void Accounting::exclude_members(const RangeSet& indexes, Outcome outcome, Error
                      std::move(error)});
 }
 
+Status Accounting::check_partition() const {
+  RangeSet all_members;
+  uint64_t outcome_count = 0;
+  for (const RangeSet& members : members_) {
+    all_members |= members;
+    outcome_count += members.size();
+  }
+  const uint64_t member_count = membership_.table.names.size();
+  if (outcome_count != member_count || all_members != RangeSet::from_range(0, member_count)) {
+    return make_violation("{} members have {} outcomes for {} distinct members", member_count, outcome_count,
+                          all_members.size());
+  }
+  if (errors_.empty() && members_.front().size() != member_count) {
+    return make_violation("a member that is not ok has no cause");
+  }
+  return {};
+}
+
 bool Accounting::is_complete() const { return errors_.empty() && membership_.undecided.empty(); }
 
 }  // namespace tgfs

@@ -25,6 +25,8 @@ class Accounting {
   const RangeSet& get_members(Outcome outcome) const { return members_.at(static_cast<size_t>(outcome)); }
   const std::vector<ErrorRecord>& get_errors() const { return errors_; }
   bool is_complete() const;
+  // Invariant: the outcomes partition the membership, and every member that is not `ok` has a cause.
+  Status check_partition() const;
 
  private:
   RangeSet find_indexes(const RangeSet& nodes, const RangeSet& packed_member_ids = {}) const;

@@ -6,30 +6,32 @@
 namespace tgfs {
 namespace {
 
-// A read has at most kBatchBytes * kWindowBatchCount bytes in transit, which bounds each relay's memory and
-// the time that a heartbeat or another read waits behind it.
+// All reads together have about kWindowBytes in transit, which bounds each relay's memory and the time that a
+// heartbeat or another read waits behind them. When the window is full, a read that has nothing in it may
+// still send one batch of kPartBytes, so no read waits for another.
+constexpr uint64_t kWindowBytes = 8 << 20;
 constexpr uint32_t kBatchBytes = 1 << 20;
-constexpr ptrdiff_t kWindowBatchCount = 8;
+constexpr uint32_t kPartBytes = 128 << 10;
 constexpr uint32_t kPartOverheadBytes = 32;
 // The contents of later slots would only evict these from the cache. They bypass it, and so can share the
 // buffer of their reply instead of having an allocation each.
 constexpr uint32_t kMaxCachedSlotCount = 1 << 16;
 
 uint32_t get_part_length(const ContentSlot& slot, uint32_t offset) {
-  return std::min(kBatchBytes, slot.size - offset);
+  return std::min(kPartBytes, slot.size - offset);
 }
 
 }  // namespace
 
-ContentFetcher::ContentFetcher(Coordinator& coordinator, ContentCache& cache, Collector& collector,
+ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resources, Collector& collector,
                                const Parameters& parameters, std::function<void()> on_progress)
     : coordinator_(coordinator),
-      cache_(cache),
+      resources_(resources),
       collector_(collector),
       parameters_(parameters),
       on_progress_(std::move(on_progress)) {}
 
-void ContentFetcher::fetch_new_contents(bool may_omit) {
+void ContentFetcher::admit_new_contents(bool may_omit) {
   retry_parts(std::exchange(unassigned_parts_, {}));
   if (has_overflow_ && !may_omit) return;
   const std::span<ContentSlot> slots = collector_.get_contents();
@@ -45,7 +47,6 @@ void ContentFetcher::fetch_new_contents(bool may_omit) {
   }
   decided_slot_count_ = static_cast<uint32_t>(slots.size());
   for (const uint32_t index : indexes) admit_content(index);
-  send_batches();
 }
 
 void ContentFetcher::admit_content(uint32_t slot_index) {
@@ -55,8 +56,10 @@ void ContentFetcher::admit_content(uint32_t slot_index) {
     return;
   }
   admitted_byte_count_ += slot.size;
+  max_content_bytes_ = std::max<uint64_t>(max_content_bytes_, slot.size);
   if (slot.state != ContentState::kMissing) return;
-  const auto cached = slot_index < kMaxCachedSlotCount ? cache_.find_content(slot.digest) : std::nullopt;
+  const auto cached =
+      slot_index < kMaxCachedSlotCount ? resources_.cache.find_content(slot.digest) : std::nullopt;
   if (cached || slot.size == 0) {
     slot.bytes = cached.value_or(Bytes{});
     slot.state = ContentState::kAvailable;
@@ -75,10 +78,11 @@ bool ContentFetcher::is_needed(const Part& part) const {
 }
 
 void ContentFetcher::send_batches() {
-  const auto is_in_window = [](const auto& entry) { return !entry.second.is_hedged; };
-  while (!queue_.empty() && std::ranges::count_if(batches_, is_in_window) < kWindowBatchCount) {
+  while (!queue_.empty() && (resources_.transit_bytes < kWindowBytes || window_bytes_ == 0)) {
+    const uint32_t batch_bytes = resources_.transit_bytes < kWindowBytes ? kBatchBytes : kPartBytes;
     std::vector<Part> parts;
-    for (uint32_t byte_count = 0; !queue_.empty() && byte_count < kBatchBytes; queue_.pop_front()) {
+    uint32_t byte_count = 0;
+    for (; !queue_.empty() && byte_count < batch_bytes; queue_.pop_front()) {
       Part part = queue_.front();
       if (!is_needed(part)) continue;
       const ContentSlot& slot = collector_.get_contents()[part.slot_index];
@@ -86,11 +90,18 @@ void ContentFetcher::send_batches() {
       byte_count += get_part_length(slot, part.offset) + kPartOverheadBytes;
       parts.push_back(part);
     }
-    if (!parts.empty()) send_batch(std::move(parts));
+    if (!parts.empty()) send_batch(std::move(parts), byte_count);
   }
 }
 
-void ContentFetcher::send_batch(std::vector<Part> parts) {
+void ContentFetcher::leave_window(Batch& batch) {
+  resources_.transit_bytes -= batch.window_bytes;
+  window_bytes_ -= std::exchange(batch.window_bytes, 0);
+}
+
+void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
+  resources_.transit_bytes += byte_count;
+  window_bytes_ += byte_count;
   const uint64_t id = next_batch_id_++;
   Exchange exchange{.operation_number = parameters_.operation_number,
                     .body = FetchOperation{},
@@ -110,22 +121,25 @@ void ContentFetcher::send_batch(std::vector<Part> parts) {
   exchange.on_done = [this, id](const Coverage& /*coverage*/) {
     Batch batch = std::move(batches_.extract(id).mapped());
     coordinator_.cancel_timer(batch.hedge_timer);
+    leave_window(batch);
     retry_parts(std::move(batch.parts));
     report_progress();
   };
   const auto hedge_batch = [this, id] {
-    batches_.at(id).is_hedged = true;
+    leave_window(batches_.at(id));
     retry_parts(std::exchange(batches_.at(id).parts, {}));
   };
   const Duration hedge_delay =
       std::min(coordinator_.get_timing().hedge_delay, parameters_.deadlines.timeout / 4);
   batches_[id] = {coordinator_.start_exchange(std::move(exchange)),
                   coordinator_.start_timer(coordinator_.get_time() + hedge_delay, hedge_batch),
-                  std::move(parts)};
+                  std::move(parts), byte_count};
 }
 
 Status ContentFetcher::store_parts(std::string_view state) {
-  const Bytes reply = make_bytes(std::string(state));
+  // Only the contents of uncached slots keep pointing into the reply.
+  const Bytes reply =
+      decided_slot_count_ > kMaxCachedSlotCount ? make_bytes(std::string(state)) : Bytes{state};
   Status status = catch_decode_error([&]() -> Status {
     for (ByteReader reader(reply.view); reader.get_remaining_size() > 0;) {
       ContentPart part;
@@ -150,7 +164,7 @@ void ContentFetcher::store_part(const ContentPart& part, const std::shared_ptr<c
   slot.bytes = std::move(*content);
   slot.state = ContentState::kAvailable;
   --missing_content_count_;
-  if (should_cache) cache_.add_content(slot.digest, slot.bytes);
+  if (should_cache) resources_.cache.add_content(slot.digest, slot.bytes);
 }
 
 std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, uint32_t content_size) {
@@ -183,7 +197,8 @@ void ContentFetcher::retry_parts(std::vector<Part> parts) {
 void ContentFetcher::report_progress() { std::invoke(std::function(on_progress_)); }
 
 void ContentFetcher::cancel_batches() {
-  for (const auto& [id, batch] : std::exchange(batches_, {})) {
+  for (auto& [id, batch] : std::exchange(batches_, {})) {
+    leave_window(batch);
     coordinator_.cancel_exchange(batch.exchange);
     coordinator_.cancel_timer(batch.hedge_timer);
   }

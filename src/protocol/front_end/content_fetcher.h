@@ -8,8 +8,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/common/content_cache.h"
 #include "filter/filter.h"
+#include "protocol/front_end/read_resources.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -23,14 +23,18 @@ class ContentFetcher {
   };
 
   // `on_progress` runs after each batch, and may destroy the fetcher.
-  ContentFetcher(Coordinator& coordinator, ContentCache& cache, Collector& collector,
+  ContentFetcher(Coordinator& coordinator, ReadResources& resources, Collector& collector,
                  const Parameters& parameters, std::function<void()> on_progress);
   ContentFetcher(const ContentFetcher&) = delete;
   ContentFetcher& operator=(const ContentFetcher&) = delete;
 
-  // Starts to fetch the collector's new contents. If they exceed `max_bytes`, then with `may_omit` those with
+  // Queues the collector's new contents. If they exceed `max_bytes`, then with `may_omit` those with
   // the fewest members are omitted, and without it all wait for a later call.
-  void fetch_new_contents(bool may_omit);
+  void admit_new_contents(bool may_omit);
+  // Starts to fetch the queued contents.
+  void send_batches();
+  uint64_t get_admitted_bytes() const { return admitted_byte_count_; }
+  uint64_t get_max_content_bytes() const { return max_content_bytes_; }
   // Returns whether every content has arrived or has no holder left.
   bool is_idle() const { return missing_content_count_ == 0 || batches_.empty(); }
   // Must precede destruction while the coordinator lives.
@@ -53,13 +57,13 @@ class ContentFetcher {
     GatherId exchange = 0;
     Coordinator::TimerId hedge_timer;
     std::vector<Part> parts;
-    bool is_hedged = false;
+    uint32_t window_bytes = 0;  // 0 once the batch is hedged.
   };
 
   void admit_content(uint32_t slot_index);
   bool is_needed(const Part& part) const;
-  void send_batches();
-  void send_batch(std::vector<Part> parts);
+  void send_batch(std::vector<Part> parts, uint32_t byte_count);
+  void leave_window(Batch& batch);
   Status store_parts(std::string_view state);
   // `owner` keeps `part.bytes` valid.
   void store_part(const ContentPart& part, const std::shared_ptr<const void>& owner);
@@ -70,11 +74,13 @@ class ContentFetcher {
   void report_progress();
 
   Coordinator& coordinator_;
-  ContentCache& cache_;
+  ReadResources& resources_;
   Collector& collector_;
   Parameters parameters_;
   std::function<void()> on_progress_;
   uint64_t admitted_byte_count_ = 0;
+  uint64_t max_content_bytes_ = 0;
+  uint64_t window_bytes_ = 0;
   uint32_t decided_slot_count_ = 0;
   uint32_t missing_content_count_ = 0;  // Of those admitted.
   bool has_overflow_ = false;

@@ -2,12 +2,15 @@
 
 #include "base/common/control_command.h"
 #include "filter/predicate.h"
+#include "protocol/front_end/filter_call.h"
 #include "protocol/front_end/open_operation.h"
 #include "protocol/front_end/report.h"
 #include "protocol/overlay/layout.h"
 
 namespace tgfs {
 namespace {
+
+constexpr Duration kMaxRenderTime = std::chrono::seconds(1);
 
 Status check_write(const Path& path, const WriteRequest& request) {
   if (request.data.size() > kMaxWriteBytes) {
@@ -31,11 +34,29 @@ Result<std::shared_ptr<const Membership>> select_subgroup(const std::shared_ptr<
   return selected;
 }
 
+// The event loop expands one selector at a time, and frees it at once, so nothing stays reserved.
+Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudget>& budget) {
+  uint64_t byte_count = 0;
+  for (const PathComponent& component : path.components) {
+    if (component.names) byte_count = std::max(byte_count, component.names->estimate_expansion_bytes());
+  }
+  return MemoryReservation(budget).reserve(byte_count);
+}
+
+uint64_t count_storage_bytes(const Membership& membership) {
+  return membership.table.names.count_storage_bytes() +
+         membership.table.offsets.capacity() * sizeof(uint32_t) +
+         membership.undecided.missing_members.names.size();
+}
+
 }  // namespace
 
-GroupManager::GroupManager(Coordinator& coordinator, std::string plugin_directory)
+GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
+                           std::shared_ptr<PluginSource> plugins)
     : coordinator_(coordinator),
-      filters_(std::move(plugin_directory)),
+      filters_(std::move(plugins)),
+      resources_{FilterJobs(environment),
+                 std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes)},
       lookup_(coordinator),
       queues_(coordinator) {}
 
@@ -46,7 +67,7 @@ Status GroupManager::check_capacity() const {
   return make_error(EAGAIN, "the session already has {} pending operations", pending_count);
 }
 
-Status GroupManager::check_options(const GroupOptions& options) {
+Result<std::shared_ptr<Filter>> GroupManager::get_checked_filter(const GroupOptions& options) {
   const auto filter = filters_.get_filter(options.filter);
   if (!filter) return forward_error(filter);
   if (!(*filter)->supports_format(options.format)) {
@@ -55,21 +76,50 @@ Status GroupManager::check_options(const GroupOptions& options) {
   if (!options.where.empty()) {
     if (const auto predicate = parse_predicate(options.where); !predicate) return forward_error(predicate);
   }
-  return check_capacity();
+  return check_capacity().and_then([&filter] { return filter; });
+}
+
+void GroupManager::check_options(const GroupOptions& options, Callback<void> on_done) {
+  const auto filter = get_checked_filter(options);
+  if (!filter) return on_done(forward_error(filter));
+  if ((*filter)->has_valid_options()) return on_done({});
+  run_filter_call<void>(
+      coordinator_, resources_.filter_jobs, options.filter.name,
+      coordinator_.get_time() + options.timeout / 2, [filter = *filter] { return filter->check_options(); },
+      std::move(on_done));
+}
+
+template <typename Value, typename Starter>
+void GroupManager::start_checked(const Path& path, Callback<Value> on_done, Starter start) {
+  const auto filter = get_checked_filter(path.options);
+  if (!filter) return on_done(forward_error(filter));
+  if ((*filter)->has_valid_options()) return start(path, std::move(on_done));
+  check_options(path.options, [this, checked_path = path, start, start_time = coordinator_.get_time(),
+                               on_done = std::move(on_done)](const Status& status) mutable {
+    if (!status) return on_done(forward_error(status));
+    checked_path.options.add_lookup_duration(coordinator_.get_time() - start_time);
+    start(checked_path, std::move(on_done));
+  });
 }
 
 void GroupManager::stat_path(const Path& path, Callback<FileStatus> on_done) {
-  if (const Status status = check_options(path.options); !status) return on_done(forward_error(status));
-  lookup_.stat_path(path, std::move(on_done));
+  start_checked(path, std::move(on_done), std::bind_front(&PathLookup::stat_path, &lookup_));
 }
 
 void GroupManager::list_directory(const Path& path, Callback<Listing> on_done) {
-  if (const Status status = check_options(path.options); !status) return on_done(forward_error(status));
-  lookup_.list_directory(path, std::move(on_done));
+  start_checked(path, std::move(on_done), std::bind_front(&PathLookup::list_directory, &lookup_));
 }
 
 void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
-  if (const Status status = check_options(path.options); !status) return on_done(forward_error(status));
+  start_checked(path, std::move(on_done),
+                [this, mode](const Path& checked_path, Callback<GroupHandle> on_open) {
+                  open_checked_group(checked_path, mode, std::move(on_open));
+                });
+}
+
+void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
+  if (const Status status = check_selector_memory(path, resources_.budget); !status)
+    return on_done(forward_error(status));
   start_open(coordinator_, path, mode, [this, path, on_done = std::move(on_done)](Result<OpenedGroup> group) {
     if (!group) return on_done(forward_error(group));
     on_done(add_handle(
@@ -80,7 +130,7 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& path) {
   auto handle = prepare_operation(parent);
   if (!handle) return forward_error(handle);
-  if (const Status status = check_options(path.options); !status) return forward_error(status);
+  if (const auto filter = get_checked_filter(path.options); !filter) return forward_error(filter);
   if (!path.options.where.empty()) {
     return make_error(EINVAL, "a named group's membership is fixed; put where={} in its select file",
                       path.options.where);
@@ -94,10 +144,13 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
     handle->files.relative_path.push_back(component.text);
     handle->path.components.push_back(component);
   }
+  if (const Status status = check_selector_memory(path, resources_.budget); !status)
+    return forward_error(status);
   auto membership = select_subgroup(handle->membership, path.components.front());
   if (!membership) return forward_error(membership);
   if (const Status status = check_quorum(path.options.quorum, **membership); !status)
     return forward_error(status);
+  if (*membership != handle->membership) handle->memory.reset();
   handle->membership = std::move(*membership);
   handle->path.options = path.options;
   return add_handle(std::move(*handle));
@@ -106,9 +159,16 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
 Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
   const GroupHandle id = next_handle_++;
   queues_.retain_group(handle.files.group);
+  Status status;
+  if (!handle.memory) {
+    auto memory = std::make_shared<MemoryReservation>(resources_.budget);
+    status = memory->resize(count_storage_bytes(*handle.membership));
+    handle.memory = std::move(memory);
+  }
   handles_.emplace(id, std::move(handle));
-  if (handles_.size() <= kMaxHandleCount) return id;
+  if (status && handles_.size() <= kMaxHandleCount) return id;
   close_group(id);
+  if (!status) return forward_error(status);
   return make_error(ENFILE, "the session already has {} open groups and files", kMaxHandleCount);
 }
 
@@ -129,19 +189,23 @@ Result<GroupManager::OpenHandle> GroupManager::prepare_operation(GroupHandle han
 }
 
 void GroupManager::enqueue_read(const OpenHandle& handle, const std::shared_ptr<Filter>& filter,
-                                ReadHandler on_done) {
+                                bool will_render, ReadHandler on_done) {
   const GroupOptions& options = handle.path.options;
-  const ReadParameters parameters{handle.membership,
-                                  filter,
-                                  {handle.files, options.range, options.filter},
-                                  coordinator_.compute_deadlines(options.timeout),
-                                  options.max_bytes};
+  // A plug-in renders after the last reply, and needs its share of the timeout for that.
+  const Duration render_time =
+      filter->may_block() ? std::min(kMaxRenderTime, options.timeout / 5) : Duration{};
+  ReadParameters parameters{handle.membership,
+                            filter,
+                            {handle.files, options.range, options.filter},
+                            coordinator_.compute_deadlines(options.timeout - render_time),
+                            options.max_bytes,
+                            will_render};
+  parameters.deadlines.timeout = options.timeout;
   auto start = [this, parameters, on_done = std::move(on_done)](const std::function<void()>& on_end) {
-    start_read(coordinator_, contents_, parameters,
-               [on_end, on_done](uint64_t operation, const Accounting& accounting, Collector& collector) {
-                 on_end();
-                 on_done(operation, accounting, collector);
-               });
+    start_read(coordinator_, resources_, parameters, [on_end, on_done](Result<ReadResult> result) {
+      on_end();
+      on_done(std::move(result));
+    });
   };
   queues_.enqueue_operation(handle.files.group, parameters.deadlines.end, std::move(start));
 }
@@ -152,13 +216,12 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
   const GroupOptions& options = open_handle->path.options;
   const auto filter = filters_.get_filter(options.filter);
   if (!filter) return on_done(forward_error(filter));
-  enqueue_read(*open_handle, *filter,
-               [options, on_done = std::move(on_done)](uint64_t operation, const Accounting& accounting,
-                                                       Collector& collector) {
-                 on_done(collector.render(options.format).map([&](Chunks&& chunks) {
-                   return render_report(operation, accounting, options.format,
-                                        FilterOutput{options.filter.name, std::move(chunks)});
-                 }));
+  enqueue_read(*open_handle, *filter, /*will_render=*/true,
+               [this, options, deadline = coordinator_.compute_deadlines(options.timeout).end,
+                on_done = std::move(on_done)](Result<ReadResult> result) {
+                 if (!result) return on_done(forward_error(result));
+                 render_read_result(coordinator_, resources_.filter_jobs, std::move(*result), options,
+                                    deadline, on_done);
                });
 }
 
@@ -167,15 +230,18 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
-  enqueue_read(*open_handle, filters_.get_filter(options.filter).value(),
-               [on_done = std::move(on_done)](uint64_t /*operation*/, const Accounting& accounting,
-                                              Collector& collector) {
+  enqueue_read(*open_handle, filters_.get_filter(options.filter).value(), /*will_render=*/false,
+               [on_done = std::move(on_done)](Result<ReadResult> result) {
+                 if (!result) return on_done(forward_error(result));
+                 const Accounting& accounting = result->accounting;
+                 Collector& collector = *result->collector;
                  const std::vector<ErrorRecord>& errors = accounting.get_errors();
                  if (!errors.empty()) return on_done(tl::unexpected(errors.front().error));
                  if (collector.get_contents().size() != 1)
                    return on_done(make_error(EISDIR, "the path names several files"));
                  const Bytes& bytes = collector.get_contents().front().bytes;
-                 on_done(bytes.owner ? bytes : make_bytes(std::string(bytes.view)));
+                 on_done(attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
+                                            std::move(result->memory)));
                });
 }
 

@@ -12,13 +12,15 @@
 
 namespace tgfs {
 
-// A handle of 512,000 members takes about 2 MB in the front end, and a pending read about 5 MB.
+// Their memory is bounded by kFrontEndBudgetBytes.
 inline constexpr size_t kMaxHandleCount = 1024;
 inline constexpr size_t kMaxPendingOperationCount = 1024;
 
 class GroupManager final : public GroupService {
  public:
-  GroupManager(Coordinator& coordinator, std::string plugin_directory);
+  GroupManager(Environment& environment, Coordinator& coordinator, std::shared_ptr<PluginSource> plugins);
+
+  void check_options(const GroupOptions& options, Callback<void> on_done) override;
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
   void list_directory(const Path& path, Callback<Listing> on_done) override;
@@ -37,18 +39,25 @@ class GroupManager final : public GroupService {
   struct OpenHandle {
     MemberFiles files;
     std::shared_ptr<const Membership> membership;
-    Path path;  // From the namespace's root to the members' files.
+    Path path;                                        // From the namespace's root to the members' files.
+    std::shared_ptr<const MemoryReservation> memory;  // Counts `membership`, and is shared with it.
   };
 
   Status check_capacity() const;
-  Status check_options(const GroupOptions& options);
+  // Checks all but what only a plug-in can tell.
+  Result<std::shared_ptr<Filter>> get_checked_filter(const GroupOptions& options);
+  // Runs `start` with `path` if its options are valid, and deducts the time of the check from its timeout.
+  template <typename Value, typename Starter>
+  void start_checked(const Path& path, Callback<Value> on_done, Starter start);
+  void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
   Result<GroupHandle> add_handle(OpenHandle handle);
-  void enqueue_read(const OpenHandle& handle, const std::shared_ptr<Filter>& filter, ReadHandler on_done);
+  void enqueue_read(const OpenHandle& handle, const std::shared_ptr<Filter>& filter, bool will_render,
+                    ReadHandler on_done);
 
   Coordinator& coordinator_;
   FilterFactory filters_;
-  ContentCache contents_{size_t{48} << 20};
+  ReadResources resources_;
   PathLookup lookup_;
   OperationQueues queues_;
   std::map<GroupHandle, OpenHandle> handles_;

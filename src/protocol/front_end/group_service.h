@@ -56,6 +56,9 @@ class GroupService {
   virtual ~GroupService() = default;
 
   // Without a match, these three calls give ENOENT only if every node that can have one has answered.
+  // Returns EINVAL for bad options. Every call with a path does this itself, except `open_subgroup`, which
+  // cannot wait for a plug-in.
+  virtual void check_options(const GroupOptions& /*options*/, Callback<void> on_done) { on_done({}); }
   // For a path with selectors, returns the attributes of any one match. Bad options give EINVAL.
   virtual void stat_path(const Path& path, Callback<FileStatus> on_done) = 0;
   // For a path with selectors, returns the union over all matches.

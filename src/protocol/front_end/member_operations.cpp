@@ -1,5 +1,6 @@
 #include "protocol/front_end/member_operations.h"
 
+#include "protocol/front_end/background_merge.h"
 #include "protocol/front_end/content_fetcher.h"
 
 namespace tgfs {
@@ -9,25 +10,34 @@ namespace {
 // Its deadline timer owns it.
 class GroupRead : public std::enable_shared_from_this<GroupRead> {
  public:
-  GroupRead(Coordinator& coordinator, ContentCache& cache, ReadParameters parameters, ReadHandler on_done)
+  GroupRead(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
+            ReadHandler on_done)
       : coordinator_(coordinator),
+        resources_(resources),
         parameters_(std::move(parameters)),
         on_done_(std::move(on_done)),
         number_(coordinator.begin_operation()),
+        memory_(std::make_shared<MemoryReservation>(resources.budget)),
         collector_(
             parameters_.filter->create_collector(parameters_.membership->table, parameters_.max_bytes)),
-        fetcher_(coordinator, cache, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},
+        fetcher_(coordinator, resources, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},
                  [this] { finish_if_idle(); }) {}
 
   void send_request() {
     const auto self = shared_from_this();
-    coordinator_.start_exchange({.operation_number = number_,
-                                 .body = std::move(parameters_.operation),
-                                 .targets = parameters_.membership->nodes,
-                                 .arguments = parameters_.membership->selections,
-                                 .deadlines = parameters_.deadlines,
-                                 .on_state = std::bind_front(&GroupRead::add_state, self),
-                                 .on_done = std::bind_front(&GroupRead::set_coverage, self)});
+    if (parameters_.filter->may_block()) {
+      background_merge_ = std::make_shared<BackgroundMerge>(
+          resources_.filter_jobs,
+          BackgroundMerge::Parameters{parameters_.operation.filter.name, parameters_.filter,
+                                      parameters_.deadlines.end, [this] { finish_if_idle(); }});
+    }
+    exchange_ = coordinator_.start_exchange({.operation_number = number_,
+                                             .body = std::move(parameters_.operation),
+                                             .targets = parameters_.membership->nodes,
+                                             .arguments = parameters_.membership->selections,
+                                             .deadlines = parameters_.deadlines,
+                                             .on_covered_state = std::bind_front(&GroupRead::add_state, self),
+                                             .on_done = std::bind_front(&GroupRead::set_coverage, self)});
     omission_timer_ = coordinator_.start_timer(coordinator_.get_time() + parameters_.deadlines.timeout / 4,
                                                [this] { allow_omission(); });
     // Timers of one time run in order, so `coverage_` is set when this one expires.
@@ -35,50 +45,107 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   }
 
  private:
-  Status add_state(std::string_view state) {
-    Status status = collector_->add_state(state);
-    fetcher_.fetch_new_contents(may_omit_);
+  Status add_state(const RangeSet& nodes, std::string_view state) {
+    Status status;
+    if (background_merge_) {
+      plugin_state_bytes_ += state.size();
+      background_merge_->add_state(nodes, state);
+    } else {
+      status = collector_->add_state(state);
+    }
+    fetch_new_contents();
     return status;
+  }
+
+  // Reserves before it fetches, so that a read beyond the budget is refused before its contents travel.
+  void fetch_new_contents() {
+    const auto self = shared_from_this();
+    fetcher_.admit_new_contents(may_omit_);
+    const uint64_t content_bytes = fetcher_.get_admitted_bytes();
+    // Rendering frees each content once its output, which is slightly longer, is complete.
+    const uint64_t render_bytes =
+        parameters_.will_render ? content_bytes / 8 + fetcher_.get_max_content_bytes() : 0;
+    const uint64_t size = collector_->count_overhead_bytes() + plugin_state_bytes_ + content_bytes;
+    const Status status =
+        memory_->reserve(size + render_bytes).and_then([&] { return memory_->resize(size); });
+    if (status) return fetcher_.send_batches();
+    fail_read(status.error());
   }
 
   // The choice of contents to omit waits for every state, but not for so long that no time is left to fetch.
   void allow_omission() {
     may_omit_ = true;
-    fetcher_.fetch_new_contents(may_omit_);
+    fetch_new_contents();
   }
 
   void set_coverage(Coverage coverage) {
+    if (coverage.violation) return fail_read(*coverage.violation);
     coverage_ = std::move(coverage);
     allow_omission();
     finish_if_idle();
   }
 
   void finish_if_idle() {
-    if (coverage_ && fetcher_.is_idle()) finish_read();
+    if (on_done_ && coverage_ && fetcher_.is_idle() && (!background_merge_ || background_merge_->is_idle()))
+      finish_read();
   }
 
-  void finish_read() {
-    const auto self = shared_from_this();
+  // No callback reaches this object afterward. Returns the handler.
+  ReadHandler end_read(std::vector<Failure>& failures) {
+    coordinator_.cancel_exchange(exchange_);
     coordinator_.cancel_timer(omission_timer_);
     coordinator_.cancel_timer(deadline_timer_);
     fetcher_.cancel_batches();
     coordinator_.end_operation(number_);
+    // The first state of a collector needs no merge.
+    if (background_merge_) std::ignore = collector_->add_state(background_merge_->take_state(failures).view);
+    return std::exchange(on_done_, nullptr);
+  }
+
+  void fail_read(const Error& error) {
+    const auto self = shared_from_this();
+    std::vector<Failure> failures;
+    const ReadHandler on_done = end_read(failures);
+    memory_.reset();
+    on_done(tl::unexpected(error));
+  }
+
+  void finish_read() {
+    const auto self = shared_from_this();
+    const ReadHandler on_done = end_read(coverage_.value().failures);
     Accounting accounting(*parameters_.membership, coordinator_.get_roster(), coverage_.value(),
                           parameters_.deadlines.timeout, /*is_write=*/false);
+    Status status = check_contributions(accounting);
     accounting.exclude_members(collector_->find_members(ContentState::kMissing), Outcome::kTimedOut,
                                {ETIMEDOUT, "the node replied, but its content did not arrive"});
     accounting.exclude_members(
         collector_->find_members(ContentState::kOmitted), Outcome::kOmitted,
         {EFBIG, fmt::format("the result would exceed max_bytes={}", parameters_.max_bytes)});
-    on_done_(number_, accounting, *collector_);
+    if (status) status = accounting.check_partition();
+    if (!status) return on_done(forward_error(status));
+    on_done(ReadResult{number_, std::move(memory_), parameters_.membership, parameters_.filter,
+                       std::move(accounting), std::move(collector_)});
+  }
+
+  // Invariant: the states hold each member that is `ok` once, and no other member.
+  Status check_contributions(const Accounting& accounting) const {
+    const std::optional<uint64_t> member_count = collector_->count_members();
+    const uint64_t ok_count = accounting.get_members(Outcome::kOk).size();
+    if (member_count.value_or(ok_count) == ok_count) return {};
+    return make_violation("the states hold {} members, but {} are ok", member_count.value_or(0), ok_count);
   }
 
   Coordinator& coordinator_;
+  ReadResources& resources_;
   ReadParameters parameters_;
-  ReadHandler on_done_;
+  ReadHandler on_done_;  // Empty once the read has ended.
   uint64_t number_;
+  std::shared_ptr<MemoryReservation> memory_;
   std::unique_ptr<Collector> collector_;
   ContentFetcher fetcher_;
+  std::shared_ptr<BackgroundMerge> background_merge_;  // For a filter that may block.
+  uint64_t plugin_state_bytes_ = 0;
+  GatherId exchange_ = 0;
   std::optional<Coverage> coverage_;
   Coordinator::TimerId omission_timer_;
   Coordinator::TimerId deadline_timer_;
@@ -87,9 +154,10 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
 
 }  // namespace
 
-void start_read(Coordinator& coordinator, ContentCache& cache, ReadParameters parameters,
+void start_read(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
                 ReadHandler on_done) {
-  std::make_shared<GroupRead>(coordinator, cache, std::move(parameters), std::move(on_done))->send_request();
+  std::make_shared<GroupRead>(coordinator, resources, std::move(parameters), std::move(on_done))
+      ->send_request();
 }
 
 void start_write(Coordinator& coordinator, const std::shared_ptr<const Membership>& membership,
@@ -98,8 +166,14 @@ void start_write(Coordinator& coordinator, const std::shared_ptr<const Membershi
   auto finish_write = [&coordinator, membership, number, deadlines,
                        on_done = std::move(on_done)](const Coverage& coverage) {
     coordinator.end_operation(number);
-    on_done(number, Accounting(*membership, coordinator.get_roster(), coverage, deadlines.timeout,
-                               /*is_write=*/true));
+    const auto account = [&](const Coverage& outcomes) {
+      return Accounting(*membership, coordinator.get_roster(), outcomes, deadlines.timeout,
+                        /*is_write=*/true);
+    };
+    const Accounting accounting = account(coverage);
+    const Status status = accounting.check_partition();
+    if (status) return on_done(number, accounting);
+    on_done(number, account(make_violated_coverage(membership->nodes, status.error())));
   };
   coordinator.start_exchange({.operation_number = number,
                               .body = std::move(operation),

@@ -3,10 +3,10 @@
 
 #include <memory>
 
-#include "base/common/content_cache.h"
 #include "protocol/front_end/accounting.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/membership.h"
+#include "protocol/front_end/read_result.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -17,14 +17,15 @@ struct ReadParameters {
   ReadOperation operation;
   Deadlines deadlines;
   uint64_t max_bytes = 0;
+  bool will_render = true;
 };
 
-// The arguments are valid during the call.
-using ReadHandler =
-    std::function<void(uint64_t operation, const Accounting& accounting, Collector& collector)>;
+// An error is ENOMEM beyond the front end's budget, or a violated invariant.
+using ReadHandler = Callback<ReadResult>;
+// `accounting` is valid during the call.
 using WriteHandler = std::function<void(uint64_t operation, const Accounting& accounting)>;
 
-void start_read(Coordinator& coordinator, ContentCache& cache, ReadParameters parameters,
+void start_read(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
                 ReadHandler on_done);
 void start_write(Coordinator& coordinator, const std::shared_ptr<const Membership>& membership,
                  WriteOperation operation, const Deadlines& deadlines, WriteHandler on_done);

@@ -42,7 +42,13 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
   const std::vector<NameRun> requested = selector.names ? selector.names->get_runs() : std::vector<NameRun>{};
   std::vector<NameRun> expected;
   uint64_t count = 0;
+  uint64_t expansion_bytes = 0;
   for (const auto& [prefix, scope] : scopes) {
+    if (selector.names) expansion_bytes += selector.names->estimate_expansion_bytes(prefix.size());
+    if (expansion_bytes > NameSet::kMaxExpansionBytes) {
+      return make_error(E2BIG, "the selector has too many ranges to apply it in each of {} directories",
+                        scopes.size());
+    }
     count += selector.names ? count_names(requested) : scope.job_size;
     if (count > NameSet::kMaxSize) {
       return make_error(E2BIG, "the selectors name more than {} members", NameSet::kMaxSize);

@@ -37,6 +37,7 @@ Status decide_single_file(const OpenContext& context, const Roster& roster, Memb
 }
 
 Result<Membership> finish_open(OpenContext& context, const Roster& roster, const Coverage& coverage) {
+  if (coverage.violation) return tl::unexpected(*coverage.violation);
   auto membership = context.builder.build_membership(context.path, roster, context.targets.size(),
                                                      find_missing_nodes(roster, context.targets, coverage));
   if (!membership) return membership;

@@ -89,6 +89,7 @@ struct PathLookup::Query {
   }
 
   Result<Answer> build_answer(const Roster& roster, const Coverage& coverage) const {
+    if (coverage.violation) return tl::unexpected(*coverage.violation);
     const Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
     if (!states.empty()) {
       return merge_states().map([&](std::vector<ListingEntry>&& entries) {

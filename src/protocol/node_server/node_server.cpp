@@ -21,8 +21,8 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
       scheduler_(environment, [this] { update_wakeup(); }),
       resolver_(environment, [this] { update_wakeup(); }),
       queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this)),
-      runner_(scheduler_, queries_, {get_config().identity.name, std::move(root)},
-              get_config().plugin_directory),
+      runner_(scheduler_, queries_, {environment, FilterJobs(environment, [this] { update_wakeup(); })},
+              {get_config().identity.name, std::move(root)}, get_config().plugins),
       resume_stopped_processes_(std::move(resume_stopped_processes)),
       leave_processes_stopped_(std::move(leave_processes_stopped)) {}
 
@@ -55,6 +55,11 @@ void NodeServer::start_operation(OperationId id, const OperationContext& context
     return finish_operation(id, {});
   }
   if (has_shut_down_) return finish_operation(id, make_error(ESHUTDOWN, "the session is ending"));
+  if (std::holds_alternative<WriteOperation>(body)) {
+    if (const Status status = write_record_.add_write(get_session(), id.first, id.second); !status) {
+      return finish_operation(id, NodeResult{.failures = {make_violation_failure(status.error())}});
+    }
+  }
   OperationRunner::Completion on_done = std::bind_front(&NodeServer::finish_operation, this, id);
   std::visit(
       [&]<typename Body>(Body& operation) {

@@ -7,6 +7,7 @@
 
 #include "protocol/node_server/operation_runner.h"
 #include "protocol/node_server/query_client.h"
+#include "protocol/node_server/write_record.h"
 #include "protocol/overlay/child_daemon.h"
 
 namespace tgfs {
@@ -43,6 +44,7 @@ class NodeServer final : public ChildDaemon {
   void shut_down(bool should_resume);
 
   std::map<OperationId, LedgerEntry> ledger_;
+  WriteRecord write_record_;
   bool has_shut_down_ = false;
   CallScheduler scheduler_;
   QueryResolver resolver_;

@@ -12,7 +12,7 @@ using Entries = std::vector<EntryPointer>;
 // Reads or writes one file of each member.
 class MemberCalls final : public CallBatch {
  public:
-  using Access = std::variant<ByteRange, WriteRequest>;
+  using Access = std::variant<MemberReader, WriteRequest>;
 
   MemberCalls(std::shared_ptr<const Entries> members, std::vector<std::string> relative_path, Access access,
               std::shared_ptr<AnswerCache> answers = nullptr)
@@ -43,8 +43,8 @@ class MemberCalls final : public CallBatch {
       owner = std::move(*child);
       file = owner.get();
     }
-    if (const auto* range = std::get_if<ByteRange>(&access_)) {
-      return suspended_reads_.read_file(index, *file, *range, blocking);
+    if (const auto* reader = std::get_if<MemberReader>(&access_)) {
+      return (*reader)(suspended_reads_, index, *file, blocking);
     }
     const auto& request = std::get<WriteRequest>(access_);
     if (!has_data(request.mode) && !file->get_size()) return Bytes{};
@@ -114,6 +114,15 @@ void add_undecided_match(OpenRecord& record, std::string_view name, const Error&
   append_name(record.undecided.back().names, name);
 }
 
+// A process's files are generated, but an exported directory may have a large file of the same name.
+Result<Bytes> read_predicate_file(SuspendedReads& reads, size_t index, Entry& file, Blocking blocking) {
+  constexpr uint64_t kMaxRealFileBytes = uint64_t{64} << 10;
+  if (!file.get_size()) return reads.read_file(index, file, {}, blocking);
+  Result<Bytes> content = file.read({.length = kMaxRealFileBytes + 1}, blocking);
+  if (!content || content->view.size() <= kMaxRealFileBytes) return content;
+  return make_error(EFBIG, "where reads at most {} bytes of an exported file", kMaxRealFileBytes);
+}
+
 // Keeps the matches that satisfy `predicate`, and moves the other names out of `record.members`.
 void apply_predicate(const Predicate& predicate, const CallScheduler::Results& contents, Entries& matches,
                      OpenRecord& record) {
@@ -140,12 +149,14 @@ NodeResult describe_members(const Entries& members, OpenRecord record) {
 
 }  // namespace
 
-OperationRunner::OperationRunner(CallScheduler& scheduler, QueryClient& queries, NodeTree tree,
-                                 std::string plugin_directory)
+OperationRunner::OperationRunner(CallScheduler& scheduler, QueryClient& queries,
+                                 NodeReadResources read_resources, NodeTree tree,
+                                 std::shared_ptr<PluginSource> plugins)
     : scheduler_(scheduler),
       queries_(queries),
+      read_resources_(std::move(read_resources)),
       tree_(std::make_shared<const NodeTree>(std::move(tree))),
-      filters_(std::move(plugin_directory), PluginIsolation::kProcessUnlessPidsAreScarce) {}
+      filters_(std::move(plugins)) {}
 
 void OperationRunner::run_operation(const OperationContext& context, LookupOperation operation,
                                     Completion on_done) {
@@ -183,8 +194,8 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
     record.node = context.node;
     if (!predicate.matches) return on_done(describe_members(*members, std::move(record)));
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
-    const auto calls =
-        std::make_shared<MemberCalls>(files, std::vector<std::string>{}, ByteRange{}, queries_.get_cache());
+    const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
+                                                     queries_.get_cache());
     // A stack whose names are missing neither satisfies the predicate nor fails it.
     queries_.run_batch(
         {.node = context.node,
@@ -208,22 +219,26 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
   if (!members) return on_done(forward_error(members));
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return on_done(forward_error(filter));
-  const auto calls = std::make_shared<MemberCalls>(
-      std::move(*members), std::move(operation.files.relative_path), operation.range, queries_.get_cache());
-  queries_.run_batch({.node = context.node,
-                      .operation_number = context.number,
-                      .deadline = context.deadline,
-                      .calls = calls,
-                      .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                      .on_done = [node = context.node, filter = std::move(*filter),
-                                  on_done = std::move(on_done)](CallScheduler::Results contents) {
-                        NodeResult result;
-                        auto state = filter->map_members(node, contents, result.retained);
-                        if (!state) return on_done(forward_error(state));
-                        result.state = std::move(*state);
-                        result.failures = collect_failures(node, contents, /*is_write=*/false);
-                        on_done(std::move(result));
-                      }});
+  auto run_batch = [this, context, path = std::move(operation.files.relative_path)](
+                       std::shared_ptr<const Entries> files, MemberReader reader,
+                       std::function<void(CallScheduler::Results)> on_batch_done) {
+    const auto calls =
+        std::make_shared<MemberCalls>(std::move(files), path, std::move(reader), queries_.get_cache());
+    queries_.run_batch({.node = context.node,
+                        .operation_number = context.number,
+                        .deadline = context.deadline,
+                        .calls = calls,
+                        .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                        .on_done = std::move(on_batch_done)});
+  };
+  auto send_result = [node = context.node, on_done = std::move(on_done)](Result<MappedMembers> mapped) {
+    if (!mapped) return on_done(forward_error(mapped));
+    on_done(NodeResult{collect_failures(node, mapped->contents, /*is_write=*/false), std::move(mapped->state),
+                       std::move(mapped->retained)});
+  };
+  start_node_read(read_resources_, {context.node, context.deadline, std::move(*members), operation.range,
+                                    std::move(operation.filter.name), std::move(*filter),
+                                    std::move(run_batch), std::move(send_result)});
 }
 
 void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation,

@@ -9,6 +9,7 @@
 #include "filter/factory.h"
 #include "protocol/node_server/call_scheduler.h"
 #include "protocol/node_server/expansion.h"
+#include "protocol/node_server/node_read.h"
 #include "protocol/node_server/query_client.h"
 #include "protocol/overlay/operation.h"
 #include "protocol/overlay/partial_result.h"
@@ -33,8 +34,8 @@ class OperationRunner {
   // Called once. An error applies to the whole node; for a write, it means that no member was changed.
   using Completion = std::function<void(Result<NodeResult>)>;
 
-  OperationRunner(CallScheduler& scheduler, QueryClient& queries, NodeTree tree,
-                  std::string plugin_directory);
+  OperationRunner(CallScheduler& scheduler, QueryClient& queries, NodeReadResources read_resources,
+                  NodeTree tree, std::shared_ptr<PluginSource> plugins);
 
   void run_operation(const OperationContext& context, LookupOperation operation, Completion on_done);
   void run_operation(const OperationContext& context, const OpenOperation& operation, Completion on_done);
@@ -52,6 +53,7 @@ class OperationRunner {
 
   CallScheduler& scheduler_;
   QueryClient& queries_;
+  NodeReadResources read_resources_;
   std::shared_ptr<const NodeTree> tree_;
   FilterFactory filters_;
   std::map<uint64_t, std::shared_ptr<Members>> groups_;

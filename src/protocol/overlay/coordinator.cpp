@@ -11,6 +11,12 @@ using namespace std::chrono_literals;
 // A joining daemon may have missed the last epochs of its session, whose requests may still be in transit.
 constexpr uint64_t kEpochMargin = 1000;
 
+Coverage make_violated_coverage(const RangeSet& targets, const Error& violation) {
+  return {.covered = targets,
+          .failures = {{.outcome = Outcome::kUnknown, .error = violation, .nodes = targets}},
+          .violation = violation};
+}
+
 Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out,
                          Roster roster, RosterWriter save_roster, JoinCheck check_join)
     : environment_(environment),
@@ -182,7 +188,14 @@ void Coordinator::apply_result(ResultEvent event) {
   if (position == exchanges_.end()) return;
   const std::shared_ptr<ActiveExchange> active = position->second;  // `on_state` may cancel the exchange.
   Coverage& coverage = active->coverage;
-  coverage.covered |= event.result.covered;
+  Status invariant = add_covered_nodes(coverage.covered, event.result);
+  if (invariant && !active->exchange.targets.includes(event.result.covered)) {
+    invariant = make_violation("a result covers a node that is not a target");
+  }
+  if (!invariant) {
+    coverage = make_violated_coverage(active->exchange.targets, invariant.error());
+    return finish_exchange(event.id);
+  }
   coverage.unreachable |= event.result.unreachable;
   roster_.record_replies(event.result.covered);
   if (!event.result.unreachable.empty()) {
@@ -190,8 +203,11 @@ void Coordinator::apply_result(ResultEvent event) {
     apply_health_report();
   }
   for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));
-  if (event.result.state && active->exchange.on_state) {
-    const Status status = active->exchange.on_state(*event.result.state);
+  const Exchange& exchange = active->exchange;
+  if (event.result.state && (exchange.on_state || exchange.on_covered_state)) {
+    const Status status = exchange.on_state
+                              ? exchange.on_state(*event.result.state)
+                              : exchange.on_covered_state(event.result.covered, *event.result.state);
     if (!status) add_failure(coverage.failures, {.error = status.error(), .nodes = event.result.covered});
   }
   if (event.is_last) finish_exchange(event.id);

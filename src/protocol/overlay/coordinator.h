@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "protocol/overlay/daemon_config.h"
+#include "protocol/overlay/invariant.h"
 #include "protocol/overlay/roster.h"
 #include "protocol/overlay/router.h"
 
@@ -26,7 +27,11 @@ struct Coverage {
   RangeSet unreachable;  // The operation may have reached these nodes.
   RangeSet skipped;      // The operation was never sent to these nodes, which were known to have failed.
   std::vector<Failure> failures;
+  // If set, the states that were delivered must not be used, and every target has failed with this error.
+  std::optional<Error> violation;
 };
+
+Coverage make_violated_coverage(const RangeSet& targets, const Error& violation);
 
 // One trip down and up the tree.
 struct Exchange {
@@ -37,6 +42,8 @@ struct Exchange {
   Deadlines deadlines;
   // Receives states of disjoint nodes. An error fails the nodes of that state.
   std::function<Status(std::string_view state)> on_state;
+  // Replaces `on_state` for a receiver that needs the nodes of each state.
+  std::function<Status(const RangeSet& nodes, std::string_view state)> on_covered_state;
   std::function<void(Coverage)> on_done;
 };
 

@@ -2,17 +2,19 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/common/daemon_info.h"
+#include "filter/factory.h"
 #include "protocol/overlay/timing.h"
 
 namespace tgfs {
 
 struct DaemonConfig {
   DaemonIdentity identity;
-  std::string join_address;  // The front end's address. Unused by the front end.
-  std::string plugin_directory;
+  std::string join_address;               // The front end's address. Unused by the front end.
+  std::shared_ptr<PluginSource> plugins;  // Null allows only the built-in filters.
   Timing timing;
   std::function<void()> on_join;  // Optional. Runs whenever the front end accepts this daemon.
 };

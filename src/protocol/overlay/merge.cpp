@@ -2,17 +2,15 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include "protocol/overlay/invariant.h"
 
 namespace tgfs {
 namespace {
 
 Result<std::string> merge_states(const OperationBody& operation, std::span<const std::string_view> states,
-                                 FilterFactory& filters) {
-  if (const auto* read = std::get_if<ReadOperation>(&operation)) {
-    const auto filter = filters.get_filter(read->filter);
-    if (!filter) return forward_error(filter);
-    return (*filter)->merge_states(states);
-  }
+                                 const Result<std::shared_ptr<Filter>>& filter) {
+  if (!filter) return forward_error(filter);
+  if (*filter) return (*filter)->merge_states(states);
   if (std::holds_alternative<LookupOperation>(operation)) {
     return merge_listings(states).map(encode_value<std::vector<ListingEntry>>);
   }
@@ -24,7 +22,7 @@ Result<std::string> merge_states(const OperationBody& operation, std::span<const
 }  // namespace
 
 PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
-                            FilterFactory& filters) {
+                            const Result<std::shared_ptr<Filter>>& filter) {
   if (results.size() == 1) return std::move(results.front());
   std::vector<std::pair<uint64_t, PartialResult*>> by_lowest_node;
   by_lowest_node.reserve(results.size());
@@ -37,13 +35,15 @@ PartialResult merge_results(const OperationBody& operation, std::vector<PartialR
   std::vector<std::string_view> states;
   states.reserve(results.size());
   for (const auto& [lowest_node, result] : by_lowest_node) {
-    merged.covered |= result->covered;
+    if (const Status status = add_covered_nodes(merged.covered, *result); !status) {
+      add_failure(merged.failures, make_violation_failure(status.error()));
+    }
     merged.unreachable |= result->unreachable;
     for (Failure& failure : result->failures) add_failure(merged.failures, std::move(failure));
     if (result->state) states.emplace_back(*result->state);
   }
   if (states.empty()) return merged;
-  if (auto state = merge_states(operation, states, filters)) {
+  if (auto state = merge_states(operation, states, filter)) {
     merged.state = std::move(*state);
   } else {
     add_failure(merged.failures, {.error = state.error(), .nodes = merged.covered});

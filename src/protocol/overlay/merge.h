@@ -4,15 +4,16 @@
 #include <span>
 #include <vector>
 
-#include "filter/factory.h"
+#include "filter/filter.h"
 #include "protocol/overlay/operation.h"
 #include "protocol/overlay/partial_result.h"
 
 namespace tgfs {
 
-// If the states cannot be merged, their nodes fail with that error.
+// `filter` is that of a ReadOperation, or null. If the states cannot be merged, their nodes fail with that
+// error.
 PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
-                            FilterFactory& filters);
+                            const Result<std::shared_ptr<Filter>>& filter);
 
 // Returns the union of the states of a LookupOperation.
 Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_view> states);

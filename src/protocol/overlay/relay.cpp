@@ -18,7 +18,8 @@ constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
 Relay::Relay(Environment& environment, DaemonConfig config)
     : ChildDaemon(environment, std::move(config)),
       router_(environment, get_config().timing, get_session(), std::bind_front(&Relay::handle_result, this)),
-      filters_(get_config().plugin_directory),
+      filters_(get_config().plugins),
+      filter_jobs_(environment, [this] { update_wakeup(); }),
       queries_(environment, get_config().timing, std::bind_front(&Relay::find_parent, this)) {}
 
 RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference) {
@@ -38,7 +39,8 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
   forwarded = {.link = link,
                .attempt = request.attempt,
                .operation = std::move(operation),
-               .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2)};
+               .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2),
+               .deadline = now + request.budget + kMaxFilterJobWait};
   forwarded.results.reserve(route->children.size());
   router_.start_gather(gather, {.operation = std::string(request.operation),
                                 .route = std::move(route),
@@ -58,16 +60,49 @@ void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
   if (result.state) request.buffered_bytes += result.state->size();
   request.results.push_back(std::move(result));
   if (is_last || request.buffered_bytes >= kMaxBufferedBytes) {
-    flush_results(request);
+    flush_results(gather, request);
   } else if (request.has_flushed) {
     request.flush_time = std::min(request.flush_time, get_environment().get_time() + kBatchDelay);
   }
-  if (is_last) requests_.erase(gather);
+  request.has_last_result = is_last;
+  if (is_last && request.running_merge_count == 0) requests_.erase(gather);
 }
 
-void Relay::flush_results(ForwardedRequest& request) {
-  PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filters_);
+void Relay::start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter) {
+  const auto results = std::make_shared<std::vector<PartialResult>>(std::exchange(request.results, {}));
+  const auto& read = std::get<ReadOperation>(request.operation.body);
+  ++request.running_merge_count;
+  filter_jobs_.run_job<PartialResult>(
+      read.filter.name, request.deadline,
+      [results, filter = std::move(filter)] {
+        return merge_results(ReadOperation{}, std::move(*results), filter);
+      },
+      [this, gather, results](Result<PartialResult> merged) {
+        finish_merge(gather,
+                     merged ? std::move(*merged)
+                            : merge_results(ReadOperation{}, std::move(*results), forward_error(merged)));
+      });
+}
+
+// Replies cover disjoint nodes, so their order does not matter to the parent.
+void Relay::finish_merge(GatherId gather, PartialResult merged) {
+  const auto position = requests_.find(gather);
+  if (position == requests_.end()) return;
+  ForwardedRequest& request = position->second;
   send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
+  if (--request.running_merge_count == 0 && request.has_last_result) requests_.erase(position);
+}
+
+// While a plug-in merges, the flushes go on, so the parent sees progress and does not bypass this relay.
+void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
+  const auto* read = std::get_if<ReadOperation>(&request.operation.body);
+  auto filter = read != nullptr ? filters_.get_filter(read->filter) : nullptr;
+  if (request.results.size() > 1 && filter && *filter && (*filter)->may_block()) {
+    start_merge(gather, request, std::move(*filter));
+  } else {
+    PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filter);
+    send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
+  }
   request.buffered_bytes = 0;
   request.has_flushed = true;
   request.flush_time = get_environment().get_time() + get_config().timing.progress_interval;
@@ -129,7 +164,7 @@ void Relay::run_timers() {
   router_.advance_time();
   queries_.advance_time();
   for (auto& [gather, request] : requests_) {
-    if (now >= request.flush_time) flush_results(request);
+    if (now >= request.flush_time) flush_results(gather, request);
   }
   if (now < report_time_) return;
   report_time_ = kNever;

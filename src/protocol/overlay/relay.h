@@ -6,6 +6,7 @@
 
 #include "filter/factory.h"
 #include "protocol/overlay/child_daemon.h"
+#include "protocol/overlay/filter_jobs.h"
 #include "protocol/overlay/query_relay.h"
 #include "protocol/overlay/router.h"
 
@@ -29,7 +30,10 @@ class Relay final : public ChildDaemon {
     std::vector<PartialResult> results;  // Not yet sent to the parent.
     size_t buffered_bytes = 0;
     TimePoint flush_time;
+    TimePoint deadline;
     bool has_flushed = false;
+    bool has_last_result = false;  // Set after the flush of that result.
+    size_t running_merge_count = 0;
   };
 
   void handle_request(LinkId link, Request& request, Operation& operation) override;
@@ -47,11 +51,14 @@ class Relay final : public ChildDaemon {
   RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference);
   std::optional<Asker> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, bool is_last);
-  void flush_results(ForwardedRequest& request);
+  void flush_results(GatherId gather, ForwardedRequest& request);
+  void start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter);
+  void finish_merge(GatherId gather, PartialResult merged);
   void cancel_requests(const std::function<bool(const ForwardedRequest&)>& should_cancel);
 
   Router router_;
   FilterFactory filters_;
+  FilterJobs filter_jobs_;
   QueryRelay queries_;
   std::map<LinkId, Parent> parents_;
   std::map<GatherId, ForwardedRequest> requests_;

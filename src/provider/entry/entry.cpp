@@ -21,6 +21,12 @@ Result<Bytes> Entry::read(const ByteRange& /*range*/, Blocking /*blocking*/) {
   return make_error(EACCES, "the file is not readable");
 }
 
+Status Entry::read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit) {
+  return read(range, blocking)
+      .and_then([&visit](const Bytes& content) { return visit(content.view, content.view.size()); })
+      .map([](bool /*needs_more*/) {});
+}
+
 Status Entry::write(const WriteRequest& /*request*/, Blocking /*blocking*/) {
   return make_error(EACCES, "the file is not writable");
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -34,6 +35,11 @@ struct JobRanks {
   std::vector<AbsentRank> absent_ranks;
 };
 
+// Gets the next part of a content, and the size that all parts together are expected to have. Returns whether
+// it needs another part.
+using PartVisitor = std::function<Result<bool>(std::string_view part, uint64_t expected_size)>;
+inline constexpr uint64_t kMaxPartBytes = uint64_t{128} << 10;
+
 class Entry;
 class QueryContext;
 using EntryPointer = std::shared_ptr<Entry>;
@@ -64,6 +70,9 @@ class Entry {
                                           QueryContext& /*queries*/) {
     return read(range, blocking);
   }
+  // As `read`, for a real file of any size, which passes parts of at most kMaxPartBytes. After EWOULDBLOCK,
+  // the caller discards the parts.
+  virtual Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit);
   // An error means that the write had no effect, except EINPROGRESS: it may have had a partial effect.
   virtual Status write(const WriteRequest& request, Blocking blocking);
 

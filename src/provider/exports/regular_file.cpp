@@ -29,6 +29,28 @@ Result<Bytes> read_range(FileReader& reader, const ByteRange& range) {
   return make_bytes(std::move(*content));
 }
 
+// Reads what the file has now, so that a writer that is faster than the filter cannot prolong the read.
+Status visit_parts(FileReader& reader, const ByteRange& range, Blocking blocking, const PartVisitor& visit) {
+  const uint64_t size = reader.get_size();
+  if (size <= kMaxNominalSize) {
+    return read_range(reader, range)
+        .and_then([&visit](const Bytes& content) { return visit(content.view, content.view.size()); })
+        .map([](bool /*needs_more*/) {});
+  }
+  const uint64_t begin = range.is_tail ? size - std::min(size, range.length) : std::min(size, range.offset);
+  const uint64_t length = std::min(range.length, size - begin);
+  if (blocking == Blocking::kForbidden && length > kMaxNonBlockingReadBytes) return make_would_block_error();
+  for (uint64_t offset = 0; offset < length; offset += kMaxPartBytes) {
+    const uint64_t part_length = std::min(kMaxPartBytes, length - offset);
+    const Result<std::string> part = reader.read_bytes(begin + offset, part_length);
+    if (!part) return forward_error(part);
+    const Result<bool> needs_more = visit(*part, length);
+    if (!needs_more) return forward_error(needs_more);
+    if (!*needs_more || part->size() < part_length) break;
+  }
+  return {};
+}
+
 class RegularFile final : public ExportedEntry {
  public:
   using ExportedEntry::ExportedEntry;
@@ -43,6 +65,13 @@ class RegularFile final : public ExportedEntry {
     Result<FileReader> reader = FileReader::open_inode(*inode_, blocking);
     if (!reader) return forward_error(reader);
     return read_range(*reader, range);
+  }
+
+  Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit) override {
+    if (!inode_) return make_not_found_error(get_lookup().name);
+    Result<FileReader> reader = FileReader::open_inode(*inode_, blocking);
+    if (!reader) return forward_error(reader);
+    return visit_parts(*reader, range, blocking, visit);
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {

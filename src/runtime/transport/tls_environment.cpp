@@ -71,6 +71,11 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     if (exit_status_ && links_.empty()) exit_timer_->set_expiry(get_time());
   }
 
+  Status reserve_thread() override {
+    if (!workers_) workers_.emplace(loop_, config_.worker_limits);
+    return workers_->reserve_thread();
+  }
+
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
     if (!workers_) workers_.emplace(loop_, config_.worker_limits);
     workers_->submit_job(std::move(work), [this, callback = std::move(on_done)] {

@@ -88,13 +88,24 @@ void WorkerPool::check_for_stall() {
 void WorkerPool::start_threads(size_t thread_limit) {
   while (state_->idle_thread_count < state_->jobs.size() &&
          state_->idle_thread_count + state_->busy_thread_count < thread_limit) {
-    try {
-      std::thread(&SharedState::run_worker, state_, limits_.idle_timeout).detach();
-    } catch (const std::system_error&) {
-      return;  // Out of PIDs or memory. The next stall check retries.
-    }
-    ++state_->idle_thread_count;
+    if (!start_thread()) return;  // The next stall check retries.
   }
+}
+
+bool WorkerPool::start_thread() {
+  try {
+    std::thread(&SharedState::run_worker, state_, limits_.idle_timeout).detach();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  ++state_->idle_thread_count;
+  return true;
+}
+
+Status WorkerPool::reserve_thread() {
+  const std::lock_guard lock(state_->mutex);
+  if (state_->idle_thread_count > state_->jobs.size() || start_thread()) return {};
+  return make_pid_limit_error("thread");
 }
 
 void WorkerPool::schedule_stall_check() {

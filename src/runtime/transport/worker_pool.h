@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/common/error.h"
 #include "runtime/transport/event_loop.h"
 
 namespace tgfs {
@@ -26,6 +27,8 @@ class WorkerPool {
 
   // Runs `work` on a worker thread, then `on_done` on the loop's thread, which also destroys both.
   void submit_job(std::function<void()> work, std::function<void()> on_done);
+  // Ensures that a thread is idle for one more job, whatever the limits. Returns EAGAIN if none can start.
+  Status reserve_thread();
 
  private:
   struct SharedState;
@@ -33,6 +36,8 @@ class WorkerPool {
   void check_for_stall();
   // Creates threads for the queued jobs, up to `thread_limit` that are not stalled. Requires the mutex.
   void start_threads(size_t thread_limit);
+  // Returns false if the host is out of PIDs or memory. Requires the mutex.
+  bool start_thread();
   void schedule_stall_check();
 
   WorkerPoolLimits limits_;

@@ -1,1 +1,1 @@
-tgfs_add_module(check_filter tgfs_filter tgfs_command)
+tgfs_add_module(check_filter tgfs_plugin tgfs_command)

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/common/file_descriptor.h"
-#include "filter/factory.h"
+#include "filter/plugin/plugin_directory.h"
 #include "tgfs/check_filter/local_read.h"
 
 namespace tgfs {
@@ -36,7 +36,7 @@ Result<std::shared_ptr<Filter>> load_plugin(const CheckArguments& arguments) {
       return make_error(EINVAL, "--option must be KEY=VALUE, got '{}'", option);
     spec.options.emplace_back(option.substr(0, separator), option.substr(separator + 1));
   }
-  return FilterFactory(path.parent_path()).get_filter(spec);
+  return FilterFactory(create_plugin_directory(path.parent_path())).get_checked_filter(spec);
 }
 
 // Maps each sample as the only member of a node.

@@ -126,14 +126,20 @@ void GroupsSubtree::open_file(const Path& path, int flags, Callback<OpenFilePoin
         [group = target->group] { return make_line_content(group->format_members()); }));
   }
   if (target->member_path.components.size() < 2) return on_done(make_path_error(EISDIR, path));
-  resolve_file_traits(service_, target->get_source_path(), flags, path.get_selector_count() > 0,
-                      [target, on_done = std::move(on_done)](Result<MemberFileTraits> traits) {
-                        if (!traits) return on_done(forward_error(traits));
-                        traits->has_pinned_files = false;
-                        Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
-                        if (!subgroup) return on_done(forward_error(subgroup));
-                        on_done(create_member_file(std::move(*subgroup), *traits));
-                      });
+  auto open_members = [target, on_done = std::move(on_done)](Result<MemberFileTraits> traits) {
+    if (!traits) return on_done(forward_error(traits));
+    traits->has_pinned_files = false;
+    Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
+    if (!subgroup) return on_done(forward_error(subgroup));
+    on_done(create_member_file(std::move(*subgroup), *traits));
+  };
+  service_.check_options(
+      target->member_path.options,
+      [this, source_path = target->get_source_path(), flags, is_group = path.get_selector_count() > 0,
+       open_members = std::move(open_members)](const Status& status) {
+        if (!status) return open_members(forward_error(status));
+        resolve_file_traits(service_, source_path, flags, is_group, open_members);
+      });
 }
 
 }  // namespace tgfs

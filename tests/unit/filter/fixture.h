@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/selectors/path.h"
-#include "filter/factory.h"
+#include "filter/plugin/plugin_directory.h"
 #include "tgfs/check_filter/local_read.h"
 
 namespace tgfs {
@@ -17,8 +17,8 @@ using Contents = std::vector<std::vector<std::string>>;
 
 // `options` is a filter's name and options as in a selector: "top:k=2".
 inline Result<std::shared_ptr<Filter>> create_filter(const std::string& options) {
-  return FilterFactory(PLUGIN_DIRECTORY)
-      .get_filter(parse_path("@all:filter=" + options).value().options.filter);
+  return FilterFactory(create_plugin_directory(PLUGIN_DIRECTORY))
+      .get_checked_filter(parse_path("@all:filter=" + options).value().options.filter);
 }
 
 // The content "exited" stands for a member whose read failed.

@@ -1,6 +1,8 @@
 // Loading of plug-ins, and the named failures of faulty ones.
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "fixture.h"
 
 namespace tgfs {
@@ -62,7 +64,7 @@ TEST(Plugin, LoadsOnlyFromAConfiguredDirectory) {
 }
 
 TEST(Plugin, ProcessRestartsAfterACrashAndAfterIdling) {
-  FilterFactory factory(PLUGIN_DIRECTORY);
+  FilterFactory factory(create_plugin_directory(PLUGIN_DIRECTORY));
   const auto healthy = factory.get_filter({"faulty", {}}).value();
   EXPECT_FALSE(map_contents(*factory.get_filter({"faulty", {{"map", "crash"}}}).value(), {kStacks}));
   EXPECT_TRUE(map_contents(*healthy, {kStacks}));
@@ -73,24 +75,12 @@ TEST(Plugin, ProcessRestartsAfterACrashAndAfterIdling) {
   EXPECT_TRUE(map_contents(*healthy, {{std::string(size_t{4} << 20, 'x')}}));
 }
 
-TEST(Plugin, FaultGuardRecoversRepeatedlyWithoutAChildProcess) {
-  FilterFactory factory(PLUGIN_DIRECTORY, PluginIsolation::kFaultGuard);
-  const auto healthy = factory.get_filter({"faulty", {}}).value();
-  const std::pair<std::string, std::string> cases[] = {{"crash", "Segmentation fault"},
-                                                       {"library_exit", "status 8"},
-                                                       {"abort", "Aborted"},
-                                                       {"hang", "time limit"},
-                                                       {"crash", "Segmentation fault"},
-                                                       {"library_exit", "status 8"},
-                                                       {"abort", "Aborted"}};
-  for (const auto& [fault, expected] : cases) {
-    const auto failed = map_contents(*factory.get_filter({"faulty", {{"map", fault}}}).value(), {kStacks});
-    ASSERT_FALSE(failed) << fault;
-    EXPECT_THAT(failed.error().message, HasSubstr(expected));
-    const LocalRead read = map_contents(*healthy, {kStacks}).value();
-    EXPECT_EQ(read.render_states(read.get_node_states(), Format::kJson).value(), "4");
-    EXPECT_FALSE(has_child_process());
-  }
+TEST(Plugin, ProcessOutlivesTheThreadThatStartedIt) {
+  FilterFactory factory(create_plugin_directory(PLUGIN_DIRECTORY));
+  const auto filter = factory.get_filter({"faulty", {}}).value();
+  std::thread([&filter] { EXPECT_TRUE(filter->check_options()); }).join();
+  EXPECT_TRUE(map_contents(*filter, {kStacks}));
+  EXPECT_EQ(::waitpid(-1, nullptr, WNOHANG), 0);
 }
 
 }  // namespace

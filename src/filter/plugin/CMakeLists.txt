@@ -1,0 +1,1 @@
+tgfs_add_module(plugin tgfs_filter)

@@ -1,0 +1,27 @@
+// A read that has ended, and its rendering.
+#pragma once
+
+#include <memory>
+
+#include "protocol/front_end/accounting.h"
+#include "protocol/front_end/group_service.h"
+#include "protocol/front_end/read_resources.h"
+
+namespace tgfs {
+
+// Each member refers to earlier ones.
+struct ReadResult {
+  uint64_t operation = 0;
+  std::shared_ptr<MemoryReservation> memory;  // Counts the collector and its contents.
+  std::shared_ptr<const Membership> membership;
+  std::shared_ptr<Filter> filter;
+  Accounting accounting;
+  std::shared_ptr<Collector> collector;
+};
+
+// Renders on a worker thread if the output is large or the filter may block; only the latter fails at
+// `deadline`. The report counts toward the budget until all its chunks are destroyed.
+void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult result,
+                        const GroupOptions& options, TimePoint deadline, Callback<Report> on_done);
+
+}  // namespace tgfs

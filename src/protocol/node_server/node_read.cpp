@@ -1,0 +1,205 @@
+#include "protocol/node_server/node_read.h"
+
+#include <algorithm>
+#include <mutex>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "filter/content_stream.h"
+#include "provider/entry/basic_entries.h"
+
+namespace tgfs {
+namespace {
+
+// A read takes at most this many bytes of real files on the event loop, and maps at most this many there.
+constexpr uint64_t kMaxEventLoopBytes = uint64_t{4} << 20;
+// A larger content is shared by the members that have it.
+constexpr uint64_t kMaxSmallContentBytes = uint64_t{16} << 10;
+
+class NodeRead : public std::enable_shared_from_this<NodeRead> {
+ public:
+  NodeRead(NodeReadResources& resources, NodeReadParameters parameters)
+      : resources_(resources),
+        budget_(resources.budget),
+        parameters_(std::move(parameters)),
+        is_transformed_(parameters_.members->size()) {
+    parameters_.filter->append_transforms(chain_);
+  }
+
+  void read_all_members() {
+    const auto self = shared_from_this();
+    parameters_.run_batch(
+        parameters_.members,
+        [self](SuspendedReads& reads, size_t index, Entry& file, Blocking blocking) {
+          return file.get_size() ? self->read_real_file(index, file, blocking)
+                                 : reads.read_file(index, file, self->parameters_.range, blocking);
+        },
+        [self](CallScheduler::Results contents) {
+          self->contents_ = std::move(contents);
+          self->retry_refused_members(self->contents_.size());
+        });
+  }
+
+ private:
+  Result<Bytes> read_real_file(size_t index, Entry& file, Blocking blocking) {
+    if (blocking == Blocking::kForbidden && event_loop_byte_count_ > kMaxEventLoopBytes) {
+      return make_would_block_error();
+    }
+    Result<Bytes> output = stream_file(file, blocking);
+    if (!output) return output;
+    is_transformed_[index] = 1;
+    ++streamed_count_;
+    return output->view.size() > kMaxSmallContentBytes ? share_content(std::move(*output)) : output;
+  }
+
+  Result<Bytes> stream_file(Entry& file, Blocking blocking) {
+    MemoryReservation part_memory(budget_);
+    if (const Status status = part_memory.resize(kMaxPartBytes); !status) return forward_error(status);
+    ContentStream stream(chain_, budget_);
+    const auto add_part = [&](std::string_view part, uint64_t expected_size) -> Result<bool> {
+      if (has_ended_) return make_error(ETIMEDOUT, "the read has ended");
+      if (blocking == Blocking::kForbidden) event_loop_byte_count_ += part.size();
+      return stream.expect_size(expected_size).and_then([&] { return stream.add_part(part); }).map([&] {
+        return !stream.is_done();
+      });
+    };
+    return file.read_parts(parameters_.range, blocking, add_part).and_then([&] {
+      return stream.take_output();
+    });
+  }
+
+  // Returns the equal content of an earlier member if there is one, so that the node holds a single copy.
+  Bytes share_content(Bytes content) {
+    const Digest digest = compute_digest(content.view);
+    const std::lock_guard lock(mutex_);
+    return has_ended_ ? content : shared_contents_.try_emplace(digest, content).first->second;
+  }
+
+  // Members that are read at the same time can exhaust the budget with memory that they need only briefly.
+  // The refused ones are read again as long as some succeed; after a round without success, one is tried
+  // alone.
+  void retry_refused_members(size_t previous_call_count) {
+    const bool has_progress = streamed_count_.exchange(0) > 0;
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < contents_.size(); ++index) {
+      if (!contents_[index] && contents_[index].error().code == ENOMEM) indexes.push_back(index);
+    }
+    if (indexes.empty() || (!has_progress && previous_call_count == 1) ||
+        resources_.environment.get_time() >= parameters_.deadline) {
+      return map_contents();
+    }
+    if (!has_progress) indexes.erase(indexes.begin() + 1, indexes.end());
+    auto members = std::make_shared<NodeReadParameters::Members>();
+    for (const size_t index : indexes) members->push_back((*parameters_.members)[index]);
+    const auto self = shared_from_this();
+    auto reader = [self, indexes](SuspendedReads& reads, size_t position, Entry& file, Blocking blocking) {
+      return file.get_size() ? self->read_real_file(indexes[position], file, blocking)
+                             : reads.read_file(position, file, self->parameters_.range, blocking);
+    };
+    parameters_.run_batch(std::move(members), std::move(reader),
+                          [self, indexes](CallScheduler::Results contents) {
+                            for (size_t position = 0; position < indexes.size(); ++position) {
+                              self->contents_[indexes[position]] = std::move(contents[position]);
+                            }
+                            self->retry_refused_members(indexes.size());
+                          });
+  }
+
+  void map_contents() {
+    has_ended_ = true;
+    {
+      const std::lock_guard lock(mutex_);
+      shared_contents_.clear();
+    }
+    uint64_t byte_count = 0;
+    bool has_transformed_member = false;
+    for (size_t index = 0; index < contents_.size(); ++index) {
+      if (!contents_[index]) continue;
+      byte_count += contents_[index]->owner ? contents_[index]->view.size() : 0;
+      has_transformed_member |= is_transformed_[index] != 0;
+    }
+    // A call that is still blocked keeps this object, so it gives up the contents and the callback now.
+    auto on_done = std::exchange(parameters_.on_done, nullptr);
+    if (!parameters_.filter->may_block() && byte_count <= kMaxEventLoopBytes) {
+      return on_done(apply_filter(/*is_whole=*/!has_transformed_member));
+    }
+    resources_.filter_jobs.run_job<MappedMembers>(
+        parameters_.filter_name, parameters_.deadline + kMaxFilterJobWait,
+        [self = shared_from_this()] { return self->apply_filter(/*is_whole=*/false); }, std::move(on_done));
+  }
+
+  // With `is_whole`, no content has been transformed, and the caller is the event loop.
+  Result<MappedMembers> apply_filter(bool is_whole) {
+    MappedMembers mapped{.contents = std::exchange(contents_, {})};
+    Filter& filter = *parameters_.filter;
+    const auto memory = reserve_generated_contents(mapped.contents);
+    if (!is_whole) transform_generated_contents(mapped.contents);
+    // A plug-in's request holds a copy of the contents.
+    MemoryReservation request_memory(budget_);
+    if (filter.may_block()) reserve_copies(mapped.contents, request_memory);
+    auto state = is_whole ? filter.map_members(parameters_.node, mapped.contents, mapped.retained)
+                          : filter.map_transformed(parameters_.node, mapped.contents, mapped.retained);
+    if (!state) return forward_error(state);
+    mapped.state = std::move(*state);
+    // The node keeps all retained contents until the read ends, so one of them can hold the reservation.
+    if (memory && !mapped.retained.empty()) {
+      mapped.retained.back().bytes = attach_reservation(std::move(mapped.retained.back().bytes), memory);
+    }
+    return mapped;
+  }
+
+  void transform_generated_contents(CallScheduler::Results& contents) const {
+    for (size_t index = 0; index < contents.size(); ++index) {
+      if (!contents[index] || is_transformed_[index] != 0) continue;
+      for (const Transform* transform : chain_.transforms) {
+        TransformProgress progress{.is_streaming = true};
+        if (contents[index]) (*transform)(contents[index], progress);
+      }
+    }
+  }
+
+  static void reserve_copies(CallScheduler::Results& contents, MemoryReservation& memory) {
+    std::unordered_set<const char*> seen;
+    for (Result<Bytes>& content : contents) {
+      if (!content || seen.contains(content->view.data())) continue;
+      if (const Status status = memory.resize(memory.size() + content->view.size()); status) {
+        seen.insert(content->view.data());
+      } else {
+        content = forward_error(status);
+      }
+    }
+  }
+
+  // Fails the members beyond the budget. Returns null if no content has memory of its own.
+  std::shared_ptr<MemoryReservation> reserve_generated_contents(CallScheduler::Results& contents) const {
+    std::shared_ptr<MemoryReservation> memory;
+    for (size_t index = 0; index < contents.size(); ++index) {
+      if (!contents[index] || !contents[index]->owner || is_transformed_[index] != 0) continue;
+      if (!memory) memory = std::make_shared<MemoryReservation>(budget_);
+      const Status status = memory->resize(memory->size() + contents[index]->view.size());
+      if (!status) contents[index] = forward_error(status);
+    }
+    return memory;
+  }
+
+  NodeReadResources& resources_;  // For the event loop only.
+  std::shared_ptr<MemoryBudget> budget_;
+  NodeReadParameters parameters_;
+  TransformChain chain_;
+  CallScheduler::Results contents_;
+  // An element is written by its member's call, and read only after that call has returned a content.
+  absl::InlinedVector<uint8_t, 64> is_transformed_;
+  uint64_t event_loop_byte_count_ = 0;
+  std::atomic<size_t> streamed_count_ = 0;
+  std::atomic<bool> has_ended_ = false;  // Stops the streams that are past the deadline.
+  std::mutex mutex_;
+  std::unordered_map<Digest, Bytes, DigestHash> shared_contents_;
+};
+
+}  // namespace
+
+void start_node_read(NodeReadResources& resources, NodeReadParameters parameters) {
+  std::make_shared<NodeRead>(resources, std::move(parameters))->read_all_members();
+}
+
+}  // namespace tgfs
