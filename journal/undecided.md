@@ -30,3 +30,8 @@ result into `ENOENT`. The history checker got probes with known answers for the 
 - A write in several parts would have stopped after the first part once a missing node made that part fail, and left the
   live nodes with half a file. It now continues while every member applies it. A program that makes several `write`
   calls, such as `cp` on the mount, does stop at the first; `tgfs cp` is atomic.
+
+## Check
+
+On c328a07, the probes found 22 violations in 215 probes of a 40 s `daemons` recording. On the new code, they found none in
+1,577 probes of four 60 s recordings (three `daemons`, one `network`), of which 527 were undecided.

@@ -183,8 +183,6 @@ def test_member_with_an_undecided_predicate_is_named(start_cluster):
     assert cluster.run("read", "jobs/sim/0/history").stdout == ""
 
 
-
-
 def test_stacks_shows_the_ranks_that_were_stopped_before(cluster):
     cluster.run("write", "jobs/sim/@2,5/ctl", "stop")
     for options in ([], ["--stop"]):

@@ -58,7 +58,13 @@ class Client:
                 self._open_file(file_name, "all", max(self._options.timeouts_s))
             for descriptor in reversed(self._descriptors):
                 self._run_operation(descriptor)
-            actions = (self._use_descriptor, self._open_plain_file, self._open_named_file, self._select_group, self._run_probe)
+            actions = (
+                self._use_descriptor,
+                self._open_plain_file,
+                self._open_named_file,
+                self._select_group,
+                self._run_probe,
+            )
             while time.monotonic() < end_time:
                 self._random.choices(actions, weights=(30, 5, 4, 1, 8))[0]()
                 time.sleep(self._random.uniform(0, 2 * self._options.interval_s))

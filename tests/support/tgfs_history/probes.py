@@ -18,7 +18,7 @@ from tgfs_history.interfaces import Interface
 from tgfs_history.options import Job, RecorderOptions
 from tgfs_testing import TGFS_PROGRAM
 
-# With RecorderOptions.pair_count, the export and the view of this name have files that exactly two nodes have.
+# With RecorderOptions.pair_count, exactly two nodes have each file of this export and view.
 PAIRS_NAME = "pairs"
 _MISSING_NODES = re.compile(r"missing nodes: ([^;\s]+)|^tgfs: (\S+): missing from the group", re.MULTILINE)
 
@@ -31,7 +31,9 @@ class Prober:
 
     def choose_probe(self) -> Callable[[Event], None]:
         probes = [self.list_ranks, self.look_up_rank, self.look_up_absent_rank, self.read_where, self.run_top]
-        return self._random.choice(probes + ([self.read_view, self.run_grep] if self._options.pair_count else []))
+        return self._random.choice(
+            probes + ([self.read_view, self.run_grep] if self._options.pair_count else [])
+        )
 
     def list_ranks(self, event: Event) -> None:
         event.path, event.selection = f"jobs/{self._options.job}", self._job.resolve_ranks("all")
