@@ -9,6 +9,11 @@
 #include <thread>
 
 namespace tgfs {
+namespace {
+
+thread_local bool is_retired = false;
+
+}  // namespace
 
 // Invariant: while a job is queued, a thread that runs no job is awake or waits for the next stall, unless no
 // more threads can be created. So blocked jobs never hold up the queue.
@@ -20,6 +25,12 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     const std::lock_guard lock(mutex_);
     jobs_.push_back(std::move(job));
     if (jobs_.size() == 1 || idle_thread_count_ == 0) provide_idle_thread();
+  }
+
+  bool retry_thread_creation() {
+    const std::lock_guard lock(mutex_);
+    if (!jobs_.empty() && idle_thread_count_ == 0) provide_idle_thread();
+    return !jobs_.empty();
   }
 
   void close() {
@@ -37,7 +48,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
       std::thread(&SharedState::run_worker, shared_from_this()).detach();
       ++idle_thread_count_;
     } catch (const std::system_error&) {
-      return;  // Out of PIDs or memory. The next submission retries.
+      return;  // Out of PIDs or memory.
     }
   }
 
@@ -52,7 +63,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
   void run_worker() {
     std::unique_lock lock(mutex_);
     const auto has_event = [this] { return is_closed_ || !jobs_.empty(); };
-    while (job_available_.wait_for(lock, limits_.idle_timeout, has_event) && !is_closed_) {
+    while (!is_retired && job_available_.wait_for(lock, limits_.idle_timeout, has_event) && !is_closed_) {
       if (const TimePoint admission_time = get_admission_time(); admission_time > Clock::now()) {
         job_available_.wait_until(lock, admission_time);
       } else {
@@ -60,6 +71,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
       }
     }
     --idle_thread_count_;
+    if (!jobs_.empty()) provide_idle_thread();
   }
 
   void run_next_job(std::unique_lock<std::mutex>& lock) {
@@ -90,5 +102,9 @@ ThreadPool::ThreadPool(ThreadPoolLimits limits) : state_(std::make_shared<Shared
 ThreadPool::~ThreadPool() { state_->close(); }
 
 void ThreadPool::submit_job(std::function<void()> job) { state_->submit_job(std::move(job)); }
+
+bool ThreadPool::retry_thread_creation() { return state_->retry_thread_creation(); }
+
+void ThreadPool::retire_current_thread() { is_retired = true; }
 
 }  // namespace tgfs

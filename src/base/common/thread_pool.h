@@ -28,6 +28,12 @@ class ThreadPool {
 
   // Jobs start in order. Once `max_thread_count` jobs are running, `job` waits for the end of one.
   void submit_job(std::function<void()> job);
+  // Without a free PID, queued jobs wait for this call, the next submission or the end of a job. Returns
+  // whether a job is queued.
+  bool retry_thread_creation();
+
+  // Called by a job: its thread exits afterwards, which releases the kernel's state of that thread.
+  static void retire_current_thread();
 
  private:
   class SharedState;

@@ -23,7 +23,7 @@ class AddressSpace : public unwind::CodeMap {
   // A read of a file's page blocks if the file system hangs.
   unwind::Memory& get_memory() { return memory_.get_direct_memory(); }
   // Has a timeout, and caches pages.
-  unwind::Memory& get_code_memory() override { return memory_; }
+  CodeMemory& get_code_memory() override { return memory_; }
 
   std::optional<unwind::CodeRegion> find_region(uint64_t address) override;
   bool is_code(uint64_t address) override { return find_mapping_index(address).has_value(); }

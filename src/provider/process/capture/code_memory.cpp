@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace tgfs::process {
@@ -21,19 +22,24 @@ std::string read_page(pid_t thread_id, uint64_t address) {
 
 }  // namespace
 
-bool CodeMemory::is_resident(uint64_t address) {
+size_t CodeMemory::count_resident_bytes(uint64_t address, size_t size) {
   static const auto page_size = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
   if (!page_map_)
     page_map_ = process_.open_file(fmt::format("task/{}/pagemap", thread_id_)).value_or(FileDescriptor());
-  uint64_t entry = 0;
-  const auto offset = static_cast<off_t>(address / page_size * sizeof(entry));
-  return pread(page_map_->get(), &entry, sizeof(entry), offset) == sizeof(entry) && entry >> 63 != 0;
+  std::array<uint64_t, 32> entries{};
+  const uint64_t page_offset = address % page_size;
+  const size_t page_count = std::min(entries.size(), (page_offset + size + page_size - 1) / page_size);
+  std::ignore = pread(page_map_->get(), entries.data(), page_count * sizeof(uint64_t),
+                      static_cast<off_t>(address / page_size * sizeof(uint64_t)));
+  const size_t resident_count =
+      std::ranges::find_if(entries, [](uint64_t entry) { return entry >> 63 == 0; }) - entries.begin();
+  return resident_count == 0 ? 0 : std::min(size, resident_count * page_size - page_offset);
 }
 
 std::string CodeMemory::read_uncached(uint64_t address, size_t size) {
   const uint64_t offset = address % kPageBytes;
   size = std::min(size, kPageBytes - offset);
-  if (is_resident(address)) {
+  if (count_resident_bytes(address, size) != 0) {
     std::string bytes(size, '\0');
     bytes.resize(memory_.read_bytes(address, std::as_writable_bytes(std::span(bytes))));
     return bytes;

@@ -21,6 +21,9 @@ class CodeMemory : public unwind::Memory {
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
   // Reads afresh, up to the end of the page at most.
   std::string read_uncached(uint64_t address, size_t size);
+  // Returns how many of the `size` bytes at `address` precede the first page that is not in memory. Examines
+  // 32 pages at most.
+  size_t count_resident_bytes(uint64_t address, size_t size);
 
   size_t get_failed_read_count() const { return failed_read_count_; }
   FileSystemTimeout& get_timeout() { return timeout_; }
@@ -28,8 +31,6 @@ class CodeMemory : public unwind::Memory {
   RemoteMemory& get_direct_memory() { return memory_; }
 
  private:
-  bool is_resident(uint64_t address);
-
   const Process& process_;
   pid_t thread_id_;
   RemoteMemory memory_;

@@ -6,29 +6,7 @@
 namespace tgfs::process {
 namespace {
 
-std::string format_registers(const user_regs_struct& source) {
-  const std::initializer_list<std::pair<std::string_view, uint64_t>> registers = {
-      {"rip", source.rip},
-      {"rsp", source.rsp},
-      {"rbp", source.rbp},
-      {"rax", source.rax},
-      {"rbx", source.rbx},
-      {"rcx", source.rcx},
-      {"rdx", source.rdx},
-      {"rsi", source.rsi},
-      {"rdi", source.rdi},
-      {"r8", source.r8},
-      {"r9", source.r9},
-      {"r10", source.r10},
-      {"r11", source.r11},
-      {"r12", source.r12},
-      {"r13", source.r13},
-      {"r14", source.r14},
-      {"r15", source.r15},
-      {"eflags", source.eflags},
-      {"orig_rax", source.orig_rax},
-      {"fs_base", source.fs_base},
-      {"gs_base", source.gs_base}};
+std::string format_registers(const std::vector<NamedRegister>& registers) {
   std::string text;
   for (const auto& [name, value] : registers) text += fmt::format("{}: {:#018x}\n", name, value);
   return text;

@@ -1,32 +1,16 @@
 // Capture of the stacks or registers of a process's threads, without changing what the process does.
 #pragma once
 
-#include <sys/user.h>
-
 #include "provider/process/capture/address_space.h"
-#include "provider/process/capture/thread_state.h"
+#include "provider/process/capture/thread_snapshot.h"
 
 namespace tgfs::process {
-
-// A thread at one instant.
-struct ThreadSnapshot {
-  pid_t thread_id = 0;
-  unwind::Registers registers;             // Only those of `blocked_context` if the thread was not stopped.
-  std::optional<uint64_t> thread_pointer;  // Known only if the thread was stopped.
-  std::optional<BlockedContext> blocked_context;  // Empty if the thread was running.
-  std::vector<uint64_t> vector_registers;         // Only with CaptureOptions::keeps_registers, if stopped.
-};
 
 struct CapturedThread {
   size_t index = 0;  // In Process::list_threads.
   ThreadSnapshot snapshot;
   unwind::Stack stack;
 };
-
-// Copies further state of a thread from the process's memory. Runs on the caller's thread while the target
-// thread is stopped or asleep, so it must be brief; the other threads keep running. It may run several times
-// for one thread: the last run is the one that is consistent with the returned stack.
-using SnapshotHook = std::function<void(const ThreadSnapshot&)>;
 
 enum class ThreadSelection : uint8_t { kMain, kAll };
 
@@ -40,11 +24,27 @@ struct CaptureOptions {
 // Works as long as any thread of `process` is alive.
 Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules);
 
-// Returns at least one thread. Omits the threads that have exited.
-Result<std::vector<CapturedThread>> capture_threads(const Process& process, AddressSpace& address_space,
-                                                    ThreadSelection selection, const SnapshotHook& hook = {},
-                                                    const CaptureOptions& options = {});
+// The error code of a capture whose address space an execve has replaced.
+inline constexpr int kReplacedAddressSpaceCode = ENOEXEC;
 
-Result<user_regs_struct> capture_registers(const Process& process, pid_t thread_id);
+// At least one thread. The threads that have exited are omitted.
+using CaptureResult = Result<std::vector<CapturedThread>>;
+
+struct CaptureRequest {
+  const Process* process = nullptr;
+  AddressSpace* address_space = nullptr;
+  ThreadSelection selection = ThreadSelection::kMain;
+  SnapshotHook hook;
+  CaptureOptions options;
+};
+
+// Stops the running threads of all requests together, and unwinds after they run again.
+std::vector<CaptureResult> capture_processes(std::span<const CaptureRequest> requests);
+
+CaptureResult capture_threads(const Process& process, AddressSpace& address_space, ThreadSelection selection,
+                              const SnapshotHook& hook = {}, const CaptureOptions& options = {});
+
+// Returns only the registers that /proc shows if a stop would change the thread's system call.
+Result<std::vector<NamedRegister>> capture_registers(const Process& process, pid_t thread_id);
 
 }  // namespace tgfs::process

@@ -9,7 +9,13 @@ namespace tgfs::process {
 struct ThreadStatus {
   char state = 0;
   pid_t tracer_id = 0;
-  uint64_t context_switch_count = 0;
+  uint64_t sleep_count = 0;
+  uint64_t preemption_count = 0;
+  // Bit N - 1 stands for signal N.
+  uint64_t blocked_signals = 0;
+  uint64_t ignored_signals = 0;
+  uint64_t caught_signals = 0;
+  bool has_tgfs_name = false;
 
   bool operator==(const ThreadStatus&) const = default;
   bool has_exited() const { return state == 'Z' || state == 'X'; }
@@ -31,8 +37,5 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
 // Returns EDEADLK if the thread is blocked on a descriptor of a tgfs mount: it may be waiting for the
 // operation that is examining it, and handles no signal before that operation's reply.
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context);
-
-// Whether the thread is in a sleep that a signal or a tracer cannot end.
-bool is_uninterruptible(const Process& process, pid_t thread_id, const ThreadStatus& status);
 
 }  // namespace tgfs::process

@@ -1,120 +1,273 @@
 #include "provider/process/capture/tracer.h"
 
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <csignal>
 
-#include "base/common/text.h"
-#include "provider/process/capture/thread_state.h"
-#include "provider/process/capture/yama.h"
+#include "base/common/thread_pool.h"
+#include "provider/process/arch/system_calls.h"
 #include "provider/process/polling.h"
 
 namespace tgfs::process {
 namespace {
 
-// After a stop, these calls fail with EINTR, without any effect, instead of restarting (signal(7)).
-constexpr std::array kInterruptedSystemCalls = {
-    SYS_epoll_wait, SYS_epoll_pwait,  SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,
-    SYS_semtimedop, SYS_io_getevents, SYS_accept,       SYS_accept4,         SYS_recvfrom,
-    SYS_recvmsg,    SYS_recvmmsg,     SYS_sendto,       SYS_sendmsg,         SYS_sendmmsg,
-    SYS_read,       SYS_readv,        SYS_write,        SYS_writev,          SYS_preadv2,
-    SYS_pwritev2,   SYS_sendfile,     SYS_splice,       SYS_connect,         SYS_io_uring_enter};
+using namespace std::chrono_literals;
 
-// Makes the kernel restart a system call that only the tracer interrupted.
-void restart_system_call(pid_t thread_id, const user_regs_struct& registers) {
-  constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
-  if (static_cast<int64_t>(registers.rax) == -EINTR &&
-      std::count(kInterruptedSystemCalls.begin(), kInterruptedSystemCalls.end(),
-                 static_cast<int64_t>(registers.orig_rax)) > 0) {
-    ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
+// How long stopped threads wait for the others, and how often the state of those is checked.
+constexpr Duration kCollectionTime = 150us;
+// Reached only if an inspection blocks, for example on the mmap lock of a process whose file system hangs.
+constexpr Duration kMaxPause = 500ms;
+// A thread that has not returned to user mode within this CPU time, and has not slept, is in a long
+// computation of the kernel, such as a copy from the page cache. Only an interrupt stops it at the end of
+// that.
+constexpr Duration kMaxKernelTime = 50ms;
+// For a thread that gets no CPU.
+constexpr Duration kStopTimeout = 5s;
+constexpr Duration kReapingInterval = 5ms;
+
+// One seized thread. All calls come from its tracer.
+class Tracee {
+ public:
+  enum class State : uint8_t { kWaiting, kStopped, kDetached, kAbandoned };
+
+  explicit Tracee(TraceTarget& target) : target_(&target) {}
+
+  State get_state() const { return state_; }
+  bool has_pending_interrupt() const { return state_ == State::kWaiting && !is_armed_; }
+
+  void seize() {
+    if (ptrace(PTRACE_SEIZE, target_->thread_id, nullptr, nullptr) != 0) {
+      target_->error_code = errno;
+      state_ = State::kDetached;
+    } else if (!target_->process->has_thread(target_->thread_id)) {
+      state_ = State::kAbandoned;  // ptrace takes no pidfd, and the ID is no longer the pinned process's.
+    }
   }
-}
 
-struct TraceStop {
-  int event = 0;  // 0 for a signal-delivery-stop.
-  int signal_number = 0;
+  void request_stop() {
+    if (state_ != State::kWaiting) return;
+    const StopTrigger& trigger = target_->trigger;
+    if (trigger.timer) {
+      is_armed_ = trigger.timer->arm(trigger.signal_number);
+      if (!is_armed_) state_ = State::kAbandoned;
+    } else if (read_blocked_context(*target_->process, target_->thread_id) == trigger.expected_context) {
+      interrupt();
+    } else {
+      state_ = State::kAbandoned;
+    }
+  }
 
-  bool is_group_stop() const { return event == PTRACE_EVENT_STOP && signal_number != SIGTRAP; }
+  void poll_stop() {
+    if (state_ != State::kWaiting) return;
+    siginfo_t info{};
+    // With WNOWAIT the kernel still delivers an intercepted signal if the tracer exits. The call fails if
+    // execve has given the thread another ID.
+    const bool has_failed =
+        waitid(P_PID, target_->thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0;
+    if (!has_failed && info.si_pid == 0) return;
+    disarm();
+    const auto registers =
+        !has_failed && info.si_code == CLD_TRAPPED ? read_user_registers(target_->thread_id) : std::nullopt;
+    if (!registers) return abandon();
+    state_ = State::kStopped;
+    target_->registers = *registers;
+    if (target_->needs_vector_registers)
+      target_->vector_registers = read_vector_registers(target_->thread_id);
+    const int event = info.si_status / 256;
+    const int signal_number = info.si_status % 256;
+    is_group_stop_ = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
+    // The thread ignores the timer's signal, so it is passed on like any other.
+    intercepted_signal_ = event == 0 ? signal_number : 0;
+    if (!is_group_stop_) restart_system_call(target_->thread_id, *registers);
+  }
+
+  // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.
+  void check_progress() {
+    if (state_ != State::kWaiting) return;
+    const auto status = read_thread_status(*target_->process, target_->thread_id);
+    if (status && status->state == 't') return;
+    if (!status || status->state != 'R') return abandon();
+    if (!is_armed_) return;
+    const Duration armed_time = target_->trigger.timer->read_armed_time();
+    if (std::exchange(sleep_count_, status->sleep_count) != status->sleep_count)
+      initial_armed_time_ = armed_time;
+    if (armed_time - initial_armed_time_ < kMaxKernelTime) return;
+    disarm();
+    interrupt();
+  }
+
+  void detach() {
+    // Fails if SIGKILL has ended the stop.
+    const bool is_detached =
+        ptrace(PTRACE_DETACH, target_->thread_id, nullptr, intptr_t{intercepted_signal_}) == 0;
+    state_ = is_detached ? State::kDetached : State::kAbandoned;
+    if (!is_detached) target_->was_inspected = false;
+  }
+
+  // The thread has the state R until it has reentered its group stop.
+  void wait_for_group_stop() const {
+    if (!is_group_stop_) return;
+    wait_until(1s, [&] {
+      const auto status = read_thread_status(*target_->process, target_->thread_id);
+      return !status || status->state != 'R';
+    });
+  }
+
+  // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
+  // thread.
+  void abandon() {
+    disarm();
+    state_ = State::kAbandoned;
+  }
+
+ private:
+  void interrupt() { ptrace(PTRACE_INTERRUPT, target_->thread_id, nullptr, nullptr); }
+  void disarm() {
+    if (std::exchange(is_armed_, false)) target_->trigger.timer->disarm();
+  }
+
+  TraceTarget* target_;
+  State state_ = State::kWaiting;
+  bool is_armed_ = false;
+  bool is_group_stop_ = false;
+  int intercepted_signal_ = 0;
+  std::optional<uint64_t> sleep_count_;
+  Duration initial_armed_time_{};
 };
 
-// Returns nothing if the thread exited. Updates `thread_id` if execve gave the thread the process's ID.
-std::optional<TraceStop> wait_for_stop(pid_t pid, pid_t& thread_id) {
-  // A running thread stops within microseconds. Polling for that long keeps the tracer's own wake-up out of
-  // the thread's pause.
-  const TimePoint polling_deadline = Clock::now() + std::chrono::microseconds(50);
-  siginfo_t info{};
-  while (info.si_pid == 0) {
-    // With WNOWAIT the kernel still delivers an intercepted signal if the tracer dies.
-    int flags = WSTOPPED | WEXITED | WNOWAIT | __WALL;
-    if (Clock::now() < polling_deadline) flags |= WNOHANG;
-    const bool has_failed = TEMP_FAILURE_RETRY(waitid(P_PID, thread_id, &info, flags)) != 0;
-    if (has_failed && std::exchange(thread_id, pid) == pid) return std::nullopt;
-  }
-  if (info.si_code == CLD_TRAPPED) return TraceStop{info.si_status / 256, info.si_status % 256};
-  waitid(P_PID, thread_id, &info, WEXITED | __WALL);  // Passes the exit on to the real parent.
-  return std::nullopt;
-}
+// The state that the tracer and the inspecting thread share.
+class TraceRound {
+ public:
+  explicit TraceRound(std::span<TraceTarget> targets) : targets_(targets) {}
 
-void detach_thread(const Process& process, pid_t thread_id, std::optional<TraceStop> stop) {
-  // PTRACE_DETACH fails if SIGKILL has ended the stop.
-  while (stop && ptrace(PTRACE_DETACH, thread_id, nullptr,
-                        intptr_t{stop->event == 0 ? stop->signal_number : 0}) != 0) {
-    stop = wait_for_stop(process.get_pid(), thread_id);
+  void run_tracer() {
+    std::vector<Tracee> tracees(targets_.begin(), targets_.end());
+    // No thread is stopped yet while a seizure waits for an execve.
+    for (Tracee& tracee : tracees) tracee.seize();
+    for (Tracee& tracee : tracees) tracee.request_stop();
+    const TimePoint deadline = Clock::now() + kStopTimeout;
+    do {
+      collect_stops(tracees);
+    } while (inspect_and_detach(tracees) && should_keep_waiting(tracees) && Clock::now() < deadline);
+    bool must_exit = false;
+    for (Tracee& tracee : tracees) {
+      if (tracee.get_state() == Tracee::State::kDetached) continue;
+      tracee.abandon();
+      must_exit = true;
+    }
+    if (must_exit) ThreadPool::retire_current_thread();
+    const std::lock_guard lock(mutex_);
+    finished_tracees_ = std::move(tracees);
+    if (must_exit) exiting_thread_id_ = gettid();
+    changed_.notify_all();
   }
-  if (!stop || !stop->is_group_stop()) return;
-  // The thread has the state R until it has reentered its group stop.
-  wait_until(std::chrono::seconds(1), [&] {
-    const auto status = read_thread_status(process, thread_id);
-    return !status || status->state != 'R';
-  });
-}
 
-std::string describe_refusal(const Process& process) {
-  if (!is_owned_by_current_user(process.get_pid())) return "it belongs to another user";
-  struct stat status {};
-  if (stat(process.get_pinned_path("mem").c_str(), &status) == 0 && status.st_uid != geteuid()) {
-    return "it is not dumpable (a set-user-ID or unreadable executable, or PR_SET_DUMPABLE)";
+  void run_inspector(ThreadPool& tracers, const std::function<void(size_t)>& inspect_thread) {
+    std::unique_lock lock(mutex_);
+    while (!finished_tracees_) {
+      if (stopped_indexes_.empty()) {
+        if (changed_.wait_for(lock, kReapingInterval) == std::cv_status::timeout) {
+          tracers.retry_thread_creation();
+          reap_exited_threads();
+        }
+        continue;
+      }
+      const std::vector<size_t> indexes = stopped_indexes_;
+      lock.unlock();
+      std::ranges::for_each(indexes, inspect_thread);
+      lock.lock();
+      stopped_indexes_.clear();
+      changed_.notify_all();
+    }
+    if (exiting_thread_id_ != 0)
+      wait_until(1s, [this] { return tgkill(getpid(), exiting_thread_id_, 0) != 0; });
+    for (const Tracee& tracee : *finished_tracees_) tracee.wait_for_group_stop();
   }
-  if (const uint64_t scope = read_ptrace_scope()) return explain_ptrace_scope(scope);
-  return "its group IDs or capabilities differ from the node server's, or a security module or seccomp "
-         "filter denies ptrace";
-}
+
+ private:
+  static bool has_state(const std::vector<Tracee>& tracees, Tracee::State state) {
+    return std::ranges::count(tracees, state, &Tracee::get_state) > 0;
+  }
+
+  // An abandoned thread stays seized until the tracer exits, and a signal would stop it meanwhile. So the
+  // round ends early, unless an interrupt is pending, whose effect on a system call must be repaired.
+  static bool should_keep_waiting(const std::vector<Tracee>& tracees) {
+    if (!has_state(tracees, Tracee::State::kAbandoned)) return has_state(tracees, Tracee::State::kWaiting);
+    return std::ranges::any_of(tracees, &Tracee::has_pending_interrupt);
+  }
+
+  void collect_stops(std::vector<Tracee>& tracees) {
+    // A target may be waiting for this thread's CPU, so the wait is a sleep.
+    const bool has_all = wait_until(collection_time_, [&] {
+      for (Tracee& tracee : tracees) tracee.poll_stop();
+      return !has_state(tracees, Tracee::State::kWaiting);
+    });
+    if (has_all || has_state(tracees, Tracee::State::kStopped)) return;
+    for (Tracee& tracee : tracees) tracee.check_progress();
+    collection_time_ = std::min<Duration>(collection_time_ * 3 / 2, 1ms);
+  }
+
+  // Returns false if the inspection is overdue.
+  bool inspect_and_detach(std::vector<Tracee>& tracees) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < tracees.size(); ++index) {
+      if (tracees[index].get_state() == Tracee::State::kStopped) indexes.push_back(index);
+    }
+    if (indexes.empty()) return true;
+    std::unique_lock lock(mutex_);
+    stopped_indexes_ = indexes;
+    changed_.notify_all();
+    const bool is_inspected = changed_.wait_for(lock, kMaxPause, [this] { return stopped_indexes_.empty(); });
+    lock.unlock();
+    for (const size_t index : indexes) {
+      targets_[index].was_inspected = is_inspected;
+      tracees[index].detach();
+    }
+    return is_inspected;
+  }
+
+  // An execve waits until the tracer has collected the threads that it killed, and a seizure waits for the
+  // execve. Any thread of the tracer's process can collect them.
+  void reap_exited_threads() const {
+    for (const TraceTarget& target : targets_) {
+      if (target.thread_id == target.process->get_pid()) continue;
+      siginfo_t info{};
+      constexpr int kFlags = WEXITED | WNOHANG | __WALL;
+      // A tracer is told of stops even without WSTOPPED, and must not consume them.
+      if (waitid(P_PID, target.thread_id, &info, kFlags | WNOWAIT) == 0 && info.si_pid != 0 &&
+          info.si_code != CLD_TRAPPED)
+        waitid(P_PID, target.thread_id, &info, kFlags);
+    }
+  }
+
+  const std::span<TraceTarget> targets_;
+  Duration collection_time_ = kCollectionTime;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<size_t> stopped_indexes_;  // Awaiting their inspection.
+  std::optional<std::vector<Tracee>> finished_tracees_;
+  pid_t exiting_thread_id_ = 0;
+};
 
 }  // namespace
 
-Status run_with_thread_stopped(const Process& process, pid_t thread_id,
-                               const std::function<void(const user_regs_struct&)>& inspect_thread) {
-  // ptrace takes no pidfd, so check before and after the stop that the ID is still the pinned process's.
-  if (!process.has_thread(thread_id)) return make_exited_error();
-  // Without the exit event, waiting for an exiting main thread would block until all threads have exited.
-  if (ptrace(PTRACE_SEIZE, thread_id, nullptr, intptr_t{PTRACE_O_TRACEEXIT}) != 0) {
-    return errno == ESRCH ? make_exited_error() : make_system_error("PTRACE_SEIZE");
-  }
-  ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
-  const auto stop = wait_for_stop(process.get_pid(), thread_id);
-  user_regs_struct registers{};
-  const bool has_registers = stop && ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) == 0;
-  if (has_registers) {
-    if (!stop->is_group_stop()) restart_system_call(thread_id, registers);
-    inspect_thread(registers);
-  }
-  detach_thread(process, thread_id, stop);
-  if (!has_registers || !process.has_thread(thread_id)) return make_exited_error();
-  return {};
-}
-
-Error explain_trace_error(const Process& process, pid_t thread_id, const Error& error) {
-  if (error.code != EPERM && error.code != EACCES) return error;
-  const auto status = read_thread_status(process, thread_id);
-  if (!status || status->has_exited()) return make_exited_error().value();
-  if (status->tracer_id == 0) return {EPERM, "the process cannot be traced: " + describe_refusal(process)};
-  const std::string tracer = read_file(fmt::format("/proc/{}/status", status->tracer_id)).value_or("");
-  return {EBUSY, fmt::format("the process already has a tracer: {} (PID {})",
-                             escape_control_characters(find_field(tracer, "Name").value_or("")),
-                             find_field(tracer, "Tgid").value_or(""))};
+void run_with_threads_stopped(std::span<TraceTarget> targets,
+                              const std::function<void(size_t)>& inspect_thread) {
+  // There is one job for each calling thread at most.
+  static ThreadPool tracers({.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX});
+  const auto round = std::make_shared<TraceRound>(targets);
+  tracers.submit_job([round] {
+    thread_local const bool is_prepared =
+        prctl(PR_SET_NAME, kTracerThreadName) == 0 && prctl(PR_SET_TIMERSLACK, 1000) == 0;
+    std::ignore = is_prepared;
+    round->run_tracer();
+  });
+  round->run_inspector(tracers, inspect_thread);
 }
 
 }  // namespace tgfs::process

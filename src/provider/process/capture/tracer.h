@@ -1,22 +1,36 @@
-// A brief ptrace stop of one thread.
+// A brief ptrace stop of several threads at once.
 #pragma once
 
-#include <sys/user.h>
-
 #include <functional>
+#include <span>
 
-#include "provider/process/process.h"
+#include "provider/process/arch/user_registers.h"
+#include "provider/process/capture/stop_trigger.h"
 
 namespace tgfs::process {
 
-// Stops the thread, calls `inspect_thread` and detaches. Uses no signal, so the kernel resumes the thread if
-// this process is killed meanwhile. Blocks while the thread is in an uninterruptible sleep, and still
-// detaches afterwards.
-Status run_with_thread_stopped(const Process& process, pid_t thread_id,
-                               const std::function<void(const user_regs_struct&)>& inspect_thread);
+// The name of the threads that trace. Their stops end within moments.
+inline constexpr const char* kTracerThreadName = "tgfs-tracer";
 
-// If `error` is the kernel's refusal to trace or examine the thread, returns its cause: EBUSY for another
-// tracer, else EPERM. Returns any other error unchanged.
-Error explain_trace_error(const Process& process, pid_t thread_id, const Error& error);
+struct TraceTarget {
+  const Process* process = nullptr;
+  pid_t thread_id = 0;
+  StopTrigger trigger;
+  bool needs_vector_registers = false;
+
+  // Set before the thread is inspected.
+  UserRegisters registers{};
+  std::vector<uint64_t> vector_registers;
+  // Whether the thread stayed stopped for a whole inspection. If not, it has slept, exited, or changed in another
+  // way, or the kernel has refused with `error_code`.
+  bool was_inspected = false;
+  int error_code = 0;
+};
+
+// Stops the threads, calls `inspect_thread` with the index of each one that has stopped, and resumes them.
+//
+// Another thread is the tracer, so no target stays stopped if `inspect_thread` blocks. The kernel resumes the
+// targets if this process is killed.
+void run_with_threads_stopped(std::span<TraceTarget> targets, const std::function<void(size_t)>& inspect_thread);
 
 }  // namespace tgfs::process
