@@ -54,6 +54,21 @@ missed a part would install a hole. `upload/` checks offsets and the announced s
 the last byte, so a small file takes one write. It needs no checksum, because TLS protects each part. Like
 `follow/`, it is a tree beside `files/`: a reserved suffix could collide with a real name.
 
+`tgfs write` does not know its size and may name a file of a view, so it cannot use `upload/`. Its parts are staged by
+the file's own entry, and an empty write installs them. The close would not do as that signal: the error paths of a
+client close too. The staged file uses `O_TMPFILE`, so no exit of a node server can leave it behind; where that is
+missing, a registry of names is emptied at the exit.
+
+Copying the mode alone widened access: with an ACL, the group bits are its mask. A new file also inherits the
+directory's default ACL, which has to be removed. The rights are copied again just before the rename.
+
+## Rotations during a backlog
+
+The cursor looked for a successor only at the end of its file, so a file that had the name in between was skipped.
+Each poll now pins the current file in a queue, and `tail` polls on while its output is blocked. inotify would see
+every rotation, but not on NFS, and a user has 128 instances. A timer thread in each node server would double the
+tasks of a large simulated cluster. Neither was built.
+
 ## The tools
 
 `TMPDIR=/dev/shm bench/run tools`, with a 4 KB file on each node. Cells are the p50 and the worst time of a whole

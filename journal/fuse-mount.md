@@ -67,3 +67,9 @@ Truncating at the open would empty every copy even if the write is then refused.
 closes a duplicate of a redirection's descriptor before it writes. So `O_TRUNC` joins the first write, or runs
 at RELEASE if there was none, and lookups of that path wait for it. A mistake that a test caught: writes
 refused on the client's side for their size were unknown to the server, so the close emptied the files.
+
+That was the wrong trade: the first write's rename detached a job from its own log, `> f 2>> f` lost a line, and two
+`O_EXCL` opens both succeeded. The flags now take effect at the open, as one more operation, and writes are in place.
+Two rules remove the original danger. A large write to real files is split instead of refused. And the open of a
+group succeeds when only some members fail, because failing it would leave all others empty. A member that missed the
+truncation gets it with the next write; a node applies it once for each open, so the repetition costs no data.

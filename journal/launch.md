@@ -58,3 +58,33 @@ starts until every node has answered, and otherwise a second step runs on those 
 
 Cancelling the step was expected to end paused daemons. With `proctrack/linuxproc` a process survived, so `down` runs the agents
 again, under srun as under ssh.
+
+## The key under srun
+
+Slurm does not encrypt a step's streams, and the key was on standard input. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| The environment, or `sbcast` | Also in the clear |
+| A file | Needs a shared file system, which may be the one that hangs |
+| The key wrapped for each host, on standard input | srun sends all input to all tasks: 16,000 lines to 16,000 hosts are about 11 GB |
+| A listener of `tgfs up` | A second port, where a firewall may allow only that of `--listen` |
+| X25519 over srun's streams, then one TLS connection to the front end | Chosen: constant bytes and one more handshake for each host |
+
+## Signals for the job
+
+Slurm signals every process of every step. Ignoring all signals would also have disabled `kill` for an administrator,
+so the daemons, the agent and the reaper check that the sender is `slurmstepd`.
+
+## The fan-out after slow hosts
+
+With 3 of 200 hosts offline at fan-out 8, the front end had 15 children. The first guess was a lack of relays. There
+were too many: a subtree that is split again starts more, and the planner left the unused ones at the top. They now
+fill free slots. A lack is possible too, when the front end has to reach each host itself, and even at 65 healthy
+hosts, whose login tree has 10 inner hosts where the plan needs 11. A second round of logins starts those relays.
+
+## The end of the job
+
+Once the daemons ignored Slurm's SIGTERM, a job that ended with its session still up stayed in `COMPLETING` for all of
+`KillWait`: 20 s of 20 s in one run. Asking `squeue` from each node would flood the controller. Slurm ends a job with
+SIGCONT and SIGTERM, so the agent ends the daemons after that pair, once no other step of the job runs on its node.

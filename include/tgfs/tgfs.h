@@ -59,7 +59,7 @@ TGFS_API const char* tgfs_read_all(tgfs_file* file, size_t* size);
 
 /* Applies one command or buffer to every member, at most once. Returns `size` if the report is complete.
  * Fails with EIO if a group's is partial; `file` then refuses writes until it has read the report. Control
- * files ignore `offset`. With O_TRUNC, the first write replaces each file atomically. */
+ * files ignore `offset`. With O_TRUNC, the first write replaces each file atomically, whatever its size. */
 TGFS_API ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset);
 
 /* Returns false if the latest result or report of `file` is partial. */

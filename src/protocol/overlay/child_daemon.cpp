@@ -1,6 +1,7 @@
 #include "protocol/overlay/child_daemon.h"
 
 #include <algorithm>
+#include "base/common/event_log.h"
 
 namespace tgfs {
 
@@ -73,6 +74,7 @@ bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
 }
 
 void ChildDaemon::reject_link(LinkId link, const Error& error) {
+  log_event("refused a message: {}", error.message);
   environment_.close_link(link);
   if (link == join_link_) join_link_ = kNoLink;
   release_link(link, error);

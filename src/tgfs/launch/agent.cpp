@@ -8,6 +8,7 @@
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/interruption.h"
+#include "tgfs/launch/job_end.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/ssh_launcher.h"
 
@@ -92,7 +93,9 @@ Status run_slurm_task(AgentRequest request, const KeyPair& key_pair) {
   request.key_text = format_key(*key);
   request.timeout = deadline - Clock::now();
   Status started = run_request(request);
-  wait_for_all_children();  // Slurm kills a task's descendants when the task exits.
+  // Slurm kills a task's descendants when the task exits.
+  if (wait_for_children_or_job_end())
+    return end_session_on_host(get_host_tag(request), /*should_resume=*/true);
   return started;
 }
 

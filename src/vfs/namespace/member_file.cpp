@@ -1,5 +1,6 @@
 #include "vfs/namespace/member_file.h"
 
+#include "base/common/event_log.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/read_ahead.h"
 
@@ -29,6 +30,10 @@ class MemberFile final : public GeneratedFile {
   }
 
   void write(uint64_t offset, std::string_view data, Callback<void> on_done) override {
+    on_done = [report = std::move(on_done)](const Status& status) {
+      if (!status) log_event("a write was refused or failed: {}", status.error().message);
+      report(status);
+    };
     if (const Status status = prepare_write(data.size()); !status) return on_done(status);
     const WriteMode mode = choose_write_mode(offset, data.size());
     const bool is_first_append = mode == WriteMode::kReplace && has_real_file_flag(O_APPEND);

@@ -28,6 +28,7 @@ SelectType=select/cons_tres
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0,sched_min_interval=0
 MessageTimeout=3
+KillWait=300
 MailProg=/bin/true
 ReturnToService=2
 StateSaveLocation={SHARED_DIRECTORY}/slurmctld

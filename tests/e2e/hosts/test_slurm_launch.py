@@ -11,9 +11,16 @@ RANK_COUNT = 2 * len(HOSTS)
 
 
 @pytest.fixture(scope="module")
-def job_id(module_network):
-    """A running job whose ranks occupy every CPU of the cluster."""
+def slurm_network(module_network):
     module_network.start_slurm()
+    return module_network
+
+
+@pytest.fixture
+def job_id(slurm_network):
+    """A running job whose ranks occupy every CPU of the cluster. Tests share it until one ends it."""
+    if running_id := slurm_network.run_command("squeue", "--noheader", "--states=R", "--format=%A").stdout:
+        return running_id.strip()
     command = [
         "sbatch",
         "--parsable",
@@ -21,10 +28,10 @@ def job_id(module_network):
         "--output=/dev/null",
         "--wrap=srun sleep 600",
     ]
-    job_id = module_network.run_command(*command).stdout.strip()
+    job_id = slurm_network.run_command(*command).stdout.strip()
     count_command = ["pgrep", "--count", "--full", "^/usr/bin/sleep 600"]
     wait_until(
-        lambda: int(module_network.run_command(*count_command, expected_status=None).stdout) == RANK_COUNT
+        lambda: int(slurm_network.run_command(*count_command, expected_status=None).stdout) == RANK_COUNT
     )
     return job_id
 
@@ -108,3 +115,11 @@ def test_signals_for_the_job_do_not_end_the_session(network, job_id):
     wait_until(has_every_node_ignored_sigterm)
     assert "tgfs" in list_steps(network)
     network.run_command("tgfs", "status")
+
+
+def test_session_does_not_hold_the_nodes_of_an_ended_job(network, job_id):
+    network.run_command("tgfs", "up", "--slurm-job", job_id)
+    network.run_command("scancel", job_id)
+    wait_until(
+        lambda: job_id not in network.run_command("squeue", "--noheader", "--format=%A").stdout.split()
+    )
