@@ -1,6 +1,7 @@
 #include "protocol/node_server/node_server.h"
 
 #include <algorithm>
+#include "base/common/event_log.h"
 
 namespace tgfs {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 // Turns an error of the whole node into a failure of the result.
 NodeResult unwrap_result(NodeId node, Result<NodeResult> result) {
   if (result) return std::move(*result);
+  log_event("refused an operation: {}", result.error().message);
   if (result.error().code == kNotStartedCode) result.error().code = ETIMEDOUT;
   return {.failures = {{.error = std::move(result.error()), .nodes = RangeSet::from_value(node)}}};
 }

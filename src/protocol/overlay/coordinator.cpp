@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/event_log.h"
 #include "protocol/overlay/tree_plan.h"
 
 namespace tgfs {
@@ -85,7 +86,10 @@ void Coordinator::handle_join(LinkId link, const Join& join) {
   Status status = check_join_ ? check_join_(join.identity) : Status();
   if (is_exiting_) status = make_error(ESHUTDOWN, "the session has ended");
   const Result<Admission> admission = status.and_then([&] { return roster_.join_daemon(join); });
-  if (!admission) return send_message(environment_, link, JoinReply{admission.error()});
+  if (!admission) {
+    log_event("refused the join of {}: {}", join.identity.name, admission.error().message);
+    return send_message(environment_, link, JoinReply{admission.error()});
+  }
   // Invariant: the epoch is above that of every earlier front end of a daemon in the roster. After the loss
   // of the session directory, the daemon would otherwise answer heartbeats but drop every request as stale.
   if (admission->is_new && join.epoch >= session_.epoch) {
