@@ -34,6 +34,8 @@ constexpr FileType make_stack_type(std::string_view name) {
       }};
 }
 
+constexpr std::string_view kEvidenceName = "evidence";
+
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
     {"ctl", [](ProviderState&, const Process&) { return Result<std::string>(); },
@@ -48,6 +50,15 @@ constexpr auto kFileTypes = std::to_array<FileType>({
         "native_thread_stacks"),
     make_stack_type<ThreadSelection::kAll, FrameStyle::kSource, InterpreterView::kNativeFrames>(
         "native_thread_stacks_source"),
+    {.name = kEvidenceName},
+    {.name = "progress",
+     .read_with_queries =
+         [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
+            const ByteRange& range, QueryContext& queries) {
+           return state->progress.read_progress(*process, state->get_evidence_sources(), range, queries);
+         }},
+    {"wait", [](ProviderState& state,
+                const Process& process) { return read_waits(process, state.get_evidence_sources()); }},
     {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
     make_stack_type<ThreadSelection::kMain, FrameStyle::kFunction>("stack"),
     make_stack_type<ThreadSelection::kMain, FrameStyle::kSource>("stack_source"),
@@ -78,7 +89,10 @@ tl::unexpected<Error> explain_read_error(const Process& process, const Error& er
 class ProcessFile : public Entry {
  public:
   ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, const FileType& type)
-      : state_(std::move(state)), process_(std::move(process)), type_(type) {}
+      : state_(std::move(state)),
+        process_(std::move(process)),
+        type_(type),
+        evidence_(type.name == kEvidenceName ? std::make_shared<EvidenceReader>() : nullptr) {}
 
   Attributes get_attributes() const override { return type_.get_attributes(); }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
@@ -90,6 +104,7 @@ class ProcessFile : public Entry {
 
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
+    if (evidence_) return evidence_->read_evidence(*process_, state_->get_evidence_sources(), range, queries);
     if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
     auto content = type_.generate_content(*state_, *process_);
     if (!content) return explain_read_error(*process_, content.error());
@@ -106,6 +121,7 @@ class ProcessFile : public Entry {
   std::shared_ptr<ProviderState> state_;
   ProcessPointer process_;
   const FileType& type_;
+  std::shared_ptr<EvidenceReader> evidence_;  // Only of `evidence`, which remembers its earlier reads.
 };
 
 class GlobalFile : public Entry {

@@ -4,6 +4,7 @@
 #include "provider/entry/entry.h"
 #include "provider/process/capture/module_cache.h"
 #include "provider/process/control.h"
+#include "provider/process/evidence/evidence_files.h"
 #include "provider/process/python_status.h"
 #include "provider/process/status.h"
 
@@ -20,6 +21,10 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
   CpuUsageTracker cpu_usage;
   ModuleCache modules;
   PythonStatusReader python_status;
+  ChannelScanner channels;
+  ProgressTracker progress;
+
+  EvidenceSources get_evidence_sources() { return {scanner, modules, channels}; }
 };
 
 // `children/` comes from `snapshot`, which saves a scan for each rank of a job, or from a new scan if it is

@@ -1,1 +1,1 @@
-tgfs_add_module(simulated tgfs_sets tgfs_entry nlohmann_json::nlohmann_json)
+tgfs_add_module(simulated tgfs_sets tgfs_entry tgfs_evidence nlohmann_json::nlohmann_json)

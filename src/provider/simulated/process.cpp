@@ -5,6 +5,7 @@
 #include <csignal>
 #include <iterator>
 
+#include "base/common/communication_frames.h"
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
 
@@ -35,6 +36,7 @@ Status SimulatedProcess::apply_command(const ControlCommand& command) {
   switch (command.kind) {
     case ControlCommand::Kind::kStep:
       ++step_count_;
+      if (has_new_step_) has_new_step_ = true;
       return {};
     case ControlCommand::Kind::kRenew:
       if (!is_stopped()) return make_no_lease_error();
@@ -153,6 +155,42 @@ Bytes SimulatedProcess::read_status() const {
                    field.base + field.compute_remainder(rank_));
   }
   return make_bytes(fmt::to_string(text));
+}
+
+evidence::Wait SimulatedProcess::get_wait() const {
+  return {.kind = is_stopped() ? evidence::WaitKind::kStopped : evidence::WaitKind::kNone};
+}
+
+Bytes SimulatedProcess::read_wait() const {
+  std::string text = "thread 0\n";
+  evidence::append_wait(text, get_wait());
+  return make_bytes(std::move(text));
+}
+
+Bytes SimulatedProcess::read_progress() const {
+  const auto has_changed = std::exchange(has_new_step_, false);
+  return make_bytes(fmt::format("step_count: {}\nstate_changed: {}\n", step_count_,
+                                has_changed ? fmt::to_string(*has_changed) : "unknown"));
+}
+
+Bytes SimulatedProcess::read_evidence(std::optional<uint64_t> first_step_count) const {
+  evidence::Evidence evidence;
+  evidence::Thread& thread = evidence.threads.emplace_back(evidence::Thread{.wait = get_wait()});
+  const Bytes stack = read_stack_source();
+  bool is_in_call = false;
+  for (std::string_view frames = stack.view; !frames.empty() && !is_in_call;) {
+    const std::string_view frame = take_line(frames);
+    is_in_call = is_communication_frame(frame);
+    thread.frames.emplace_back(is_in_call ? frame.substr(0, frame.rfind(" at ")) : frame);
+    if (!is_in_call) thread.location = frame;
+  }
+  thread.is_busy = !is_in_call && !is_stopped();
+  if (first_step_count == step_count_) {
+    thread.activity = thread.is_busy ? evidence::Activity::kRepeats : evidence::Activity::kIdle;
+  } else if (first_step_count) {
+    thread.activity = evidence::Activity::kAdvances;
+  }
+  return make_bytes(format_evidence(evidence));
 }
 
 Bytes SimulatedProcess::read_registers() const {

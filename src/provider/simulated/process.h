@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/common/control_command.h"
+#include "base/evidence/evidence.h"
 #include "provider/simulated/workload_table.h"
 
 namespace tgfs {
@@ -45,6 +46,11 @@ class SimulatedProcess {
   Bytes read_registers() const;
   Bytes read_command_line() const;
   Bytes read_history() const;
+  Bytes read_wait() const;
+  Bytes read_progress() const;
+  // `first_step_count` is that of the first read of the open file, or empty for that read itself.
+  Bytes read_evidence(std::optional<uint64_t> first_step_count) const;
+  uint64_t get_step_count() const { return step_count_; }
 
  private:
   enum class State : uint8_t { kRunning, kStopped, kExited };
@@ -58,6 +64,7 @@ class SimulatedProcess {
 
   void apply_signal(int signal_number);
   bool is_stopped() const;
+  evidence::Wait get_wait() const;
   void extend_stop(TimePoint expiry);
   void record_command(std::string_view line);
 
@@ -66,6 +73,8 @@ class SimulatedProcess {
   uint32_t pid_;
   uint32_t delay_ms_;
   std::atomic<State> state_ = State::kRunning;
+  // Whether there was a step since the last read of `progress`. Empty before the first.
+  mutable std::optional<bool> has_new_step_;
   uint64_t step_count_ = 0;
   std::unique_ptr<History> history_;
 };

@@ -23,7 +23,7 @@ struct FileDefinition {
   }
 };
 
-constexpr std::array<FileDefinition, 13> kFiles{
+constexpr std::array<FileDefinition, 15> kFiles{
     {{"stack", &SimulatedProcess::read_stack},
      {"ctl", nullptr},
      {"status", &SimulatedProcess::read_status},
@@ -36,6 +36,8 @@ constexpr std::array<FileDefinition, 13> kFiles{
      {"native_thread_stacks_source", &SimulatedProcess::read_thread_stacks_source},
      {"registers", &SimulatedProcess::read_registers},
      {"cmdline", &SimulatedProcess::read_command_line},
+     {"wait", &SimulatedProcess::read_wait},
+     {"progress", &SimulatedProcess::read_progress},
      {"history", &SimulatedProcess::read_history}}};
 constexpr const FileDefinition& kStackFile = kFiles[0];
 
@@ -67,6 +69,31 @@ class ProcessFile final : public Entry {
   const FileDefinition* definition_;
 };
 
+constexpr std::string_view kEvidenceName = "evidence";
+
+// Compares each read with the first one of the open file.
+class EvidenceFile final : public Entry {
+ public:
+  EvidenceFile(std::shared_ptr<const JobContext> job, const SimulatedProcess& process)
+      : job_(std::move(job)), process_(process) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  uint64_t get_ordering_key() const override { return process_.get_pid(); }
+  Duration get_delay() const override { return process_.get_delay(); }
+
+  Result<Bytes> read(const ByteRange& range, Blocking /*blocking*/) override {
+    if (process_.has_exited()) return make_exited_error();
+    Bytes content = process_.read_evidence(first_step_count_);
+    if (!first_step_count_) first_step_count_ = process_.get_step_count();
+    return select_range(std::move(content), range);
+  }
+
+ private:
+  std::shared_ptr<const JobContext> job_;  // Owns the process.
+  const SimulatedProcess& process_;
+  std::optional<uint64_t> first_step_count_;
+};
+
 struct LocalJob;
 
 // The directory and its `stack` are parts of their LocalJob, so that opening all stacks allocates nothing.
@@ -82,6 +109,7 @@ class ProcessDirectory final : public Directory {
   Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
     std::vector<DirectoryEntry> entries;
     entries.reserve(kFiles.size());
+    entries.push_back({std::string(kEvidenceName), kReadOnlyFileAttributes});
     for (const FileDefinition& file : kFiles)
       entries.push_back({std::string(file.name), file.get_attributes()});
     return entries;
@@ -106,6 +134,7 @@ Result<EntryPointer> ProcessDirectory::find_child(std::string_view name, Blockin
   std::shared_ptr<const LocalJob> job =
       static_cast<const LocalJob&>(process_.get_context()).shared_from_this();
   if (name == kStackFile.name) return EntryPointer(std::move(job), &stack_file_);
+  if (name == kEvidenceName) return std::make_shared<EvidenceFile>(std::move(job), process_);
   const auto* definition = std::ranges::find(kFiles, name, &FileDefinition::name);
   if (definition == kFiles.end()) return make_not_found_error(name);
   const auto owner = std::make_shared<std::pair<decltype(job), ProcessFile>>(

@@ -19,12 +19,19 @@ struct Options {
   std::string format = "text";
   std::string timeout = "5s";
   Duration interval = std::chrono::milliseconds(200);
+  // How much longer the diagnosis may observe the job, if that can decide its verdict.
+  Duration max_extension = std::chrono::seconds(3);
   uint32_t sample_count = 1;
   bool shows_lines = false;
   bool shows_native_frames = false;
   bool shows_threads = false;
   bool stops_job = false;
   std::vector<std::string> launch_arguments;  // For `tgfs up`.
+
+  // A job that this tool has stopped gives no evidence.
+  bool needs_diagnosis() const {
+    return sample_count > 1 && !stops_job && format != "dot" && format != "folded";
+  }
 
   // Returns the path of the directories of `rank_set` in the job. More selector options can be appended.
   std::string format_selection(std::string_view rank_set) const {

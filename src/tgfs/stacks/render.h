@@ -14,6 +14,8 @@ struct TextStyle {
 std::string format_counted_set(const Report& report, const RangeSet& ranks);
 // Returns a line with the status and counts, then one for each cause of a rank's absence.
 std::vector<std::string> format_header_lines(const Report& report);
+// Returns a line such as `hung, after 5 samples in 0.8 s`.
+std::string format_verdict(const JobDiagnosis& diagnosis);
 
 std::string render_text(const Report& report, const TextStyle& style);
 std::string render_json(const Report& report);

@@ -18,14 +18,32 @@ std::string serialize_json(const Json& value, int indent) {
   return value.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
 }
 
-Json describe_class(const Report& report, const StackClass& stack_class) {
-  Json description = {{"count", stack_class.ranks.size()},
-                      {"members", report.rank_names.format_set(stack_class.ranks)},
-                      {"representative", nullptr}};
-  if (const auto& process = stack_class.representative) {
+Json describe_ranks(const Report& report, const RangeSet& ranks,
+                    const std::optional<Representative>& process) {
+  Json description = {
+      {"count", ranks.size()}, {"members", report.rank_names.format_set(ranks)}, {"representative", nullptr}};
+  if (process)
     description["representative"] = {{"rank", process->rank}, {"host", process->host}, {"pid", process->pid}};
-  }
   return description;
+}
+
+Json describe_class(const Report& report, const StackClass& stack_class) {
+  return describe_ranks(report, stack_class.ranks, stack_class.representative);
+}
+
+Json describe_diagnosis(const Report& report) {
+  const JobDiagnosis& diagnosis = *report.diagnosis;
+  Json suspects = Json::array();
+  for (const diagnosis::Suspect& suspect : diagnosis.suspects) {
+    suspects.push_back(describe_ranks(report, suspect.ranks, diagnosis.find_representative(suspect)));
+    suspects.back()["reason"] = suspect.reason;
+    suspects.back()["frames"] = suspect.frames;
+  }
+  return {{"verdict", get_verdict_name(diagnosis.verdict)},
+          {"summary", diagnosis.summary},
+          {"sample_count", diagnosis.sample_count},
+          {"observed_ms", std::chrono::duration_cast<std::chrono::milliseconds>(diagnosis.duration).count()},
+          {"suspects", std::move(suspects)}};
 }
 
 Json describe_samples(const Report& report) {
@@ -64,6 +82,7 @@ std::string format_dot_label(std::span<const std::string> lines) {
 
 std::string render_json(const Report& report) {
   Json document = {{"job", report.job}};
+  if (report.diagnosis) document["diagnosis"] = describe_diagnosis(report);
   document.update(Json(report.accounting.document));
   document["stopped"] = report.rank_names.format_set(report.stopped_ranks);
   document["unstopped"] = report.rank_names.format_set(report.unstopped_ranks);
@@ -89,6 +108,8 @@ std::string render_html(const Report& report) {
          {"ending", node.ending_class != nullptr ? describe_class(report, *node.ending_class) : Json()}});
   }
   const Json data = {{"header", format_header_lines(report)},
+                     {"verdict", report.diagnosis ? format_verdict(*report.diagnosis) : ""},
+                     {"diagnosis", report.diagnosis ? describe_diagnosis(report) : Json()},
                      {"samples", describe_samples(report)},
                      {"nodes", std::move(nodes)}};
   // Without `<`, no frame can end the script element or start a comment in it.

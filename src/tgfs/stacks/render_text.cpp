@@ -26,6 +26,7 @@ class TextRenderer {
   TextRenderer(const Report& report, const TextStyle& style) : report_(report), style_(style) {}
 
   std::string render() && {
+    if (report_.diagnosis) append_diagnosis(*report_.diagnosis);
     for (const std::string& line : format_header_lines(report_)) {
       append_line(apply_color(line, report_.is_complete() ? kBold : kBoldRed, style_));
     }
@@ -52,6 +53,26 @@ class TextRenderer {
   std::string format_innermost_frame(const StackClass& stack_class) const {
     const bool is_smallest = stack_class.ranks.size() == smallest_size_ && smallest_size_ < largest_size_;
     return apply_color(stack_class.frames.back(), is_smallest ? kBoldRed : kBold, style_);
+  }
+
+  void append_representative(std::string_view indent, const std::optional<Representative>& process) {
+    if (!process) return;
+    append_line(fmt::format("{}rank {} is PID {} on {}", indent, process->rank, process->pid,
+                            escape_control_characters(process->host)));
+  }
+
+  void append_diagnosis(const JobDiagnosis& diagnosis) {
+    const bool is_hung = diagnosis.verdict == diagnosis::Verdict::kHung;
+    append_line(apply_color(format_verdict(diagnosis), is_hung ? kBoldRed : kBold, style_));
+    append_line(escape_control_characters(diagnosis.summary));
+    size_t number = 0;
+    for (const diagnosis::Suspect& suspect : diagnosis.suspects) {
+      append_line(fmt::format("\nSuspect {}  {}", ++number, format_ranks(suspect.ranks)));
+      append_line("  " + apply_color(escape_control_characters(suspect.reason), kBold, style_));
+      append_representative("  ", diagnosis.find_representative(suspect));
+      for (const std::string& frame : suspect.frames) append_line("    " + escape_control_characters(frame));
+    }
+    append_line("");
   }
 
   void append_tree() {
@@ -85,10 +106,7 @@ class TextRenderer {
     for (const StackClass& stack_class : std::span(report_.classes).first(shown_count)) {
       append_line(
           fmt::format("  {}  {}", format_innermost_frame(stack_class), format_ranks(stack_class.ranks)));
-      if (const auto& process = stack_class.representative) {
-        append_line(fmt::format("      rank {} is PID {} on {}", process->rank, process->pid,
-                                escape_control_characters(process->host)));
-      }
+      append_representative("      ", stack_class.representative);
     }
     if (shown_count < class_count) {
       append_line(
@@ -108,6 +126,11 @@ class TextRenderer {
 std::string format_counted_set(const Report& report, const RangeSet& ranks) {
   return fmt::format("{}: {}", format_rank_count(ranks.size()),
                      tools::abbreviate_members(report.rank_names.format_set(ranks)));
+}
+
+std::string format_verdict(const JobDiagnosis& diagnosis) {
+  return fmt::format("{}, after {} samples in {:.1f} s", get_verdict_name(diagnosis.verdict),
+                     diagnosis.sample_count, std::chrono::duration<double>(diagnosis.duration).count());
 }
 
 std::vector<std::string> format_header_lines(const Report& report) {

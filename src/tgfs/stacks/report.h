@@ -1,8 +1,10 @@
 // What `tgfs stacks` has found, independent of the output format.
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "tgfs/diagnosis/diagnosis.h"
 #include "tgfs/file_tools/group_report.h"
 #include "tgfs/stacks/rank_names.h"
 
@@ -22,6 +24,17 @@ struct StackClass {
   std::optional<Representative> representative;
 };
 
+struct JobDiagnosis : diagnosis::Diagnosis {
+  uint32_t sample_count = 0;
+  Duration duration{};
+  std::map<uint64_t, Representative> representatives;  // By the lowest rank of a suspect.
+
+  std::optional<Representative> find_representative(const diagnosis::Suspect& suspect) const {
+    const auto entry = representatives.find(suspect.ranks.front());
+    return entry == representatives.end() ? std::nullopt : std::optional(entry->second);
+  }
+};
+
 struct Report {
   std::string job;
   // The group result of the last partial sample, or else of the first sample, without its data.
@@ -33,6 +46,7 @@ struct Report {
   RangeSet sampled_ranks;    // They have a stack in some sample.
   RangeSet stopped_ranks;    // A signal or a debugger, not this tool, has stopped them.
   RangeSet unstopped_ranks;  // They were sampled with `--stop`, but not seen to be stopped.
+  std::optional<JobDiagnosis> diagnosis;
   RankNames rank_names;
 
   bool is_complete() const { return accounting.document.at("status") == "complete"; }

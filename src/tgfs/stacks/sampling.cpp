@@ -6,6 +6,7 @@
 #include "base/common/parsing.h"
 #include "tgfs/command/progress_line.h"
 #include "tgfs/file_tools/selection.h"
+#include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/sample_merger.h"
 
 namespace tgfs::stacks {
@@ -29,17 +30,31 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
   auto file = session.open_file(make_stack_path(options));
   if (!file) return forward_error(file);
 
+  std::optional<Result<JobObserver>> observer;
+  if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
+
   const RE2 cut_pattern(options.cut);
   SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
+  TimePoint next_sample_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {
-    if (index > 0) std::this_thread::sleep_for(options.interval);
+    std::this_thread::sleep_until(next_sample_time);
     progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
     auto result = tools::read_report(*file);
     if (!result) return forward_error(result);
     merger.add_sample(std::move(*result));
+    next_sample_time = Clock::now() + options.interval;
+    if (!observer || !*observer) continue;
+    if (const Status status = (*observer)->take_sample(); !status) observer = forward_error(status);
   }
   Report report = std::move(merger).build_report();
   report.job = options.job;
+  if (!observer) return report;
+  // The stacks are a result by themselves.
+  const auto diagnosis = observer->and_then(
+      [&](JobObserver& value) { return finish_diagnosis(value, options, report.rank_names); });
+  report.diagnosis =
+      diagnosis ? *diagnosis
+                : JobDiagnosis{{.summary = "The evidence could not be read: " + diagnosis.error().message}};
   return report;
 }
 
@@ -59,6 +74,8 @@ void find_representatives(client::Session& session, const Options& options, Repo
   std::vector<uint64_t> ranks;
   for (const StackClass& stack_class : classes)
     ranks.push_back(report.rank_names.get_rank(stack_class.ranks.front()));
+  for (size_t index = 0; report.diagnosis && index < report.diagnosis->suspects.size(); ++index)
+    ranks.push_back(report.rank_names.get_rank(report.diagnosis->suspects[index].ranks.front()));
   const std::string selection = options.format_selection(fmt::to_string(fmt::join(ranks, ",")));
   auto file = session.open_file(selection + ":format=json/status");
   const auto statuses = file.and_then(tools::read_report);
@@ -70,6 +87,7 @@ void find_representatives(client::Session& session, const Options& options, Repo
     Representative representative{report.rank_names.get_rank(member)};
     representative.host = find_field(status.content, "node").value_or("");
     representative.pid = parse_leading_number(find_field(status.content, "pid").value_or(""));
+    if (report.diagnosis) report.diagnosis->representatives[member] = representative;
     for (StackClass& stack_class : classes) {
       if (stack_class.ranks.front() == member) stack_class.representative = representative;
     }

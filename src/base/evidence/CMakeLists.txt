@@ -1,0 +1,1 @@
+tgfs_add_module(evidence tgfs_common static::re2)

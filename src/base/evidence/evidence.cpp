@@ -1,0 +1,122 @@
+#include "base/evidence/evidence.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+
+namespace tgfs::evidence {
+namespace {
+
+// Each is indexed by its enumeration.
+constexpr auto kWaitNames = std::to_array<std::string_view>(
+    {"nothing", "resume", "sleep", "signal", "mutex", "join", "gil", "condition", "child", "pipe", "socket",
+     "connection", "terminal", "file", "file lock", "event", "other"});
+constexpr auto kPeerNames =
+    std::to_array<std::string_view>({"unknown", "thread", "exited thread", "self", "parent", "child",
+                                     "rank 0", "rank", "other process", "other host"});
+constexpr auto kActivityNames =
+    std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
+
+template <typename Enumeration>
+bool parse_name(std::span<const std::string_view> names, std::string_view text, Enumeration& value) {
+  const auto match = std::ranges::find(names, text);
+  if (match != names.end()) value = static_cast<Enumeration>(match - names.begin());
+  return match != names.end();
+}
+
+std::string format_peer(const Peer& peer) {
+  if (peer.kind == Peer::Kind::kThread) return fmt::format("thread {}", peer.number);
+  if (peer.kind == Peer::Kind::kRelativeRank) return fmt::format("rank {:+}", peer.number);
+  return std::string(kPeerNames[static_cast<size_t>(peer.kind)]);
+}
+
+bool parse_peer(std::string_view text, Peer& peer) {
+  if (parse_name(kPeerNames, text, peer.kind)) return true;
+  const size_t space = text.find(' ');
+  std::string_view digits = text.substr(space + 1);
+  const int64_t sign = consume_prefix(digits, "-") ? -1 : 1;
+  consume_prefix(digits, "+");
+  const auto number = parse_unsigned<uint32_t>(digits);
+  peer.number = sign * number.value_or(0);
+  return number && parse_name(kPeerNames, text.substr(0, space), peer.kind);
+}
+
+void append_field(std::string& text, std::string_view name, std::string_view value) {
+  if (!value.empty()) text.append("  ").append(name).append(": ").append(value).push_back('\n');
+}
+
+bool parse_field(std::string_view name, std::string_view value, Thread& thread) {
+  if (name == "activity") return parse_name(kActivityNames, value, thread.activity);
+  if (name == "waits_for") return parse_name(kWaitNames, value, thread.wait.kind);
+  if (name == "peer") return parse_peer(value, thread.wait.peer);
+  if (name == "frame") thread.frames.emplace_back(value);
+  if (name == "loop") thread.loop_locations.emplace_back(value);
+  if (name == "location") thread.location = value;
+  if (name == "busy") thread.is_busy = value == "true";
+  if (name == "system_call") thread.wait.system_call = value;
+  if (name == "object") thread.wait.object = value;
+  if (name == "timeout_ms") thread.wait.timeout_ms = parse_leading_number(value);
+  return true;
+}
+
+Thread parse_thread_name(std::string_view line) {
+  Thread thread;
+  if (consume_prefix(line, "child ")) thread.child_index = parse_leading_number(line);
+  thread.index = parse_leading_number(line.substr(line.rfind(' ') + 1));
+  return thread;
+}
+
+}  // namespace
+
+std::string_view get_activity_name(Activity activity) {
+  return kActivityNames[static_cast<size_t>(activity)];
+}
+
+std::string format_thread_name(const Thread& thread) {
+  return thread.child_index ? fmt::format("child {} thread {}", *thread.child_index, thread.index)
+                            : fmt::format("thread {}", thread.index);
+}
+
+void append_wait(std::string& text, const Wait& wait) {
+  append_field(text, "waits_for", kWaitNames[static_cast<size_t>(wait.kind)]);
+  append_field(text, "system_call", wait.system_call);
+  append_field(text, "object", wait.object);
+  if (wait.peer.kind != Peer::Kind::kUnknown) append_field(text, "peer", format_peer(wait.peer));
+  if (wait.timeout_ms) append_field(text, "timeout_ms", std::to_string(*wait.timeout_ms));
+}
+
+std::string format_evidence(const Evidence& evidence) {
+  std::string text = evidence.has_traffic ? "traffic: true\n" : "traffic: false\n";
+  for (const Thread& thread : evidence.threads) {
+    text.append(format_thread_name(thread)).push_back('\n');
+    append_field(text, "activity", get_activity_name(thread.activity));
+    append_field(text, "busy", thread.is_busy ? "true" : "false");
+    append_wait(text, thread.wait);
+    append_field(text, "location", thread.location);
+    for (const std::string& location : thread.loop_locations) append_field(text, "loop", location);
+    for (const std::string& frame : thread.frames) append_field(text, "frame", frame);
+  }
+  return text;
+}
+
+Result<Evidence> parse_evidence(std::string_view text) {
+  Evidence evidence;
+  for (std::string_view line : split_fields(text, '\n')) {
+    if (line.starts_with("thread ") || line.starts_with("child ")) {
+      evidence.threads.push_back(parse_thread_name(line));
+    } else if (consume_prefix(line, "traffic: ")) {
+      evidence.has_traffic = line == "true";
+    } else if (const size_t colon = line.find(": "); colon != std::string_view::npos) {
+      if (evidence.threads.empty()) continue;
+      if (!parse_field(trim_text(line.substr(0, colon)), line.substr(colon + 2), evidence.threads.back()))
+        return make_error(EBADMSG, "unknown value in the evidence line '{}'", trim_text(line));
+    }
+  }
+  if (evidence.threads.empty()) return make_error(EBADMSG, "the evidence has no thread");
+  return evidence;
+}
+
+}  // namespace tgfs::evidence

@@ -1,0 +1,106 @@
+// The contents of the files `wait` and `evidence`. Node servers write them, and the diagnosis reads them.
+// They hold no address, PID or counter, so that ranks in the same situation have equal text.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/common/error.h"
+
+namespace tgfs::evidence {
+
+enum class WaitKind : uint8_t {
+  kNone,  // The thread is runnable.
+  kStopped,
+  kSleep,
+  kSignal,
+  kMutex,
+  kJoin,
+  kGil,
+  kCondition,  // Any futex without a known owner: a condition variable, semaphore or barrier.
+  kChild,
+  kPipe,
+  kSocket,
+  kConnection,  // A listening socket.
+  kTerminal,
+  kFile,
+  kFileLock,
+  kEvent,  // An eventfd, timerfd or similar descriptor.
+  kOther
+};
+
+// The owner of a lock, or the holder of the other end of a pipe or socket.
+struct Peer {
+  enum class Kind : uint8_t {
+    kUnknown,
+    kThread,        // `number` is the index of a thread of the same process.
+    kExitedThread,  // Or a thread of the parent, if the lock was held during a fork.
+    kSelf,
+    kParent,
+    kChild,
+    kRank,          // Only rank 0, which often has every rank as its peer.
+    kRelativeRank,  // `number` is the peer's rank minus this rank, so that neighbors in a ring merge.
+    kOtherProcess,
+    kOtherHost
+  };
+
+  Kind kind = Kind::kUnknown;
+  int64_t number = 0;
+
+  bool is_rank() const { return kind == Kind::kRank || kind == Kind::kRelativeRank; }
+  auto operator<=>(const Peer&) const = default;
+};
+
+struct Wait {
+  WaitKind kind = WaitKind::kNone;
+  std::string system_call;
+  std::string object;  // A path, an address or a signal, without control characters.
+  Peer peer;
+  std::optional<uint64_t> timeout_ms;  // An upper bound of the remaining time.
+
+  auto operator<=>(const Wait&) const = default;
+};
+
+// What a thread did during the observation, in ascending order of the evidence for progress.
+enum class Activity : uint8_t {
+  kUnknown,  // There is only one sample.
+  kIdle,     // It stayed in one system call or communication call.
+  kRepeats,  // It ran, and returned to states that it had before.
+  kChanges,  // Its state changed, but only as that of a retry loop with a counter would.
+  kAdvances
+};
+
+struct Thread {
+  std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.
+  uint32_t index = 0;
+  Activity activity = Activity::kUnknown;
+  bool is_busy = false;  // It was runnable in most samples.
+  Wait wait;
+  std::string location;             // The innermost frame outside system and communication libraries, if any.
+  std::vector<std::string> frames;  // Outermost first.
+  std::vector<std::string> loop_locations;  // The other locations of a thread that repeats.
+
+  auto operator<=>(const Thread&) const = default;
+};
+
+// A process and its descendants.
+struct Evidence {
+  bool has_traffic = false;     // Its sockets or shared memory carried data throughout the observation.
+  std::vector<Thread> threads;  // The main thread comes first.
+
+  auto operator<=>(const Evidence&) const = default;
+};
+
+std::string_view get_activity_name(Activity activity);
+// Returns `thread 1`, or `child 0 thread 1`.
+std::string format_thread_name(const Thread& thread);
+// Appends indented `NAME: value` lines.
+void append_wait(std::string& text, const Wait& wait);
+std::string format_evidence(const Evidence& evidence);
+// Ignores unknown fields. Returns EBADMSG for an unknown value, or without a thread.
+Result<Evidence> parse_evidence(std::string_view text);
+
+}  // namespace tgfs::evidence

@@ -1,0 +1,164 @@
+#include "provider/process/evidence/evidence_files.h"
+
+#include <algorithm>
+
+namespace tgfs::process {
+namespace {
+
+using evidence::Peer;
+
+constexpr size_t kMaxChildCount = 64;
+constexpr size_t kMaxAncestorCount = 64;
+
+// A process, and its ancestors up to the nearest rank.
+struct Lineage {
+  std::vector<pid_t> pids;
+  std::optional<RankIdentity> rank;
+};
+
+Lineage trace_lineage(ProcessScanner& scanner, pid_t pid) {
+  Lineage lineage;
+  while (!lineage.rank && pid > 0 && lineage.pids.size() < kMaxAncestorCount) {
+    const auto process = scanner.open_process(pid);
+    if (!process) break;
+    lineage.pids.push_back(pid);
+    lineage.rank = scanner.find_rank(**process);
+    pid = (*process)->read_stat().value_or(ProcessStat()).parent_pid;
+  }
+  return lineage;
+}
+
+Peer relate_processes(const Lineage& own, const Lineage& other) {
+  if (own.pids.empty() || other.pids.empty()) return {};
+  if (own.pids.front() == other.pids.front()) return {Peer::Kind::kSelf};
+  if (std::ranges::count(other.pids, own.pids.front()) > 0) return {Peer::Kind::kChild};
+  if (!own.rank || !other.rank || own.rank->job_name != other.rank->job_name)
+    return {Peer::Kind::kOtherProcess};
+  if (own.rank->rank == other.rank->rank) return {Peer::Kind::kParent};
+  if (other.rank->rank == 0) return {Peer::Kind::kRank};
+  return {Peer::Kind::kRelativeRank, int64_t{other.rank->rank} - own.rank->rank};
+}
+
+PeerResolver make_peer_resolver(const Process& process, ProcessScanner& scanner) {
+  return [&scanner, own_pid = process.get_pid(), lineages = std::map<pid_t, Lineage>()](pid_t pid) mutable {
+    for (const pid_t key : {own_pid, pid}) {
+      if (!lineages.contains(key)) lineages[key] = trace_lineage(scanner, key);
+    }
+    return relate_processes(lineages[own_pid], lineages[pid]);
+  };
+}
+
+Status start_round(ProcessObserver& observer, const Process& process, const EvidenceSources& sources,
+                   QueryContext& queries) {
+  return observer.start_round(process, sources.modules, sources.channels,
+                              make_peer_resolver(process, sources.scanner), queries);
+}
+
+// Calls `format_content` now, and again whenever names have arrived.
+Bytes format_with_names(const ByteRange& range, QueryContext& queries,
+                        const std::function<std::string(QueryContext&)>& format_content) {
+  queries.set_continuation([=](QueryContext& later_queries, Blocking /*blocking*/) -> Result<Bytes> {
+    return select_range(make_bytes(format_content(later_queries)), range);
+  });
+  return select_range(make_bytes(format_content(queries)), range);
+}
+
+std::string format_counters(const Process& process, const ProcessStat& stat) {
+  uint64_t voluntary_count = 0;
+  uint64_t involuntary_count = 0;
+  for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
+    const std::string status = process.read_thread_file(thread_id, "status").value_or("");
+    voluntary_count += parse_leading_number(find_field(status, "voluntary_ctxt_switches").value_or(""));
+    involuntary_count += parse_leading_number(find_field(status, "nonvoluntary_ctxt_switches").value_or(""));
+  }
+  std::string text =
+      fmt::format("cpu_time_ms: {}\nvoluntary_switches: {}\ninvoluntary_switches: {}\n",
+                  stat.cpu_ticks * 1000 / sysconf(_SC_CLK_TCK), voluntary_count, involuntary_count);
+  const std::string io = process.read_file("io").value_or("");
+  if (const auto count = find_field(io, "rchar")) text += fmt::format("read_bytes: {}\n", *count);
+  if (const auto count = find_field(io, "wchar")) text += fmt::format("written_bytes: {}\n", *count);
+  return text;
+}
+
+}  // namespace
+
+Result<std::string> read_waits(const Process& process, const EvidenceSources& sources) {
+  auto address_space = open_address_space(process, sources.modules);
+  if (!address_space) return forward_error(address_space);
+  const PeerResolver resolve_peer = make_peer_resolver(process, sources.scanner);
+  std::string text;
+  for (const SampledThread& thread :
+       ThreadSampler(process, *address_space, sources.modules, sources.channels, resolve_peer)
+           .sample_waits()) {
+    text += fmt::format("thread {}\n", thread.index);
+    evidence::append_wait(text, thread.sample.wait);
+  }
+  if (text.empty()) return make_exited_error();
+  return text;
+}
+
+Result<Bytes> ProgressTracker::read_progress(const Process& process, const EvidenceSources& sources,
+                                             const ByteRange& range, QueryContext& queries) {
+  const auto stat = process.read_stat();
+  if (!stat) return forward_error(stat);
+  // The counters need no permission to trace, so they are shown also if sampling fails.
+  auto observer = baselines_.find_value(process.get_key());
+  if (observer && !start_round(*observer, process, sources, queries)) observer = nullptr;
+  const auto baseline = std::make_shared<ProcessObserver>();
+  baselines_.store_value(process.get_key(),
+                         start_round(*baseline, process, sources, queries) ? baseline : nullptr);
+
+  return format_with_names(
+      range, queries, [=, counters = format_counters(process, *stat)](QueryContext& context) {
+        baseline->finish_round(context);
+        auto activity = evidence::Activity::kUnknown;
+        if (observer) {
+          observer->finish_round(context);
+          for (const evidence::Thread& thread : observer->describe_process().threads)
+            activity = std::max(activity, thread.activity);
+        }
+        const std::string has_changed = activity == evidence::Activity::kUnknown
+                                            ? "unknown"
+                                            : fmt::to_string(activity >= evidence::Activity::kChanges);
+        return fmt::format("{}state_changed: {}\nactivity: {}\n", counters, has_changed,
+                           get_activity_name(activity));
+      });
+}
+
+Result<Bytes> EvidenceReader::read_evidence(const Process& process, const EvidenceSources& sources,
+                                            const ByteRange& range, QueryContext& queries) {
+  if (const Status status = start_round(observer_, process, sources, queries); !status)
+    return forward_error(status);
+  const auto descendants = sources.scanner.list_descendants(process);
+  if (!descendants) return forward_error(descendants);
+  std::map<uint64_t, Child> children;
+  for (uint32_t index = 0; index < std::min(descendants->size(), kMaxChildCount); ++index) {
+    const Process& descendant = *(*descendants)[index];
+    Child& child = children_[descendant.get_key()];
+    const Status status = start_round(child.observer, descendant, sources, queries);
+    if (status || status.error().code != ESRCH)
+      children[descendant.get_key()] = {index, status.has_value(), std::move(child.observer)};
+  }
+  children_ = std::move(children);
+  return format_with_names(range, queries, [reader = shared_from_this()](QueryContext& context) {
+    return reader->finish_round(context);
+  });
+}
+
+std::string EvidenceReader::finish_round(QueryContext& queries) {
+  observer_.finish_round(queries);
+  evidence::Evidence evidence = observer_.describe_process();
+  for (auto& [key, child] : children_) {
+    child.observer.finish_round(queries);
+    // A child that cannot be read may be the one that works.
+    std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
+    if (child.is_readable) threads = child.observer.describe_process().threads;
+    for (evidence::Thread& thread : threads) {
+      thread.child_index = child.index;
+      evidence.threads.push_back(std::move(thread));
+    }
+  }
+  return format_evidence(evidence);
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,49 @@
+// The contents of `wait`, `progress` and `evidence`.
+#pragma once
+
+#include "base/common/lru_cache.h"
+#include "provider/process/evidence/process_observer.h"
+#include "provider/process/status.h"
+
+namespace tgfs::process {
+
+// What the three files need of a provider. The members outlive it.
+struct EvidenceSources {
+  ProcessScanner& scanner;
+  ModuleCache& modules;
+  ChannelScanner& channels;
+};
+
+Result<std::string> read_waits(const Process& process, const EvidenceSources& sources);
+
+// Compares each read of a process's `progress` with the previous one. Thread-safe.
+class ProgressTracker {
+ public:
+  Result<Bytes> read_progress(const Process& process, const EvidenceSources& sources, const ByteRange& range,
+                              QueryContext& queries);
+
+ private:
+  // By process key. The reads of one process do not overlap.
+  LruCache<uint64_t, ProcessObserver> baselines_{256};
+};
+
+// One open `evidence` file. It observes a process and its descendants from its first read on.
+class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
+ public:
+  Result<Bytes> read_evidence(const Process& process, const EvidenceSources& sources, const ByteRange& range,
+                              QueryContext& queries);
+
+ private:
+  struct Child {
+    uint32_t index = 0;
+    bool is_readable = false;
+    ProcessObserver observer;
+  };
+
+  std::string finish_round(QueryContext& queries);
+
+  ProcessObserver observer_;
+  std::map<uint64_t, Child> children_;  // By process key, which is the order of their start.
+};
+
+}  // namespace tgfs::process

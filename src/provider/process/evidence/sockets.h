@@ -1,0 +1,23 @@
+// The connections of this network namespace, from the kernel's socket diagnostics.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <unordered_map>
+
+namespace tgfs::process {
+
+struct SocketInfo {
+  std::string peer_address;  // `HOST:PORT`, without an ephemeral port. Empty for a Unix socket.
+  uint64_t peer_inode = 0;   // 0 if the peer is remote, or has not accepted the connection.
+  uint64_t received_byte_count = 0;
+  bool is_listening = false;
+  bool is_peer_remote = false;
+};
+
+using SocketTable = std::unordered_map<uint64_t, SocketInfo>;  // By inode.
+
+// Returns the TCP and Unix sockets. Omits a protocol whose diagnostics module is not loaded.
+SocketTable read_socket_table();
+
+}  // namespace tgfs::process

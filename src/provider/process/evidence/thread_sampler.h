@@ -1,0 +1,63 @@
+// Takes samples of the threads of one process: their frames, their values and their waits.
+#pragma once
+
+#include "provider/entry/file_query.h"
+#include "provider/process/capture/python_capture.h"
+#include "provider/process/evidence/thread_tracker.h"
+#include "provider/process/evidence/wait_inspector.h"
+
+namespace tgfs::process {
+
+struct SampledThread {
+  pid_t thread_id = 0;
+  size_t index = 0;
+  uint64_t stack_pointer = 0;
+  uint64_t received_byte_count = 0;
+  bool was_woken = false;  // Sampling interrupted its sleep.
+  ThreadSample sample;
+};
+
+// Serves one read. The arguments outlive it.
+class ThreadSampler {
+ public:
+  ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
+                ChannelScanner& channels, const PeerResolver& resolve_peer);
+
+  // Neither stops a thread nor reads its stack. The samples have only a wait.
+  std::vector<SampledThread> sample_waits();
+  // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
+  Result<std::vector<SampledThread>> sample_threads(std::optional<pid_t> thread_id = {});
+
+ private:
+  // What is copied while a thread cannot run.
+  struct ThreadCopy {
+    uint64_t stack_address = 0;
+    std::vector<uint64_t> stack_words;
+    std::vector<FrameSample> python_frames;
+  };
+
+  void describe_wait(const std::optional<BlockedContext>& context, SampledThread& thread);
+  std::vector<FrameSample> convert_frames(const CapturedThread& thread, ThreadCopy& copy);
+
+  const Process& process_;
+  AddressSpace& address_space_;
+  PythonCapture python_;
+  std::vector<pid_t> thread_ids_;
+  std::vector<pid_t> namespace_thread_ids_;
+  InterpreterLock interpreter_lock_;
+  WaitInspector waits_;
+};
+
+// Sets the lines of the frames of samples, from the answers that have arrived. Does not block.
+class FrameNamer {
+ public:
+  explicit FrameNamer(QueryContext& queries) : queries_(queries) {}
+
+  void name_frames(ThreadSample& sample);
+
+ private:
+  QueryContext& queries_;
+  std::map<std::pair<const unwind::CodeFile*, uint64_t>, std::vector<std::string>> lines_;
+};
+
+}  // namespace tgfs::process

@@ -1,0 +1,314 @@
+#include "provider/process/evidence/wait_inspector.h"
+
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+#include <csignal>
+#include <cstring>
+
+#include "base/common/text.h"
+
+namespace tgfs::process {
+namespace {
+
+using evidence::Peer;
+using evidence::Wait;
+using evidence::WaitKind;
+
+// How the arguments of a system call name what it waits for.
+enum class Shape : uint8_t {
+  kDescriptor,
+  kPath,
+  kPathAt,
+  kPoll,
+  kSelect,
+  kFutex,
+  kFileLock,
+  kSleep,
+  kSignal,
+  kChild,
+  kCondition
+};
+enum class TimeoutUnit : uint8_t { kNone, kMilliseconds, kTimespec, kTimeval };
+
+struct CallType {
+  uint64_t number;
+  std::string_view name;
+  Shape shape;
+  TimeoutUnit timeout_unit = TimeoutUnit::kNone;
+  size_t timeout_index = 0;
+};
+
+#define TGFS_CALL(name, ...) \
+  { SYS_##name, #name, __VA_ARGS__ }
+constexpr auto kCallTypes = std::to_array<CallType>({
+#ifdef SYS_poll  // Newer architectures lack these.
+    TGFS_CALL(poll, Shape::kPoll, TimeoutUnit::kMilliseconds, 2),
+    TGFS_CALL(select, Shape::kSelect, TimeoutUnit::kTimeval, 4),
+    TGFS_CALL(epoll_wait, Shape::kDescriptor, TimeoutUnit::kMilliseconds, 3),
+    TGFS_CALL(pause, Shape::kSignal),
+    TGFS_CALL(vfork, Shape::kChild),
+    TGFS_CALL(open, Shape::kPath),
+    TGFS_CALL(creat, Shape::kPath),
+    TGFS_CALL(stat, Shape::kPath),
+    TGFS_CALL(lstat, Shape::kPath),
+    TGFS_CALL(access, Shape::kPath),
+    TGFS_CALL(mkdir, Shape::kPath),
+    TGFS_CALL(unlink, Shape::kPath),
+    TGFS_CALL(rename, Shape::kPath),
+#endif
+    TGFS_CALL(ppoll, Shape::kPoll, TimeoutUnit::kTimespec, 2),
+    TGFS_CALL(pselect6, Shape::kSelect, TimeoutUnit::kTimespec, 4),
+    TGFS_CALL(epoll_pwait, Shape::kDescriptor, TimeoutUnit::kMilliseconds, 3),
+    TGFS_CALL(futex, Shape::kFutex),
+    TGFS_CALL(nanosleep, Shape::kSleep, TimeoutUnit::kTimespec, 0),
+    TGFS_CALL(clock_nanosleep, Shape::kSleep, TimeoutUnit::kTimespec, 2),
+    TGFS_CALL(rt_sigsuspend, Shape::kSignal),
+    TGFS_CALL(rt_sigtimedwait, Shape::kSignal, TimeoutUnit::kTimespec, 2),
+    TGFS_CALL(wait4, Shape::kChild),
+    TGFS_CALL(waitid, Shape::kChild),
+    TGFS_CALL(clone, Shape::kChild),
+    TGFS_CALL(semop, Shape::kCondition),
+    TGFS_CALL(semtimedop, Shape::kCondition, TimeoutUnit::kTimespec, 3),
+    TGFS_CALL(flock, Shape::kFileLock),
+    TGFS_CALL(fcntl, Shape::kFileLock),
+    TGFS_CALL(openat, Shape::kPathAt),
+    TGFS_CALL(newfstatat, Shape::kPathAt),
+    TGFS_CALL(statx, Shape::kPathAt),
+    TGFS_CALL(faccessat, Shape::kPathAt),
+    TGFS_CALL(mkdirat, Shape::kPathAt),
+    TGFS_CALL(unlinkat, Shape::kPathAt),
+    TGFS_CALL(renameat, Shape::kPathAt),
+    TGFS_CALL(execve, Shape::kPath),
+    TGFS_CALL(statfs, Shape::kPath),
+    TGFS_CALL(read, Shape::kDescriptor),
+    TGFS_CALL(readv, Shape::kDescriptor),
+    TGFS_CALL(pread64, Shape::kDescriptor),
+    TGFS_CALL(preadv, Shape::kDescriptor),
+    TGFS_CALL(write, Shape::kDescriptor),
+    TGFS_CALL(writev, Shape::kDescriptor),
+    TGFS_CALL(pwrite64, Shape::kDescriptor),
+    TGFS_CALL(pwritev, Shape::kDescriptor),
+    TGFS_CALL(sendfile, Shape::kDescriptor),
+    TGFS_CALL(splice, Shape::kDescriptor),
+    TGFS_CALL(fsync, Shape::kDescriptor),
+    TGFS_CALL(fdatasync, Shape::kDescriptor),
+    TGFS_CALL(fstat, Shape::kDescriptor),
+    TGFS_CALL(getdents64, Shape::kDescriptor),
+    TGFS_CALL(ftruncate, Shape::kDescriptor),
+    TGFS_CALL(ioctl, Shape::kDescriptor),
+    TGFS_CALL(recvfrom, Shape::kDescriptor),
+    TGFS_CALL(recvmsg, Shape::kDescriptor),
+    TGFS_CALL(sendto, Shape::kDescriptor),
+    TGFS_CALL(sendmsg, Shape::kDescriptor),
+    TGFS_CALL(connect, Shape::kDescriptor),
+    TGFS_CALL(accept, Shape::kDescriptor),
+    TGFS_CALL(accept4, Shape::kDescriptor),
+});
+#undef TGFS_CALL
+
+constexpr uint64_t kMinAddress = 65536;
+
+// After a stop, a timed wait continues as restart_syscall with the arguments of the original call. Only
+// futex, poll and the sleeps do so, and their arguments differ in shape.
+uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
+  if (arguments[0] < kMinAddress && arguments[2] >= kMinAddress) return SYS_clock_nanosleep;
+  const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
+  if ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 ? command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET
+                                               : arguments[1] == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
+    return SYS_futex;
+  }
+#ifdef SYS_poll
+  if (arguments[0] == 0 || (arguments[1] > 0 && arguments[1] < kMinAddress)) return SYS_poll;
+#endif
+  return SYS_nanosleep;
+}
+
+// Ranks start their waits at different times, so a few steps keep their text equal.
+uint64_t round_up_timeout_ms(double milliseconds) {
+  uint64_t bound = 1000;
+  for (const uint64_t next : {3'000, 10'000, 60'000, 3'600'000, 86'400'000, 2'000'000'000}) {
+    if (milliseconds > static_cast<double>(bound)) bound = next;
+  }
+  return bound;
+}
+
+// The start of glibc's pthread_mutex_t, which is the same on all 64-bit architectures.
+struct MutexHeader {
+  uint32_t lock;
+  uint32_t recursion_count;
+  pid_t owner_id;
+  uint32_t user_count;
+  uint32_t kind;
+};
+
+}  // namespace
+
+Wait WaitInspector::describe_wait(char state, const std::optional<SystemCall>& call) {
+  if (state == 'T') return {.kind = WaitKind::kStopped, .object = read_stop_signal()};
+  if (state == 't') return {.kind = WaitKind::kStopped, .object = "a debugger"};
+  if (call) return describe_system_call(*call);
+  // Outside a system call, a thread sleeps only in a page fault.
+  return {.kind = state == 'R' ? WaitKind::kNone : WaitKind::kFile};
+}
+
+Wait WaitInspector::describe_system_call(const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  const uint64_t number = call.number == SYS_restart_syscall ? find_restarted_call(arguments) : call.number;
+  const auto* type = std::ranges::find(kCallTypes, number, &CallType::number);
+  if (type == kCallTypes.end()) return {.kind = WaitKind::kOther, .system_call = std::to_string(number)};
+
+  Wait wait;
+  switch (type->shape) {
+    case Shape::kDescriptor:
+      wait = descriptors_.describe_descriptors(std::array{static_cast<int>(arguments[0])});
+      break;
+    case Shape::kPath:
+    case Shape::kPathAt:
+      wait = {.kind = WaitKind::kFile, .object = read_path(arguments[type->shape == Shape::kPath ? 0 : 1])};
+      break;
+    case Shape::kPoll:
+      wait = descriptors_.describe_descriptors(read_poll_descriptors(call));
+      break;
+    case Shape::kSelect:
+      wait = descriptors_.describe_descriptors(read_select_descriptors(call));
+      break;
+    case Shape::kFutex:
+      wait = describe_futex(call);
+      break;
+    case Shape::kFileLock:
+      wait = descriptors_.describe_file_lock(static_cast<int>(arguments[0]));
+      break;
+    case Shape::kSleep:
+      wait.kind = WaitKind::kSleep;
+      break;
+    case Shape::kSignal:
+      wait.kind = WaitKind::kSignal;
+      break;
+    case Shape::kChild:
+      wait = {.kind = WaitKind::kChild, .peer = {Peer::Kind::kChild}};
+      break;
+    case Shape::kCondition:
+      wait.kind = WaitKind::kCondition;
+      break;
+  }
+  wait.system_call = type->name;
+
+  const uint64_t timeout = arguments[type->timeout_index];
+  if (type->timeout_unit == TimeoutUnit::kMilliseconds && static_cast<int>(timeout) >= 0) {
+    wait.timeout_ms = round_up_timeout_ms(static_cast<int>(timeout));
+  } else if (type->timeout_unit == TimeoutUnit::kTimeval) {
+    if (const auto time = memory_.read_value<timeval>(timeout))
+      wait.timeout_ms = round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec + 1));
+  } else if (type->timeout_unit == TimeoutUnit::kTimespec) {
+    const bool is_deadline = number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;
+    wait.timeout_ms =
+        read_timeout_ms(timeout, is_deadline ? std::optional<clockid_t>(arguments[0]) : std::nullopt);
+  }
+  if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
+    wait.kind = WaitKind::kSignal;
+  return wait;
+}
+
+Wait WaitInspector::describe_futex(const SystemCall& call) {
+  const uint64_t address = call.arguments[0];
+  const uint64_t command = call.arguments[1] & FUTEX_CMD_MASK;
+  const auto expected_value = static_cast<uint32_t>(call.arguments[2]);
+  if (address >= interpreter_lock_.start_address && address < interpreter_lock_.end_address) {
+    const auto holder = interpreter_lock_.holder_index;
+    return {.kind = WaitKind::kGil,
+            .peer = holder ? Peer{Peer::Kind::kThread, static_cast<int64_t>(*holder)} : Peer()};
+  }
+
+  const bool is_realtime = (call.arguments[1] & FUTEX_CLOCK_REALTIME) != 0 || command == FUTEX_LOCK_PI;
+  const std::optional<clockid_t> clock = is_realtime ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+  Wait wait{.kind = WaitKind::kCondition,
+            .timeout_ms = read_timeout_ms(call.arguments[3], command == FUTEX_WAIT ? std::nullopt : clock)};
+  const auto mutex = memory_.read_value<MutexHeader>(address);
+  if (!mutex) return wait;
+
+  // A contended mutex has the lock word 2, or if it is robust or inherits priority, its owner's ID.
+  const bool has_owner_in_word = (mutex->lock & FUTEX_WAITERS) != 0 &&
+                                 static_cast<pid_t>(mutex->lock & FUTEX_TID_MASK) == mutex->owner_id;
+  const bool is_plain_mutex = command == FUTEX_WAIT && expected_value == 2 && mutex->user_count > 0 &&
+                              mutex->user_count < 4096 && mutex->kind < 1024;
+  const bool is_shared = (call.arguments[1] & FUTEX_PRIVATE_FLAG) == 0;
+  if ((has_owner_in_word || is_plain_mutex) && mutex->owner_id > 0 && mutex->owner_id < (1 << kPidBitCount)) {
+    wait.kind = WaitKind::kMutex;
+    // A wait with a timeout is no part of a deadlock.
+    if (!wait.timeout_ms) wait.peer = find_lock_owner(mutex->owner_id);
+    if (is_shared && wait.peer.kind == Peer::Kind::kExitedThread && kill(mutex->owner_id, 0) == 0)
+      wait.peer = resolve_peer_(mutex->owner_id);
+  } else if (is_shared && !wait.timeout_ms && expected_value > 2) {
+    // pthread_join waits on the word that holds the ID of the thread, which the kernel clears at its exit.
+    const Peer joined = find_lock_owner(static_cast<pid_t>(expected_value));
+    if (joined.kind == Peer::Kind::kThread) wait = {.kind = WaitKind::kJoin, .peer = joined};
+  }
+  return wait;
+}
+
+Peer WaitInspector::find_lock_owner(pid_t owner_id) const {
+  const auto owner = std::ranges::find(thread_ids_, owner_id);
+  if (owner == thread_ids_.end()) return {Peer::Kind::kExitedThread};
+  return {Peer::Kind::kThread, owner - thread_ids_.begin()};
+}
+
+std::vector<int> WaitInspector::read_poll_descriptors(const SystemCall& call) {
+  std::vector<pollfd> entries(std::min<uint64_t>(call.arguments[1], FD_SETSIZE));
+  entries.resize(memory_.read_bytes(call.arguments[0], std::as_writable_bytes(std::span(entries))) /
+                 sizeof(pollfd));
+  std::vector<int> descriptors;
+  for (const pollfd& entry : entries) {
+    if (entry.fd >= 0) descriptors.push_back(entry.fd);
+  }
+  return descriptors;
+}
+
+std::vector<int> WaitInspector::read_select_descriptors(const SystemCall& call) {
+  std::vector<int> descriptors;
+  for (const uint64_t address : {call.arguments[1], call.arguments[2]}) {
+    const fd_set set = memory_.read_value<fd_set>(address).value_or(fd_set{});
+    for (int descriptor = 0; descriptor < std::min(static_cast<int>(call.arguments[0]), FD_SETSIZE);
+         ++descriptor) {
+      if (FD_ISSET(descriptor, &set)) descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors;
+}
+
+std::string WaitInspector::read_path(uint64_t address) {
+  std::array<char, PATH_MAX> path{};
+  const size_t size = memory_.read_bytes(address, std::as_writable_bytes(std::span(path)));
+  return escape_control_characters({path.data(), strnlen(path.data(), size)});
+}
+
+// The last field of `stat` holds the signal until the parent has collected it.
+std::string WaitInspector::read_stop_signal() const {
+  const std::string text = process_.read_file("stat").value_or("");
+  switch (parse_leading_number(std::string_view(text).substr(text.rfind(' ') + 1))) {
+    case SIGSTOP:
+      return "SIGSTOP";
+    case SIGTSTP:
+      return "SIGTSTP";
+    case SIGTTIN:
+      return "SIGTTIN";
+    case SIGTTOU:
+      return "SIGTTOU";
+    default:
+      return "";
+  }
+}
+
+std::optional<uint64_t> WaitInspector::read_timeout_ms(uint64_t address,
+                                                       std::optional<clockid_t> deadline_clock) {
+  const auto time = address == 0 ? std::nullopt : memory_.read_value<timespec>(address);
+  timespec now{};
+  if (!time || (deadline_clock && clock_gettime(*deadline_clock, &now) != 0)) return std::nullopt;
+  return round_up_timeout_ms(1e3 * (static_cast<double>(time->tv_sec) - static_cast<double>(now.tv_sec)) +
+                             1e-6 * (static_cast<double>(time->tv_nsec) - static_cast<double>(now.tv_nsec)));
+}
+
+}  // namespace tgfs::process

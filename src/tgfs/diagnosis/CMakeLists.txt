@@ -1,0 +1,1 @@
+tgfs_add_module(diagnosis tgfs_evidence tgfs_sets)

@@ -1,0 +1,52 @@
+// The rules that turn the evidence of a job's ranks into a verdict and suspects. They do no I/O, and their
+// cost depends on the number of classes, not of ranks.
+#pragma once
+
+#include <functional>
+
+#include "base/common/time.h"
+#include "base/evidence/evidence.h"
+#include "base/sets/range_set.h"
+
+namespace tgfs::diagnosis {
+
+struct EvidenceClass {
+  RangeSet ranks;
+  evidence::Evidence evidence;
+};
+
+struct Observation {
+  std::vector<EvidenceClass> classes;
+  RangeSet exited_ranks;
+  RangeSet unanswered_ranks;
+  bool is_whole_job = true;  // False if the user selected some ranks, or if unknown ranks may exist.
+  uint32_t sample_count = 0;
+  Duration duration{};
+};
+
+enum class Verdict : uint8_t { kUndetermined, kHung, kProgressing };
+
+struct Suspect {
+  RangeSet ranks;
+  std::string reason;  // One sentence.
+  // Outermost first. A line such as `[thread 2]` starts the frames of a thread that the earlier one waits
+  // for.
+  std::vector<std::string> frames;
+};
+
+struct Diagnosis {
+  Verdict verdict = Verdict::kUndetermined;
+  std::string summary;            // For kUndetermined, it also says what would decide the verdict.
+  std::vector<Suspect> suspects;  // The most likely first.
+  // Set if the verdict is undetermined because a timer has not expired yet: the time until it does.
+  std::optional<Duration> decision_delay;
+};
+
+// Returns the text of a set of ranks within a sentence.
+using SetFormatter = std::function<std::string(const RangeSet&)>;
+
+Diagnosis diagnose_job(const Observation& observation, const SetFormatter& format_set);
+
+std::string_view get_verdict_name(Verdict verdict);
+
+}  // namespace tgfs::diagnosis

@@ -1,0 +1,164 @@
+#include "tgfs/diagnosis/explanation.h"
+
+namespace tgfs::diagnosis {
+namespace {
+
+using evidence::Peer;
+using evidence::Thread;
+using evidence::WaitKind;
+
+std::string get_location(const Thread& thread) {
+  if (!thread.location.empty()) return thread.location;
+  return thread.frames.empty() ? "an unknown function" : thread.frames.back();
+}
+
+// Names the thread that has the state, unless it is the main thread.
+std::string describe_location(const Thread& thread) {
+  if (thread.child_index)
+    return fmt::format("{} (child process {})", get_location(thread), *thread.child_index);
+  if (thread.index != 0) return fmt::format("{} (thread {})", get_location(thread), thread.index);
+  return get_location(thread);
+}
+
+std::string describe_wait(const evidence::Wait& wait) {
+  const auto name_object = [&](std::string_view kind) {
+    return wait.object.empty() ? fmt::format("a {}", kind) : fmt::format("the {} {}", kind, wait.object);
+  };
+  switch (wait.kind) {
+    case WaitKind::kSleep:
+      return "the end of a sleep";
+    case WaitKind::kSignal:
+      return "a signal";
+    case WaitKind::kMutex:
+      if (wait.peer.kind == Peer::Kind::kExitedThread) return "a mutex whose owner no longer exists";
+      return wait.peer.kind == Peer::Kind::kThread
+                 ? fmt::format("a mutex that thread {} owns", wait.peer.number)
+                 : "a mutex";
+    case WaitKind::kJoin:
+      return fmt::format("the end of thread {}", wait.peer.number);
+    case WaitKind::kGil:
+      return fmt::format("the GIL, which thread {} holds", wait.peer.number);
+    case WaitKind::kCondition:
+      return "a lock or condition";
+    case WaitKind::kChild:
+      return "a child process";
+    case WaitKind::kPipe:
+      return name_object("pipe");
+    case WaitKind::kSocket:
+      return name_object("socket");
+    case WaitKind::kConnection:
+      return "a connection";
+    case WaitKind::kTerminal:
+      return name_object("terminal");
+    case WaitKind::kFile:
+      return name_object("file");
+    case WaitKind::kFileLock:
+      return wait.object.empty() ? "a file lock" : "the lock of " + wait.object;
+    default:
+      return wait.system_call.empty() ? "the kernel" : wait.system_call;
+  }
+}
+
+std::string describe_deadlock(const Finding& finding) {
+  std::vector<std::string> waits;
+  for (const Thread* thread : finding.chain) {
+    if (thread->wait.peer.kind != Peer::Kind::kThread && thread != finding.chain.back()) continue;
+    waits.push_back(fmt::format("{} waits in {} for {}", format_thread_name(*thread), get_location(*thread),
+                                describe_wait(thread->wait)));
+  }
+  return fmt::to_string(fmt::join(waits, "; "));
+}
+
+// Returns `in MPI_Recv`, or `for a socket`.
+std::string describe_call(const Finding& finding) {
+  if (finding.call) return "in " + finding.call->name;
+  return "for " + describe_wait(finding.get_last_thread().wait);
+}
+
+std::vector<std::string> list_frames(const Finding& finding) {
+  std::vector<std::string> frames;
+  for (const Thread* thread : finding.chain) {
+    if (thread != finding.chain.front()) frames.push_back(fmt::format("[{}]", format_thread_name(*thread)));
+    frames.insert(frames.end(), thread->frames.begin(), thread->frames.end());
+    if (thread != finding.chain.back() || thread->loop_locations.empty()) continue;
+    frames.emplace_back("[also in this loop]");
+    frames.insert(frames.end(), thread->loop_locations.begin(), thread->loop_locations.end());
+  }
+  for (const Thread* thread : finding.unusual_threads) {
+    frames.push_back(fmt::format("[also {}]", format_thread_name(*thread)));
+    frames.insert(frames.end(), thread->frames.begin(), thread->frames.end());
+  }
+  return frames;
+}
+
+}  // namespace
+
+std::string Explainer::format_subject(const RangeSet& ranks, std::string_view singular,
+                                      std::string_view plural) const {
+  return ranks.size() == 1 ? fmt::format("Rank {} {}", format_set_(ranks), singular)
+                           : fmt::format("Ranks {} {}", format_set_(ranks), plural);
+}
+
+std::string Explainer::describe_group(const RankGroup& group) const {
+  const auto start_clause = [&](std::string_view singular, std::string_view plural) {
+    return format_subject(group.ranks, singular, plural);
+  };
+  if (group.has_exited()) return start_clause("has exited", "have exited");
+  const Finding& finding = group.finding;
+  const Thread& thread = finding.get_last_thread();
+  const std::string location = describe_location(thread);
+  switch (finding.state) {
+    case State::kDeadlocked:
+      return fmt::format("{} deadlocked ({})", start_clause("is", "are"), describe_deadlock(finding));
+    case State::kStopped:
+      return fmt::format("{} stopped by {} in {}", start_clause("is", "are"),
+                         thread.wait.object.empty() ? "a signal" : thread.wait.object, location);
+    case State::kAdvances:
+      return fmt::format("{} in {}", start_clause("advances", "advance"), location);
+    case State::kLoops:
+      return fmt::format("{} not left {} in {} samples and {} the same states", start_clause("has", "have"),
+                         location, observation_.sample_count, group.ranks.size() == 1 ? "repeats" : "repeat");
+    case State::kPolls:
+      return fmt::format("{} in {} with an unchanged state", start_clause("polls", "poll"), location);
+    case State::kChanges:
+      return fmt::format("{} in {} without clear progress", start_clause("runs", "run"), location);
+    default:
+      return fmt::format("{} {} {} {}", start_clause("waits", "wait"), describe_call(finding),
+                         finding.call ? "from" : "in", location);
+  }
+}
+
+std::string Explainer::describe_other_ranks(const RankGroup& suspect) const {
+  const RankGroup* largest = nullptr;
+  uint64_t largest_count = 0;
+  for (const RankGroup& group : groups_) {
+    const uint64_t count = (group.ranks - suspect.ranks).size();
+    if (group.has_exited() || group.finding.state < State::kAwaitsRankLock || count <= largest_count)
+      continue;
+    largest = &group;
+    largest_count = count;
+  }
+  if (largest == nullptr) return "";
+  const Finding& finding = largest->finding;
+  const std::string_view verb = largest_count == 1 ? "rank waits" : "ranks wait";
+  const Thread& thread = finding.get_last_thread();
+  if (!suspect.has_exited() && suspect.finding.get_last_thread().location == thread.location) {
+    const auto& frames = suspect.finding.get_last_thread().frames;
+    const auto [own_caller, other_caller] = std::ranges::mismatch(frames, thread.frames);
+    if (own_caller == frames.end() || other_caller == thread.frames.end() ||
+        suspect.finding.state != finding.state)
+      return fmt::format(", while {} {} there {}", largest_count, verb, describe_call(finding));
+    return fmt::format(" through {}, while {} {} there through {}", *own_caller, largest_count, verb,
+                       *other_caller);
+  }
+  return fmt::format(", while {} {} {} {} {}", largest_count, verb, describe_call(finding),
+                     finding.call ? "from" : "in", describe_location(finding.get_last_thread()));
+}
+
+Suspect Explainer::explain_suspect(const RankGroup& group) const {
+  std::string reason = describe_group(group);
+  if (group.holds_awaited_lock) reason += group.ranks.size() == 1 ? " and holds a lock" : " and hold a lock";
+  return {group.ranks, reason + describe_other_ranks(group) + ".", list_frames(group.finding)};
+}
+
+}  // namespace tgfs::diagnosis

@@ -1,0 +1,70 @@
+#include "tgfs/stacks/job_observer.h"
+
+#include <thread>
+
+namespace tgfs::stacks {
+namespace {
+
+constexpr size_t kMaxSentenceSetLength = 60;
+
+std::string abbreviate_set(const std::string& text, uint64_t count) {
+  if (text.size() <= kMaxSentenceSetLength) return text;
+  return fmt::format("{},... ({} ranks)", text.substr(0, text.rfind(',', kMaxSentenceSetLength)), count);
+}
+
+}  // namespace
+
+Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
+  return session.open_file(options.format_selection(options.ranks) + ":format=json/evidence")
+      .map([&](client::File&& file) { return JobObserver(std::move(file), options.ranks == "all"); });
+}
+
+Status JobObserver::take_sample() {
+  last_sample_time_ = Clock::now();
+  if (sample_count_++ == 0) first_sample_time_ = last_sample_time_;
+  return tools::read_report(file_).map(
+      [&](tools::GroupReport&& result) { last_result_ = std::move(result); });
+}
+
+JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
+  const nlohmann::json& document = last_result_.document;
+  const bool has_all_nodes = document.value("missing_nodes", "").empty();
+  diagnosis::Observation observation{.is_whole_job = has_all_ranks_ && has_all_nodes,
+                                     .sample_count = sample_count_,
+                                     .duration = last_sample_time_ - first_sample_time_};
+  for (const tools::ContentClass& content_class : last_result_.get_classes()) {
+    RangeSet ranks = rank_names.parse_set(content_class.members);
+    if (auto evidence = evidence::parse_evidence(content_class.content)) {
+      observation.classes.push_back({std::move(ranks), std::move(*evidence)});
+    } else {
+      observation.unanswered_ranks |= ranks;
+    }
+  }
+  for (const char* outcome : {"failed", "timed_out", "unknown", "omitted"})
+    observation.unanswered_ranks |= rank_names.parse_set(last_result_.get_members(outcome));
+  observation.unanswered_ranks |= rank_names.parse_set(document.value("missing_members", ""));
+  for (const nlohmann::json& error : document.at("errors")) {
+    if (error.at("error") == "ESRCH")
+      observation.exited_ranks |= rank_names.parse_set(error.value("members", ""));
+  }
+  observation.unanswered_ranks -= observation.exited_ranks;
+
+  const auto format_set = [&](const RangeSet& ranks) {
+    return abbreviate_set(rank_names.format_set(ranks), ranks.size());
+  };
+  return {diagnosis::diagnose_job(observation, format_set), observation.sample_count, observation.duration};
+}
+
+Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names) {
+  const TimePoint deadline = Clock::now() + options.max_extension;
+  while (true) {
+    JobDiagnosis diagnosis = observer.diagnose(rank_names);
+    const bool can_be_decided =
+        diagnosis.decision_delay && *diagnosis.decision_delay <= options.max_extension;
+    if (!can_be_decided || Clock::now() + options.interval > deadline) return diagnosis;
+    std::this_thread::sleep_for(options.interval);
+    if (const Status status = observer.take_sample(); !status) return forward_error(status);
+  }
+}
+
+}  // namespace tgfs::stacks

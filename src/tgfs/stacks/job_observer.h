@@ -1,0 +1,34 @@
+// Collects the evidence of a job's ranks for the diagnosis.
+#pragma once
+
+#include "tgfs/diagnosis/diagnosis.h"
+#include "tgfs/stacks/options.h"
+#include "tgfs/stacks/report.h"
+
+namespace tgfs::stacks {
+
+// The node servers compare the samples of one open file, so only the last result counts.
+class JobObserver {
+ public:
+  static Result<JobObserver> open(client::Session& session, const Options& options);
+
+  Status take_sample();
+  // `rank_names` gets the names of the suspects.
+  JobDiagnosis diagnose(RankNames& rank_names) const;
+
+ private:
+  JobObserver(client::File file, bool has_all_ranks)
+      : file_(std::move(file)), has_all_ranks_(has_all_ranks) {}
+
+  client::File file_;
+  bool has_all_ranks_;
+  tools::GroupReport last_result_;
+  uint32_t sample_count_ = 0;
+  TimePoint first_sample_time_;
+  TimePoint last_sample_time_;
+};
+
+// Takes further samples for up to `options.max_extension`, as long as they can decide the verdict.
+Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names);
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,145 @@
+"""Python jobs that hang or only seem to. The arguments are the scenario and the working directory.
+
+Rank 0 sums a value of each rank through sockets. A comment `at SCENARIO` marks a line that the diagnosis must
+show.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import queue
+import subprocess
+import sys
+import threading
+import time
+from multiprocessing.connection import Client, Listener
+from pathlib import Path
+
+RANK = int(os.environ["PMI_RANK"])
+RANK_COUNT = int(os.environ["PMI_SIZE"])
+
+
+def connect_ranks():
+    if RANK == 0:
+        listener = Listener("socket", backlog=RANK_COUNT)
+        Path("listening").touch()
+        return [listener.accept() for _ in range(RANK_COUNT - 1)]
+    while not Path("listening").exists():
+        time.sleep(0.01)
+    return [Client("socket")]
+
+
+def sum_values(value):
+    if RANK != 0:
+        PEERS[0].send(value)
+        return PEERS[0].recv()
+    for peer in PEERS:
+        value += peer.recv()
+    for peer in PEERS:
+        peer.send(value)
+    return value
+
+
+def start_heartbeat():
+    def count_heartbeats():
+        for count in range(10**9):
+            Path(f"heartbeat.{RANK}").write_text(str(count))
+            time.sleep(0.05)
+
+    threading.Thread(target=count_heartbeats, daemon=True).start()
+
+
+def run_stuck_bisection():
+    low, high = 1.0, 2.0
+    while high - low > (1e-20 if RANK == 2 else 1e-6):  # at stuck_bisection
+        middle = (low + high) / 2  # at stuck_bisection
+        low, high = (middle, high) if middle * middle < 2 else (low, middle)  # at stuck_bisection
+
+
+def run_missing_file():
+    start_heartbeat()
+    while RANK == 1 and not Path("absent").exists():
+        time.sleep(0.1)  # at missing_file
+
+
+def run_dead_producer():
+    start_heartbeat()
+    items = queue.Queue()
+    threading.Thread(target=lambda: RANK == 3 or items.put(1)).start()
+    items.get()  # at dead_producer
+
+
+def run_lock_order():
+    def lock_both(first, second):
+        with first:
+            barrier.wait()
+            second.acquire()  # at lock_order
+
+    if RANK == 1:
+        locks, barrier = [threading.Lock(), threading.Lock()], threading.Barrier(2)
+        threads = [threading.Thread(target=lock_both, args=order) for order in (locks, locks[::-1])]
+        for thread in threads:
+            thread.start()
+        threads[0].join()
+
+
+def run_full_pipe():
+    command = ["head", "-c", "1000000", "/dev/zero"]
+    if RANK == 2:
+        child = subprocess.Popen(command, stdout=subprocess.PIPE)
+        child.wait()  # at full_pipe
+
+
+def run_forked_lock():
+    def write_log():
+        lock.acquire()  # at forked_lock
+
+    lock = threading.Lock()
+    if RANK == 3:
+        lock.acquire()
+    child = multiprocessing.get_context("fork").Process(target=write_log)
+    child.start()
+    child.join()
+
+
+def run_prompt():
+    if RANK == 0:
+        input()  # at prompt
+
+
+def run_unset_event():
+    if RANK == 2:
+        asyncio.run(asyncio.Event().wait())  # at unset_event
+
+
+def run_exited_rank():
+    if RANK == 3:
+        # The child keeps the connection open, as a data loader's worker would.
+        subprocess.Popen(["sleep", "600"], pass_fds=[PEERS[0].fileno()], env={})
+        os._exit(0)
+
+
+def run_serial_phase():
+    total = 0.0
+    for index in range(10**12 if RANK == 0 else 0):
+        total += index**0.5
+
+
+def run_working_child():
+    child = multiprocessing.get_context("fork").Process(target=run_serial_phase)
+    child.start()
+    child.join()
+
+
+def run_slow_steps():
+    for step in range(10**9):
+        time.sleep(0.3 if RANK == 1 else 0)
+        sum_values(step)
+
+
+os.chdir(sys.argv[2])
+PEERS = connect_ranks()
+sum_values(0)
+Path(f"ready.{RANK}").touch()
+globals()[f"run_{sys.argv[1]}"]()
+sum_values(0)

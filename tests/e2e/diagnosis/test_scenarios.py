@@ -1,0 +1,101 @@
+"""The diagnosis of real jobs whose state is known."""
+
+import contextlib
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tgfs_testing import wait_until
+from tgfs_testing.mpi import run_mpi_job
+from tgfs_testing.processes import run_in_pid_namespace
+
+PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
+RANK_COUNT = 4
+# Each value is the verdict and the first suspect.
+MPI_SCENARIOS = {
+    "underflowing_step": ("hung", "2"),
+    "cyclic_list": ("hung", "1"),
+    "missing_file": ("hung", "3"),
+    "file_lock": ("hung", "2"),
+    "blocked_child": ("hung", "1"),
+    "leaked_mutex": ("hung", "3"),
+    "lost_wakeup": ("hung", "2"),
+    "wrong_tag": ("hung", "2"),
+    "early_finalize": ("hung", "1"),
+    "extra_collective": ("hung", "3"),
+    "stopped_rank": ("hung", "2"),
+    "tested_request": ("hung", "1"),
+    "sleeping_pollers": ("hung", "1"),
+    "receive_first": ("hung", None),
+    "counted_retries": ("undetermined", None),
+    "long_sleep": ("undetermined", None),
+    "serial_phase": ("progressing", None),
+    "slow_checkpoint": ("progressing", None),
+    "only_reductions": ("progressing", None),
+    "balanced_sleeps": ("progressing", None),
+}
+SOCKET_SCENARIOS = {
+    "stuck_bisection": ("hung", "2"),
+    "missing_file": ("hung", "1"),
+    "dead_producer": ("hung", "3"),
+    "lock_order": ("hung", "1"),
+    "full_pipe": ("hung", "2"),
+    "forked_lock": ("hung", "3"),
+    "prompt": ("hung", "0"),
+    "unset_event": ("hung", "2"),
+    "exited_rank": ("hung", "3"),
+    "serial_phase": ("progressing", None),
+    "working_child": ("progressing", None),
+    "slow_steps": ("progressing", None),
+}
+
+
+def check_diagnosis(session, directory, source, scenario, expected):
+    wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
+    session.start(mount=False)
+    verdict, culprits = expected
+
+    def diagnose_job():
+        diagnosis = session.run_json("stacks", "--samples", 5, "--format", "json")["diagnosis"]
+        print(diagnosis)
+        # Until the ranks have reached the lines where they stay, the job does advance.
+        is_starting = verdict != "progressing" and diagnosis["verdict"] == "progressing"
+        is_undecided = verdict != "undetermined" and diagnosis["verdict"] == "undetermined"
+        return None if is_starting or is_undecided else diagnosis
+
+    diagnosis = wait_until(diagnose_job, "a verdict")
+    assert diagnosis["verdict"] == verdict
+    assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
+    lines = source.read_text().splitlines()
+    numbers = [number for number, line in enumerate(lines, 1) if line.endswith(f" at {scenario}")]
+    if numbers:
+        frames = "\n".join(diagnosis["suspects"][0]["frames"])
+        assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
+
+
+@pytest.mark.parametrize("scenario", MPI_SCENARIOS)
+@run_in_pid_namespace
+def test_mpi_job(session, tmp_path, scenario):
+    implementation = ["openmpi", "mpich"][list(MPI_SCENARIOS).index(scenario) % 2]
+    source, program = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios"
+    options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-pthread"]
+    subprocess.run([f"mpicc.{implementation}", *options, "-o", program, source, "-lm"], check=True)
+    with run_mpi_job(implementation, RANK_COUNT, program, [str(program), scenario, str(tmp_path)]):
+        check_diagnosis(session, tmp_path, source, scenario, MPI_SCENARIOS[scenario])
+
+
+@pytest.mark.parametrize("scenario", SOCKET_SCENARIOS)
+@run_in_pid_namespace
+def test_python_job(session, tmp_path, scenario):
+    source = PROGRAM_DIRECTORY / "socket_scenarios.py"
+    with contextlib.ExitStack() as stack:
+        for rank in range(RANK_COUNT):
+            variables = {"PMI_JOBID": "job", "PMI_RANK": str(rank), "PMI_SIZE": str(RANK_COUNT)}
+            command = [sys.executable, source, scenario, tmp_path]
+            process = subprocess.Popen(command, env=os.environ | variables, stdin=subprocess.PIPE)
+            stack.callback(process.kill)
+        check_diagnosis(session, tmp_path, source, scenario, SOCKET_SCENARIOS[scenario])
