@@ -170,7 +170,7 @@ Groups select_suspects(const Groups& groups) {
     const bool may_be_by_design =
         state == State::kPolls || (state == State::kAwaitsOwnThreads && is_only_rank_zero(group));
     return std::tuple(!is_proven, !group.holds_awaited_lock, is_majority, may_be_by_design,
-                      group.ranks.size(), state);
+                      group.ranks.size(), !group.has_exited(), state);
   });
   // A majority that has exited has finished, and the other ranks wait for something that it never owed them.
   if (suspects.front().has_exited() && 2 * suspects.front().ranks.size() > rank_count)

@@ -42,11 +42,16 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
   }
   for (const char* outcome : {"failed", "timed_out", "unknown", "omitted"})
     observation.unanswered_ranks |= rank_names.parse_set(last_result_.get_members(outcome));
-  observation.unanswered_ranks |= rank_names.parse_set(document.value("missing_members", ""));
+  RangeSet missing_ranks = rank_names.parse_set(document.value("missing_members", ""));
+  observation.unanswered_ranks |= missing_ranks;
   for (const nlohmann::json& error : document.at("errors")) {
-    if (error.at("error") == "ESRCH")
-      observation.exited_ranks |= rank_names.parse_set(error.value("members", ""));
+    const RangeSet ranks = rank_names.parse_set(error.value("members", ""));
+    if (error.at("error") == "ESRCH") observation.exited_ranks |= ranks;
+    if (error.at("error") != "ENOENT") missing_ranks -= ranks;
   }
+  // If many ranks are missing, they are more likely to run on hosts outside the session.
+  if (has_all_nodes && 2 * missing_ranks.size() <= last_result_.get_member_count())
+    observation.exited_ranks |= missing_ranks;
   observation.unanswered_ranks -= observation.exited_ranks;
 
   const auto format_set = [&](const RangeSet& ranks) {

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "provider/process/arch/system_calls.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
 
 namespace tgfs::process {
 namespace {
 
-constexpr std::array kArgumentRegisters = {unwind::kRdi, unwind::kRsi, unwind::kRdx,
-                                           unwind::kR10, unwind::kR8,  unwind::kR9};
 constexpr size_t kMaxStackWordCount = 4096;
 // Of each end of a frame. Its middle is usually an array.
 constexpr size_t kMaxFrameWordCount = 128;
