@@ -1,6 +1,9 @@
 #include "provider/symbols/symbol_table.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <atomic>
 
 namespace tgfs::symbols {
 namespace {
@@ -32,6 +35,13 @@ bool is_code_symbol(const Elf64_Sym& symbol, std::span<const Section> sections) 
          (sections[symbol.st_shndx].header.sh_flags & SHF_EXECINSTR) != 0;
 }
 
+// Page faults are most of the cost of loading a large table: 442,000 symbols of libtorch take 1,500 pages.
+void request_huge_pages(void* data, size_t size) {
+  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  if (std::align(kHugePageBytes, kHugePageBytes, data, size) != nullptr)
+    madvise(data, size / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
+}
+
 }  // namespace
 
 void SymbolTable::add_section(const ElfFilePointer& file, const Section& section) {
@@ -41,6 +51,7 @@ void SymbolTable::add_section(const ElfFilePointer& file, const Section& section
   if (strings.sh_type != SHT_STRTAB) return;
   const size_t count = std::min(section.header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
   symbols_.reserve(symbols_.size() + count);
+  request_huge_pages(symbols_.data(), symbols_.capacity() * sizeof(Symbol));
   std::vector<Elf64_Sym> buffer;
   for (size_t index = 0; index < count; index += buffer.size()) {
     buffer.resize(std::min(kSymbolsPerRead, count - index));
@@ -68,12 +79,14 @@ void SymbolTable::append_symbols(std::span<const Elf64_Sym> symbols, std::span<c
     const int binding = ELF64_ST_BIND(symbol.st_info);
     // An untyped local label may be a mapping symbol of Arm (`$x`), at the start of a function.
     const bool is_label = binding == STB_LOCAL && ELF64_ST_TYPE(symbol.st_info) == STT_NOTYPE;
-    symbols_.push_back(
-        {.start = symbol.st_value,
-         .name_offset = symbol.st_name,
-         .size = static_cast<uint32_t>(std::min<uint64_t>(symbol.st_size, kMaxSymbolSize)),
-         .priority = binding == STB_GLOBAL ? 3U : (binding == STB_WEAK ? 2U : (is_label ? 0U : 1U)),
-         .table_index = static_cast<uint32_t>(name_readers_.size())});
+    // Storing a bit field reads its word first, so a new page would fault twice without this zeroing store.
+    Symbol& entry = symbols_.emplace_back();
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    entry = {.start = symbol.st_value,
+             .name_offset = symbol.st_name,
+             .size = static_cast<uint32_t>(std::min<uint64_t>(symbol.st_size, kMaxSymbolSize)),
+             .priority = binding == STB_GLOBAL ? 3U : (binding == STB_WEAK ? 2U : (is_label ? 0U : 1U)),
+             .table_index = static_cast<uint32_t>(name_readers_.size())};
   }
 }
 
