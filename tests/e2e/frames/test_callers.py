@@ -1,0 +1,162 @@
+"""Every caller is right, or follows from a marked guess, whatever the compiler has emitted."""
+
+import contextlib
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tgfs_testing import wait_until
+from tgfs_testing.processes import run_target
+
+SOURCE = Path(__file__).with_name("callers.c")
+MARK = "[inferred callers]"
+# The frames after `main` and `run_mode`.
+EXPECTED_FRAMES = {
+    "plain": ["wait_for_input", "pause"],
+    "switch": ["pass_stack_arguments", "use_switch", "pause"],
+    "large": ["use_large_frame", "pause"],
+    "aligned": ["use_aligned_frame", "pause"],
+    "alloca": [MARK, "use_alloca", "pause"],
+    "indirect-alloca": [MARK, "use_alloca", "pause"],
+    "arrays": ["recurse_with_arrays", "recurse_with_arrays", MARK, "recurse_with_arrays", "pause"],
+    "assembly": ["spin_without_rules"],
+    "indirect-assembly": [MARK, "spin_without_rules"],
+    "generated": ["call_generated_code", MARK, "[anonymous]"],
+    "null": ["[invalid address]", "[signal frame]", "handle_fault", "wait_for_input", "pause"],
+    "stacks": [
+        *["call_on_stack", "switch_to_high_stack", "call_on_stack"],
+        *["wait_with_frame_pointer", "wait_for_input", "pause"],
+    ],
+    "remap": ["wait_for_input", "pause"],
+}
+LIBRARY_SOURCE = """
+#include <unistd.h>
+__attribute__((noinline)) void NAME(void) { char byte; while (read(0, &byte, 1) < 0); }
+void run_library(void) { NAME(); }
+"""
+
+
+def compile_program(directory, command="gcc -O0"):
+    subprocess.run([*command.split(), "-w", "-o", directory / "program", SOURCE], check=True)
+    return directory / "program"
+
+
+def compile_library(path, function_name, *options):
+    command = ["gcc", "-shared", "-fPIC", f"-DNAME={function_name}", *options, "-o", path, "-x", "c", "-"]
+    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
+    return path
+
+
+def read_lines(session, process, name="stack"):
+    node = session.get_daemons("node")[0].name
+    return session.run("read", f"nodes/{node}/proc/{process.pid}/{name}").stdout.splitlines()
+
+
+def wait_for_frames(session, process, last_frames):
+    """Return the stack once it ends with `last_frames`, without the suffixes of the compiler's clones."""
+
+    def read_if_ready():
+        frames = [re.sub(r"\.(constprop|isra)\.\d+|^__libc_(?=pause)", "", f) for f in read_lines(session, process)]
+        return frames if frames[-len(last_frames) :] == last_frames else None
+
+    return wait_until(read_if_ready, f"the frames {last_frames}")
+
+
+def get_inner_frames(frames):
+    assert frames[0] == "_start", frames
+    return frames[frames.index("main") :]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "gcc -O0",
+        "gcc -O2",
+        "gcc -O2 -fno-omit-frame-pointer -fstack-clash-protection -fcf-protection",
+        "gcc -O2 -fno-omit-frame-pointer -fno-plt -no-pie -Wl,--build-id=none",
+        "gcc -O1 -fno-omit-frame-pointer -static -Wl,--eh-frame-hdr",
+        "clang -O0",
+        "clang -O2 -fno-omit-frame-pointer",
+    ],
+)
+def test_callers(session, tmp_path, command):
+    session.start(mount=False)
+    program = compile_program(tmp_path, command)
+    actual = {}
+    for mode, expected in EXPECTED_FRAMES.items():
+        with run_target(program, mode) as process:
+            actual[mode] = get_inner_frames(wait_for_frames(session, process, expected[-1:]))
+    assert actual == {mode: ["main", "run_mode", *frames] for mode, frames in EXPECTED_FRAMES.items()}
+
+
+@pytest.mark.parametrize(
+    "options",
+    ["-g -fno-asynchronous-unwind-tables", "-Wl,--no-eh-frame-hdr", "-static"],
+    ids=["debug_frame", "no_header", "static"],
+)
+def test_rules_come_from_the_file_if_memory_lacks_them(session, tmp_path, options):
+    session.start(mount=False)
+    with run_target(compile_program(tmp_path, f"gcc -O2 {options}"), "switch") as process:
+        frames = wait_for_frames(session, process, ["pause"])
+    assert get_inner_frames(frames) == ["main", "run_mode", *EXPECTED_FRAMES["switch"]]
+    assert MARK not in frames
+
+
+def test_direct_calls_are_proven_without_any_rules(session, tmp_path):
+    session.start(mount=False)
+    with run_target(compile_program(tmp_path, "gcc -O1 -fno-asynchronous-unwind-tables"), "large") as process:
+        frames = wait_for_frames(session, process, ["pause"])
+    assert get_inner_frames(frames) == ["main", "run_mode", "use_large_frame", "pause"]
+    assert frames[frames.index("main") - 1] == MARK  # The C library calls `main` through a pointer.
+
+
+def test_coroutine_has_no_callers_from_the_enclosing_stack(session, tmp_path):
+    session.start(mount=False)
+    with run_target(compile_program(tmp_path), "coroutine") as process:
+        assert wait_for_frames(session, process, ["pause"]) == ["__start_context", "wait_for_input", "pause"]
+
+
+def test_unnamed_function_has_the_offset_of_its_start(session, tmp_path):
+    session.start(mount=False)
+    program = compile_program(tmp_path, "gcc -O2")
+    symbols = subprocess.check_output(["nm", program], text=True)
+    addresses = {name: int(address, 16) for address, name in re.findall(r"(\w+) [Tt] (\w+)", symbols)}
+    subprocess.run(["strip", program], check=True)
+    for mode, name, tail in [("plain", "wait_for_input", ["pause"]), ("assembly", "spin_without_rules", [])]:
+        with run_target(program, mode) as process:
+            expected = [f"[program+{addresses[name]:#x}]", *tail]
+            frames = wait_for_frames(session, process, expected)
+            assert frames[-len(expected) - 1] == f"[program+{addresses['run_mode']:#x}]"
+
+
+@pytest.mark.parametrize("build_id", ["sha1", "none"])
+def test_library_that_takes_the_address_of_another_has_its_own_frames(session, tmp_path, build_id):
+    session.start(mount=False)
+    names = ["read_mesh", "read_grid"]
+    paths = [compile_library(tmp_path / f"{name}.so", name, f"-Wl,--build-id={build_id}") for name in names]
+    with run_target(compile_program(tmp_path), "libraries", *paths) as process:
+        for name in names:
+            wait_for_frames(session, process, ["load_libraries", "run_library", name, "read"])
+            assert [line for line in read_lines(session, process, "maps") if "read_" in line][0].startswith(
+                f"{tmp_path}/{name}.so "
+            )
+            process.stdin.write(b"\n")
+
+
+def test_maps_differs_only_for_another_library_version(session, tmp_path):
+    session.start(mount=False)
+    program, library = compile_program(tmp_path), tmp_path / "library.so"
+    with contextlib.ExitStack() as processes:
+        contents = []
+        for build_id in ["0xaa11", "0xaa11", "0xbb22"]:
+            shutil.move(compile_library(tmp_path / "new.so", "read_mesh", f"-Wl,--build-id={build_id}"), library)
+            process = processes.enter_context(run_target(program, "libraries", library))
+            wait_for_frames(session, process, ["read_mesh", "read"])
+            contents.append(read_lines(session, process, "maps"))
+    assert contents[0] == contents[1] == sorted(contents[0])
+    assert set(contents[0]) ^ set(contents[2]) == {f"{library} aa11", f"{library} bb22"}
+    names = {Path(line.split()[0]).name for line in contents[0]}
+    assert names == {"program", "library.so", "libc.so.6", "ld-linux-x86-64.so.2"}
