@@ -44,6 +44,13 @@ std::optional<Step> CallerFinder::find_caller(const Cursor& cursor, const Loaded
   if (const auto caller = find_exact_caller(cursor, file, rules)) return Step{*caller};
   // Rules that have their frame address fail only on memory that is unreadable.
   if (evaluate_value(rules.frame_address, {cursor.registers, stack_})) return std::nullopt;
+  const auto height = rules.is_defined()
+                          ? std::nullopt
+                          : code_map_.find_return_height(cursor.registers[kProgramCounter].value_or(0));
+  if (height >= 0) {
+    // The slot is still checked: after a call that does not return, the trace enters the next function.
+    if (auto step = try_slot(cursor, file, rules, cursor.get_stack_pointer() + *height, true)) return step;
+  }
   return scan_stack(cursor, file, rules);
 }
 
@@ -126,18 +133,19 @@ std::optional<Step> CallerFinder::scan_stack(const Cursor& cursor, const LoadedF
     const auto value = stack_.read_value<uint64_t>(slot);
     if (!value) break;
     if (!code_map_.is_code(*value - 1)) continue;
-    if (auto step = try_slot(cursor, file, rules, slot)) return step;
+    if (auto step = try_slot(cursor, file, rules, slot, false)) return step;
     ++rejected_count_;
   }
   return std::nullopt;
 }
 
 std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFile* file,
-                                           const FrameRules& rules, uint64_t slot) {
+                                           const FrameRules& rules, uint64_t slot, bool is_return_slot) {
   const auto known_start = get_function_start(file, rules);
   auto function_start = known_start;
   const Fit fit = judge_call(cursor, slot, function_start);
   if (fit == Fit::kImpossible) return std::nullopt;
+  const bool is_guess = fit == Fit::kPossible && !is_return_slot;
 
   const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
   std::optional<Cursor> caller = make_caller_at(cursor, slot, return_address);
@@ -147,9 +155,9 @@ std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFil
     caller = apply_rules(registers, rules);
     if (!caller || caller->registers[kProgramCounter] != return_address) return std::nullopt;
   }
-  const ChainVerdict verdict = judge_chain(*caller, fit == Fit::kPossible, known_start);
+  const ChainVerdict verdict = judge_chain(*caller, is_guess, known_start);
   if (verdict == ChainVerdict::kInvalid) return std::nullopt;
-  if (verdict == ChainVerdict::kUnverified && fit == Fit::kPossible) {
+  if (verdict == ChainVerdict::kUnverified && is_guess) {
     // Generated code that keeps a frame pointer offers a better candidate.
     const uint64_t frame_slot = cursor.registers[kFramePointer].value_or(0) + kReturnAddressOffset;
     if (frame_slot > slot && frame_slot - slot < kMaxUndescribedFrameBytes &&
@@ -157,7 +165,8 @@ std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFil
       return std::nullopt;
     }
   }
-  return Step{*caller, fit != Fit::kProven, fit == Fit::kPossible ? std::nullopt : function_start};
+  return Step{*caller, fit != Fit::kProven && !is_return_slot,
+              fit == Fit::kPossible ? std::nullopt : function_start};
 }
 
 // The frame may have changed every callee-saved register, so the caller's are unknown.

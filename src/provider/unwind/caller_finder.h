@@ -47,7 +47,7 @@ class CallerFinder {
   bool is_return_address(uint64_t address);
   std::optional<Step> scan_stack(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules);
   std::optional<Step> try_slot(const Cursor& cursor, const LoadedFile* file, const FrameRules& rules,
-                               uint64_t slot);
+                               uint64_t slot, bool is_return_slot);
   Cursor make_caller_at(const Cursor& cursor, uint64_t slot, uint64_t return_address);
   Fit judge_call(const Cursor& callee, uint64_t slot, std::optional<uint64_t>& function_start);
   ChainVerdict judge_chain(Cursor cursor, bool is_computed_call, std::optional<uint64_t> callee_start);

@@ -75,6 +75,17 @@ bool CodeMap::is_entry_trampoline(uint64_t return_address) {
          !find_rules(file, return_address - 1)->is_signal_frame && !find_call(return_address);
 }
 
+std::optional<int64_t> CodeMap::find_return_height(uint64_t address) {
+  const LoadedFilePointer file = find_file(address);
+  if (!file) return trace_to_return(get_code_memory(), address);
+  if (const auto cached = file->code->return_heights.find_value(address - file->load_bias)) return *cached;
+  const size_t failed_read_count = get_failed_read_count();
+  const auto height = trace_to_return(get_code_memory(), address);
+  if (is_cacheable(*file, failed_read_count))
+    file->code->return_heights.store_value(address - file->load_bias, height);
+  return height;
+}
+
 CodePath CodeMap::find_path(uint64_t entry, uint64_t goal) {
   const LoadedFilePointer file = find_file(entry);
   if (!file) return trace_code_path(get_code_memory(), entry, std::nullopt, goal);

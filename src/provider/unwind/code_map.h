@@ -36,6 +36,8 @@ class CodeMap {
   bool is_entry_trampoline(uint64_t return_address);
   // See trace_code_path.
   CodePath find_path(uint64_t entry, uint64_t goal);
+  // See trace_to_return.
+  std::optional<int64_t> find_return_height(uint64_t address);
   LoadedFilePointer find_file(uint64_t address);
 
  protected:

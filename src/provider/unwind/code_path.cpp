@@ -8,6 +8,8 @@ namespace {
 
 // About 500 KB of code, which takes some tens of milliseconds.
 constexpr size_t kMaxInstructionCount = 100'000;
+// Lower, because the result is not cached for generated code.
+constexpr size_t kMaxForwardInstructionCount = 10'000;
 constexpr uint64_t kFunctionAlignment = 16;
 
 void apply_stack_effect(const Instruction& instruction, StackState& state) {
@@ -46,8 +48,8 @@ void apply_stack_effect(const Instruction& instruction, StackState& state) {
 
 class PathTracer {
  public:
-  PathTracer(Memory& code, uint64_t entry, std::optional<uint64_t> function_end)
-      : code_(code), entry_(entry), function_end_(function_end) {}
+  PathTracer(Memory& code, uint64_t entry, std::optional<uint64_t> function_end, size_t max_count)
+      : code_(code), entry_(entry), function_end_(function_end), max_instruction_count_(max_count) {}
 
   CodePath find_path(uint64_t goal) {
     follow_paths(entry_, {.function_start = entry_});
@@ -58,13 +60,23 @@ class PathTracer {
     return {visit->state, has_unknown_exit_};
   }
 
+  std::optional<int64_t> find_return_height() {
+    follow_paths(entry_, {});
+    const auto is_consistent = [&](const StackState& state) {
+      return !state.is_dynamic && state.alignment_slack == 0 && state.height == return_states_[0].height;
+    };
+    if (return_states_.empty() || is_exhausted() || !std::ranges::all_of(return_states_, is_consistent))
+      return std::nullopt;
+    return -return_states_[0].height;
+  }
+
  private:
   struct Visit {
     StackState state;
     uint64_t end = 0;
   };
 
-  bool is_exhausted() const { return visits_.size() >= kMaxInstructionCount; }
+  bool is_exhausted() const { return visits_.size() >= max_instruction_count_; }
 
   const Visit* find_visit(uint64_t address) const {
     auto found = visits_.upper_bound(address);
@@ -138,16 +150,21 @@ class PathTracer {
       case InstructionKind::kJumpSlot:
         has_unknown_exit_ = true;
         return false;
+      case InstructionKind::kReturn:
+        return_states_.push_back(state);
+        return false;
       default:
-        return instruction.kind != InstructionKind::kStop;
+        return instruction.kind != InstructionKind::kTrap;
     }
   }
 
   Memory& code_;
   const uint64_t entry_;
   const std::optional<uint64_t> function_end_;
+  const size_t max_instruction_count_;
   std::map<uint64_t, Visit> visits_;
   std::vector<std::pair<uint64_t, StackState>> pending_;
+  std::vector<StackState> return_states_;
   std::optional<StackState> table_state_;
   bool is_guessing_targets_ = false;
   bool has_unknown_exit_ = false;
@@ -156,7 +173,11 @@ class PathTracer {
 }  // namespace
 
 CodePath trace_code_path(Memory& code, uint64_t entry, std::optional<uint64_t> function_end, uint64_t goal) {
-  return PathTracer(code, entry, function_end).find_path(goal);
+  return PathTracer(code, entry, function_end, kMaxInstructionCount).find_path(goal);
+}
+
+std::optional<int64_t> trace_to_return(Memory& code, uint64_t address) {
+  return PathTracer(code, address, std::nullopt, kMaxForwardInstructionCount).find_return_height();
 }
 
 }  // namespace tgfs::unwind

@@ -24,4 +24,7 @@ struct CodePath {
 // instruction that contains `goal`. `function_end` is needed for the targets of jump tables.
 CodePath trace_code_path(Memory& code, uint64_t entry, std::optional<uint64_t> function_end, uint64_t goal);
 
+// Follows every path from `address` to a return. Returns the height at `address` if they all agree on it.
+std::optional<int64_t> trace_to_return(Memory& code, uint64_t address);
+
 }  // namespace tgfs::unwind

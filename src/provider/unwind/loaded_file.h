@@ -24,7 +24,8 @@ class CodeFile {
 
   // The keys and the values hold link-time addresses.
   AddressCache<uint64_t, std::shared_ptr<const FrameRules>> rules;
-  AddressCache<uint64_t, std::optional<Instruction>> calls;     // By return address.
+  AddressCache<uint64_t, std::optional<Instruction>> calls;  // By return address.
+  AddressCache<uint64_t, std::optional<int64_t>> return_heights;
   AddressCache<std::pair<uint64_t, uint64_t>, CodePath> paths;  // By entry and goal.
 
  private:

@@ -87,6 +87,14 @@ __asm__(
     "sub $520, %rsp\n1: pause\njmp 1b\n.size spin_without_rules, . - spin_without_rules\n.popsection");
 void (*volatile assembly_function)(void) = spin_without_rules;
 
+// The same, with a path to its return.
+void poll_without_rules(void);
+__asm__(
+    ".pushsection .text\n.type poll_without_rules, @function\npoll_without_rules:\n"
+    "sub $520, %rsp\n1: cmpl $0, is_running(%rip)\njne 1b\nadd $520, %rsp\nret\n"
+    ".size poll_without_rules, . - poll_without_rules\n.popsection");
+void (*volatile polling_function)(void) = poll_without_rules;
+
 FRAME void call_generated_code(void) {
   // push %rbp; xor %ebp, %ebp; sub $1024, %rsp; jmp .
   static const uint8_t code[] = {0x55, 0x31, 0xed, 0x48, 0x81, 0xec, 0, 4, 0, 0, 0xeb, 0xfe};
@@ -160,6 +168,7 @@ FRAME void run_mode(const char* mode, char** arguments) {
   if (!strcmp(mode, "arrays")) recurse_with_arrays(2 + is_running);
   if (!strcmp(mode, "assembly")) leave_stale_frames(), spin_without_rules();
   if (!strcmp(mode, "indirect-assembly")) leave_stale_frames(), assembly_function();
+  if (!strcmp(mode, "returning-assembly")) leave_stale_frames(), polling_function();
   if (!strcmp(mode, "generated")) call_generated_code();
   if (!strcmp(mode, "null")) signal(SIGSEGV, handle_fault), null_function();
   if (!strcmp(mode, "coroutine")) start_coroutine();

@@ -24,6 +24,7 @@ EXPECTED_FRAMES = {
     "arrays": ["recurse_with_arrays", "recurse_with_arrays", MARK, "recurse_with_arrays", "pause"],
     "assembly": ["spin_without_rules"],
     "indirect-assembly": [MARK, "spin_without_rules"],
+    "returning-assembly": ["poll_without_rules"],
     "generated": ["call_generated_code", MARK, "[anonymous]"],
     "null": ["[invalid address]", "[signal frame]", "handle_fault", "wait_for_input", "pause"],
     "stacks": [
@@ -105,12 +106,12 @@ def test_rules_come_from_the_file_if_memory_lacks_them(session, tmp_path, option
     assert MARK not in frames
 
 
-def test_direct_calls_are_proven_without_any_rules(session, tmp_path):
+def test_callers_are_proven_without_any_rules(session, tmp_path):
     session.start(mount=False)
     with run_target(compile_program(tmp_path, "gcc -O1 -fno-asynchronous-unwind-tables"), "large") as process:
         frames = wait_for_frames(session, process, ["pause"])
     assert get_inner_frames(frames) == ["main", "run_mode", "use_large_frame", "pause"]
-    assert frames[frames.index("main") - 1] == MARK  # The C library calls `main` through a pointer.
+    assert MARK not in frames
 
 
 def test_coroutine_has_no_callers_from_the_enclosing_stack(session, tmp_path):

@@ -23,7 +23,8 @@ enum class InstructionKind : uint8_t {
   kCall, kJump, kBranch,     // To the address `value`.
   kCallSlot, kJumpSlot,      // Through the pointer at the address `value`.
   kCallIndirect, kJumpIndirect,
-  kStop,             // A return or a trap.
+  kReturn,
+  kTrap,
 };
 // clang-format on
 

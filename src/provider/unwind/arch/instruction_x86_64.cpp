@@ -222,7 +222,7 @@ Effect classify_encoding(const Encoding& encoding, int64_t next_address) {
   const uint8_t opcode = encoding.opcode;
   const auto target = static_cast<int64_t>(static_cast<uint64_t>(next_address) + encoding.immediate);
   if (encoding.map == 1 && (opcode & 0xf0) == 0x80) return {kBranch, target};
-  if (encoding.map == 1 && opcode == 0x0b) return {kStop, 0};
+  if (encoding.map == 1 && opcode == 0x0b) return {kTrap, 0};
   if (encoding.map != 0) return {};
   if ((opcode & 0xf0) == 0x70 || (opcode & 0xfc) == 0xe0) return {kBranch, target};
   if ((opcode & 0xf0) == 0x50) return {kGrowStack, opcode < 0x58 ? 8 : -8};
@@ -230,7 +230,8 @@ Effect classify_encoding(const Encoding& encoding, int64_t next_address) {
   switch (opcode) {
     case 0x68: case 0x6a: case 0x9c: return {kGrowStack, 8};
     case 0x8f: case 0x9d: return {kGrowStack, -8};
-    case 0xc2: case 0xc3: case 0xcc: case 0xf4: return {kStop, 0};
+    case 0xc2: case 0xc3: return {kReturn, 0};
+    case 0xcc: case 0xf4: return {kTrap, 0};
     case 0xc8: return {kSetStack, 0};
     case 0xc9: return {kRestoreStack, 8};
     case 0xe8: return {kCall, target};
