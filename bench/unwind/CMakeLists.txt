@@ -1,0 +1,3 @@
+add_executable(tgfs_unwind_bench main.cpp)
+target_link_libraries(tgfs_unwind_bench PRIVATE tgfs_process)
+set_target_properties(tgfs_unwind_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
