@@ -33,6 +33,11 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     return !jobs_.empty();
   }
 
+  bool reserve_thread() {
+    const std::lock_guard lock(mutex_);
+    return idle_thread_count_ > jobs_.size() || start_thread();
+  }
+
   void close() {
     const std::lock_guard lock(mutex_);
     is_closed_ = true;
@@ -43,13 +48,19 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
  private:
   void provide_idle_thread() {
     if (idle_thread_count_ > 0) return job_available_.notify_one();
-    if (start_times_.size() >= limits_.max_thread_count) return;
+    start_thread();
+  }
+
+  // Returns false at the limit, and if the host is out of PIDs or memory.
+  bool start_thread() {
+    if (start_times_.size() + idle_thread_count_ >= limits_.max_thread_count) return false;
     try {
       std::thread(&SharedState::run_worker, shared_from_this()).detach();
-      ++idle_thread_count_;
     } catch (const std::system_error&) {
-      return;  // Out of PIDs or memory.
+      return false;
     }
+    ++idle_thread_count_;
+    return true;
   }
 
   // Returns when the next job may start. Each stalled job admits two more, which gets past N blocked jobs in
@@ -104,6 +115,10 @@ ThreadPool::~ThreadPool() { state_->close(); }
 void ThreadPool::submit_job(std::function<void()> job) { state_->submit_job(std::move(job)); }
 
 bool ThreadPool::retry_thread_creation() { return state_->retry_thread_creation(); }
+
+Status ThreadPool::reserve_thread() {
+  return state_->reserve_thread() ? Status() : make_pid_limit_error("thread");
+}
 
 void ThreadPool::retire_current_thread() { is_retired = true; }
 

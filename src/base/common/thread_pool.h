@@ -15,7 +15,7 @@ struct ThreadPoolLimits {
   Duration stall_interval = std::chrono::milliseconds(5);
   Duration idle_timeout = std::chrono::seconds(1);
   // Includes blocked threads, each of which holds about 32 KiB of kernel and user stack.
-  size_t max_thread_count = 1024;
+  size_t max_thread_count = 2048;
 };
 
 // Thread-safe. Destruction drops the queued jobs and abandons the running ones.
@@ -31,6 +31,8 @@ class ThreadPool {
   // Without a free PID, queued jobs wait for this call, the next submission or the end of a job. Returns
   // whether a job is queued.
   bool retry_thread_creation();
+  // Ensures that a thread is idle for one more job. Returns EAGAIN if none can start.
+  Status reserve_thread();
 
   // Called by a job: its thread exits afterwards, which releases the kernel's state of that thread.
   static void retire_current_thread();

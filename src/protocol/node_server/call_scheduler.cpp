@@ -1,6 +1,7 @@
 #include "protocol/node_server/call_scheduler.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace tgfs {
 namespace {
@@ -9,6 +10,11 @@ namespace {
 // paused.
 constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
 
+// Calls that are prepared together start alone after this time, so that one that blocks costs the others no
+// more.
+constexpr Duration kJointJobTimeout = std::chrono::milliseconds(50);
+constexpr size_t kMaxJointCallCount = 32;
+
 tl::unexpected<Error> make_not_started_error() {
   return make_error(kNotStartedCode, "still blocked in an earlier operation");
 }
@@ -16,6 +22,27 @@ tl::unexpected<Error> make_not_started_error() {
 bool would_block(const Result<Bytes>& result) { return !result && result.error().code == EWOULDBLOCK; }
 
 }  // namespace
+
+// Calls that one worker thread prepares and completes. Each is the first of its queue. Exactly one of
+// `commit` and `cancel` succeeds, so each call runs either in the job or alone.
+struct CallScheduler::JointJob {
+  enum class State : uint8_t { kPreparing, kCommitted, kCanceled };
+
+  bool commit() { return leave_preparation(State::kCommitted); }
+  bool cancel() {
+    stop_source.request_stop();
+    return leave_preparation(State::kCanceled);
+  }
+  bool leave_preparation(State new_state) {
+    State previous = State::kPreparing;
+    return state.compare_exchange_strong(previous, new_state) || previous == new_state;
+  }
+
+  std::vector<size_t> indexes;
+  std::vector<std::optional<Result<Bytes>>> results;  // Empty for a call that must run alone.
+  std::atomic<State> state = State::kPreparing;
+  std::stop_source stop_source;
+};
 
 void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
                               std::function<void(Results)> on_done) {
@@ -31,12 +58,25 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
 
   const auto batch = std::make_shared<PendingBatch>(
       PendingBatch{calls, deadline, std::move(results), 0, std::move(on_done)});
-  for (const size_t index : deferred_indexes) enqueue_call(batch, index);
+  std::vector<std::shared_ptr<JointJob>> jobs;
+  for (const size_t index : deferred_indexes) {
+    if (deferred_indexes.size() == 1 || queues_.contains(calls->get_ordering_key(index)) ||
+        !calls->can_prepare_call(index)) {
+      enqueue_call(batch, index);
+      continue;
+    }
+    if (jobs.empty() || jobs.back()->indexes.size() == kMaxJointCallCount)
+      jobs.push_back(std::make_shared<JointJob>());
+    jobs.back()->indexes.push_back(index);
+    enqueue_call(batch, index, jobs.back());
+  }
+  for (const auto& job : jobs) start_joint_job(batch, job);
   batches_.push_back(batch);
   finish_batches();
 }
 
-void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index) {
+void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index,
+                                 const std::shared_ptr<JointJob>& joint_job) {
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);
   auto& queue = queues_[key];
@@ -46,14 +86,48 @@ void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, siz
   }
   batch->results[index] = make_error(ETIMEDOUT, "blocked until the deadline");
   ++batch->pending_count;
-  queue.push_back({batch, index, now + batch->calls->get_delay(index)});
-  run_queue(key);
+  const Duration delay =
+      joint_job ? std::min(kJointJobTimeout, (batch->deadline - now) / 4) : batch->calls->get_delay(index);
+  queue.push_back({batch, index, now + delay, joint_job});
+  if (!joint_job) run_queue(key);
+}
+
+void CallScheduler::start_joint_job(const std::shared_ptr<PendingBatch>& batch,
+                                    const std::shared_ptr<JointJob>& job) {
+  environment_.run_blocking(
+      [calls = batch->calls, job] {
+        const auto prepared_calls = calls->prepare_calls(job->indexes, job->stop_source.get_token());
+        if (!job->commit()) return;
+        for (const CallBatch::PreparedCall& call : prepared_calls)
+          job->results.push_back(call ? std::optional(call()) : std::nullopt);
+      },
+      [this, batch, job] {
+        if (job->state != JointJob::State::kCommitted) return;
+        finish_joint_job(*batch, *job);
+        finish_batches();
+        on_worker_done_();
+      });
+}
+
+void CallScheduler::finish_joint_job(const PendingBatch& batch, JointJob& job) {
+  for (size_t position = 0; position < job.indexes.size(); ++position) {
+    const uint64_t key = batch.calls->get_ordering_key(job.indexes[position]);
+    QueuedCall& call = queues_.at(key).front();
+    call.start_time = environment_.get_time();
+    call.joint_job.reset();
+    if (auto& result = job.results[position]) finish_first_call(key, std::move(*result));
+    run_queue(key);
+  }
 }
 
 void CallScheduler::run_queue(uint64_t key) {
   while (queues_.contains(key)) {
     QueuedCall& call = queues_.at(key).front();
     if (call.start_time > environment_.get_time()) return;
+    if (call.joint_job && !call.joint_job->cancel()) {
+      call.start_time = kNever;
+      return;
+    }
     Result<Bytes> result = call.batch->calls->run_call(call.index, Blocking::kForbidden);
     if (would_block(result)) {
       call.start_time = kNever;

@@ -6,6 +6,8 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <span>
+#include <stop_token>
 #include <vector>
 
 #include "base/common/environment.h"
@@ -26,6 +28,15 @@ class CallBatch {
   virtual uint64_t get_ordering_key(size_t index) const = 0;
   virtual Duration get_delay(size_t /*index*/) const { return {}; }
   virtual Result<Bytes> run_call(size_t index, Blocking blocking) = 0;
+
+  // Completes a call without blocking.
+  using PreparedCall = std::function<Result<Bytes>()>;
+  virtual bool can_prepare_call(size_t /*index*/) const { return false; }
+  // Does the blocking part of several calls together, with no effect that `run_call` could notice. Returns an empty
+  // function for a call that must run alone.
+  virtual std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes, const std::stop_token& /*stop_token*/) {
+    return std::vector<PreparedCall>(indexes.size());
+  }
 };
 
 class CallScheduler {
@@ -52,13 +63,18 @@ class CallScheduler {
     TimePoint stuck_time = kNever;         // From then on, no call waits behind one of this batch.
   };
 
+  struct JointJob;
+
   struct QueuedCall {
     std::shared_ptr<PendingBatch> batch;
     size_t index = 0;
     TimePoint start_time;  // kNever once the call is on a worker thread.
+    std::shared_ptr<JointJob> joint_job;  // If set, the call starts alone only if that job is still preparing.
   };
 
-  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index);
+  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, const std::shared_ptr<JointJob>& joint_job = nullptr);
+  void start_joint_job(const std::shared_ptr<PendingBatch>& batch, const std::shared_ptr<JointJob>& job);
+  void finish_joint_job(const PendingBatch& batch, JointJob& job);
   void run_queue(uint64_t key);
   void start_worker(uint64_t key, const QueuedCall& call);
   void finish_first_call(uint64_t key, Result<Bytes> result);

@@ -19,7 +19,8 @@ class MemberCalls final : public CallBatch {
       : members_(std::move(members)),
         relative_path_(std::move(relative_path)),
         access_(std::move(access)),
-        suspended_reads_(std::move(answers)) {}
+        answers_(answers),
+ suspended_reads_(std::move(answers)) {}
 
   static std::shared_ptr<SuspendedReads> get_suspended_reads(const std::shared_ptr<MemberCalls>& calls) {
     return {calls, &calls->suspended_reads_};
@@ -30,31 +31,61 @@ class MemberCalls final : public CallBatch {
 
   uint64_t get_ordering_key(size_t index) const override {
     const EntryPointer& member = (*members_)[index];
-    const uint64_t key = member->get_ordering_key();
+    const uint64_t key = member->get_call_key(relative_path_);
     return key != 0 ? key : std::hash<EntryPointer>{}(member);
   }
 
   Result<Bytes> run_call(size_t index, Blocking blocking) override {
-    Entry* file = (*members_)[index].get();
-    EntryPointer owner;
-    for (const std::string& name : relative_path_) {
-      auto child = file->find_child(name, blocking);
-      if (!child) return forward_error(child);
-      owner = std::move(*child);
-      file = owner.get();
+    if (relative_path_.empty()) return access_file(index, *(*members_)[index], blocking);
+    return find_file(index, blocking).and_then([&](const EntryPointer& file) { return access_file(index, *file, blocking); });
+  }
+
+  bool can_prepare_call(size_t index) const override {
+    if (!answers_) return false;
+    const auto file = find_file(index, Blocking::kForbidden);
+    return file && (*file)->get_batch_sampler() != nullptr;
+  }
+
+  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes, const std::stop_token& stop_token) override {
+    std::vector<PreparedCall> calls(indexes.size());
+    Entries files;
+    for (const size_t index : indexes) {
+      auto file = find_file(index, Blocking::kForbidden);
+      if (!file || (!files.empty() && (*file)->get_batch_sampler() != files[0]->get_batch_sampler())) return calls;
+      files.push_back(std::move(*file));
     }
-    if (const auto* reader = std::get_if<MemberReader>(&access_)) {
-      return (*reader)(suspended_reads_, index, *file, blocking);
+    const Entries samples = files[0]->get_batch_sampler()(files, *answers_, stop_token);
+    for (size_t position = 0; position < samples.size(); ++position) {
+      if (!samples[position]) continue;
+      calls[position] = [this, index = indexes[position], sample = samples[position]] {
+        return access_file(index, *sample, Blocking::kAllowed);
+      };
     }
-    const auto& request = std::get<WriteRequest>(access_);
-    if (!has_data(request.mode) && !file->get_size()) return Bytes{};
-    return file->write(request, blocking).map([] { return Bytes{}; });
+    return calls;
   }
 
  private:
+  Result<EntryPointer> find_file(size_t index, Blocking blocking) const {
+    Result<EntryPointer> file = (*members_)[index];
+    for (const std::string& name : relative_path_) {
+      if (file) file = (*file)->find_child(name, blocking);
+    }
+    return file;
+  }
+
+  Result<Bytes> access_file(size_t index, Entry& file, Blocking blocking) {
+    if (const auto* reader = std::get_if<MemberReader>(&access_)) {
+      return (*reader)(suspended_reads_, index, file, blocking);
+    }
+    const auto& request = std::get<WriteRequest>(access_);
+    if (!has_data(request.mode) && !file.get_size()) return Bytes{};
+    return file.write(request, blocking).map([] { return Bytes{}; });
+  }
+
   std::shared_ptr<const Entries> members_;
   std::vector<std::string> relative_path_;
   Access access_;
+  std::shared_ptr<AnswerCache> answers_;
   SuspendedReads suspended_reads_;
 };
 

@@ -1,5 +1,6 @@
 #include "provider/process/process_directory.h"
 
+#include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/process/capture/inspection.h"
 #include "provider/process/variables.h"
@@ -17,24 +18,20 @@ struct FileType {
   // Replaces `generate_content` for content that needs answers about files.
   Result<Bytes> (*read_with_queries)(const std::shared_ptr<ProviderState>&, const ProcessPointer&,
                                      const ByteRange&, QueryContext&) = nullptr;
+  std::optional<StackFormat> stack_format;  // Replaces both for a file of stacks.
 
   Attributes get_attributes() const {
     return apply_write != nullptr ? kWritableFileAttributes : kReadOnlyFileAttributes;
   }
 };
 
-template <ThreadSelection kSelection, FrameStyle kStyle,
-          InterpreterView kView = InterpreterView::kPythonFrames>
-constexpr FileType make_stack_type(std::string_view name) {
-  return {
-      .name = name,
-      .read_with_queries = [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
-                              const ByteRange& range, QueryContext& queries) {
-        return read_stacks({process, {state, &state->modules}, kSelection, kStyle, kView, range}, queries);
-      }};
+constexpr FileType make_stack_type(std::string_view name, ThreadSelection selection, FrameStyle style,
+                                   InterpreterView view = InterpreterView::kPythonFrames) {
+  return {.name = name, .stack_format = StackFormat{selection, style, view}};
 }
 
 constexpr std::string_view kEvidenceName = "evidence";
+constexpr std::string_view kGlobalsName = "globals";
 
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
@@ -42,14 +39,14 @@ constexpr auto kFileTypes = std::to_array<FileType>({
      [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
        return state.controller.apply_command(process, data);
      }},
-    make_stack_type<ThreadSelection::kMain, FrameStyle::kFunction, InterpreterView::kNativeFrames>(
-        "native_stack"),
-    make_stack_type<ThreadSelection::kMain, FrameStyle::kSource, InterpreterView::kNativeFrames>(
-        "native_stack_source"),
-    make_stack_type<ThreadSelection::kAll, FrameStyle::kFunction, InterpreterView::kNativeFrames>(
-        "native_thread_stacks"),
-    make_stack_type<ThreadSelection::kAll, FrameStyle::kSource, InterpreterView::kNativeFrames>(
-        "native_thread_stacks_source"),
+    make_stack_type("native_stack", ThreadSelection::kMain, FrameStyle::kFunction,
+                    InterpreterView::kNativeFrames),
+    make_stack_type("native_stack_source", ThreadSelection::kMain, FrameStyle::kSource,
+                    InterpreterView::kNativeFrames),
+    make_stack_type("native_thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction,
+                    InterpreterView::kNativeFrames),
+    make_stack_type("native_thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource,
+                    InterpreterView::kNativeFrames),
     {.name = kEvidenceName},
     {.name = "progress",
      .read_with_queries =
@@ -60,8 +57,8 @@ constexpr auto kFileTypes = std::to_array<FileType>({
     {"wait", [](ProviderState& state,
                 const Process& process) { return read_waits(process, state.get_evidence_sources()); }},
     {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
-    make_stack_type<ThreadSelection::kMain, FrameStyle::kFunction>("stack"),
-    make_stack_type<ThreadSelection::kMain, FrameStyle::kSource>("stack_source"),
+    make_stack_type("stack", ThreadSelection::kMain, FrameStyle::kFunction),
+    make_stack_type("stack_source", ThreadSelection::kMain, FrameStyle::kSource),
     {"status",
      [](ProviderState& state, const Process& process) {
        return read_status(process, state.node_name, state.scanner, state.cpu_usage)
@@ -70,8 +67,8 @@ constexpr auto kFileTypes = std::to_array<FileType>({
                     state.python_status.read_fields(process, {state.shared_from_this(), &state.modules});
            });
      }},
-    make_stack_type<ThreadSelection::kAll, FrameStyle::kFunction>("thread_stacks"),
-    make_stack_type<ThreadSelection::kAll, FrameStyle::kSource>("thread_stacks_source"),
+    make_stack_type("thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction),
+    make_stack_type("thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource),
     {"variables",
      [](ProviderState& state, const Process& process) { return read_variables(process, state.modules); }},
 });
@@ -86,6 +83,30 @@ tl::unexpected<Error> explain_read_error(const Process& process, const Error& er
   return make_error(ESRCH, "process is exiting");
 }
 
+// Each file of a process has its own key, so a read that hangs holds up neither `ctl` nor the other files.
+uint64_t make_call_key(const Process& process, std::string_view path) {
+  return compute_digest(path).low + process.get_key();
+}
+
+// Stacks that were captured together with those of other processes.
+class CapturedStackFile : public Entry {
+ public:
+  CapturedStackFile(StackRead read, ThreadsPointer threads)
+      : read_(std::move(read)), threads_(std::move(threads)) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+
+  Result<Bytes> read_with_queries(const ByteRange& range, Blocking /*blocking*/,
+                                  QueryContext& queries) override {
+    read_.range = range;
+    return format_captured_stacks(read_, threads_, queries);
+  }
+
+ private:
+  StackRead read_;
+  ThreadsPointer threads_;
+};
+
 class ProcessFile : public Entry {
  public:
   ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, const FileType& type)
@@ -96,6 +117,15 @@ class ProcessFile : public Entry {
 
   Attributes get_attributes() const override { return type_.get_attributes(); }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
+  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
+    return make_call_key(*process_, type_.name);
+  }
+
+  // The threads of one process are already stopped together.
+  BatchSampler get_batch_sampler() const override {
+    return type_.stack_format && type_.stack_format->selection == ThreadSelection::kMain ? sample_stacks
+                                                                                         : nullptr;
+  }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     return read_with_local_answers(
@@ -106,6 +136,10 @@ class ProcessFile : public Entry {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     if (evidence_) return evidence_->read_evidence(*process_, state_->get_evidence_sources(), range, queries);
     if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
+    if (type_.stack_format) {
+      const auto stacks = read_stacks(make_stack_read(range), queries);
+      return stacks ? stacks : explain_read_error(*process_, stacks.error());
+    }
     auto content = type_.generate_content(*state_, *process_);
     if (!content) return explain_read_error(*process_, content.error());
     return select_range(make_bytes(std::move(*content)), range);
@@ -118,6 +152,23 @@ class ProcessFile : public Entry {
   }
 
  private:
+  StackRead make_stack_read(const ByteRange& range) const {
+    return {type_.stack_format.value_or(StackFormat()), process_, {state_, &state_->modules}, range};
+  }
+
+  static std::vector<EntryPointer> sample_stacks(std::span<const EntryPointer> files, AnswerCache& answers,
+                                                 const std::stop_token& stop_token) {
+    std::vector<StackRead> reads;
+    for (const EntryPointer& file : files)
+      reads.push_back(static_cast<const ProcessFile&>(*file).make_stack_read({}));
+    const std::vector<ThreadsPointer> threads = capture_stacks_together(reads, answers, stop_token);
+    std::vector<EntryPointer> samples(files.size());
+    for (size_t index = 0; index < files.size(); ++index) {
+      if (threads[index]) samples[index] = std::make_shared<CapturedStackFile>(reads[index], threads[index]);
+    }
+    return samples;
+  }
+
   std::shared_ptr<ProviderState> state_;
   ProcessPointer process_;
   const FileType& type_;
@@ -131,6 +182,9 @@ class GlobalFile : public Entry {
 
   Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
+  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
+    return make_call_key(*process_, kGlobalsName);
+  }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
@@ -152,6 +206,9 @@ class GlobalsDirectory : public Directory {
       : state_(std::move(state)), process_(std::move(process)) {}
 
   uint64_t get_ordering_key() const override { return process_->get_key(); }
+  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
+    return make_call_key(*process_, kGlobalsName);
+  }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     return std::make_shared<GlobalFile>(state_, process_, name);
@@ -166,7 +223,6 @@ class GlobalsDirectory : public Directory {
 };
 
 constexpr std::string_view kChildrenName = "children";
-constexpr std::string_view kGlobalsName = "globals";
 
 class ProcessDirectory : public Directory {
  public:
@@ -179,6 +235,11 @@ class ProcessDirectory : public Directory {
         has_children_directory_(has_children_directory) {}
 
   uint64_t get_ordering_key() const override { return process_->get_key(); }
+  uint64_t get_call_key(std::span<const std::string> relative_path) const override {
+    // All of `globals/` shares one key, which bounds the threads that its names can block.
+    if (!relative_path.empty() && relative_path[0] == kGlobalsName) relative_path = relative_path.first(1);
+    return make_call_key(*process_, fmt::to_string(fmt::join(relative_path, "/")));
+  }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);

@@ -1,21 +1,15 @@
-// Threads for blocking work, created on demand and ended when idle.
+// Blocking work whose completion runs on an event loop.
 #pragma once
 
 #include <functional>
 #include <memory>
 
-#include "base/common/error.h"
+#include "base/common/thread_pool.h"
 #include "runtime/transport/event_loop.h"
 
 namespace tgfs {
 
-struct WorkerPoolLimits {
-  // The number of threads that share a burst of jobs while jobs keep finishing.
-  size_t burst_thread_count = 4;
-  // When no queued job starts for this long, the busy threads count as stalled and more are created.
-  Duration stall_interval = std::chrono::milliseconds(5);
-  Duration idle_timeout = std::chrono::seconds(1);
-};
+using WorkerPoolLimits = ThreadPoolLimits;
 
 // Called only on the loop's thread. Destruction drops the queued jobs and abandons the running ones.
 class WorkerPool {
@@ -27,23 +21,16 @@ class WorkerPool {
 
   // Runs `work` on a worker thread, then `on_done` on the loop's thread, which also destroys both.
   void submit_job(std::function<void()> work, std::function<void()> on_done);
-  // Ensures that a thread is idle for one more job, whatever the limits. Returns EAGAIN if none can start.
-  Status reserve_thread();
+  Status reserve_thread() { return threads_.reserve_thread(); }
 
  private:
-  struct SharedState;
+  struct LoopReference;
 
-  void check_for_stall();
-  // Creates threads for the queued jobs, up to `thread_limit` that are not stalled. Requires the mutex.
-  void start_threads(size_t thread_limit);
-  // Returns false if the host is out of PIDs or memory. Requires the mutex.
-  bool start_thread();
-  void schedule_stall_check();
+  void retry_thread_creation();
 
-  WorkerPoolLimits limits_;
-  std::shared_ptr<SharedState> state_;
-  std::unique_ptr<Timer> stall_timer_;
-  bool is_stall_check_scheduled_ = false;
+  std::shared_ptr<LoopReference> loop_;
+  ThreadPool threads_;
+  std::unique_ptr<Timer> retry_timer_;
 };
 
 }  // namespace tgfs

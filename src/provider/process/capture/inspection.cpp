@@ -1,5 +1,7 @@
 #include "provider/process/capture/inspection.h"
 
+#include <deque>
+
 #include "provider/process/capture/python_capture.h"
 #include "provider/symbols/queried_rules.h"
 
@@ -12,16 +14,54 @@ std::string format_registers(const std::vector<NamedRegister>& registers) {
   return text;
 }
 
-Result<std::vector<CapturedThread>> capture_with_python_frames(const Process& process,
-                                                               AddressSpace& address_space,
-                                                               ModuleCache& modules,
-                                                               ThreadSelection selection) {
-  PythonCapture python_capture(process, address_space, modules.python_installations);
-  auto threads = python_capture.capture_threads(selection);
-  if (!threads) return threads;
-  for (CapturedThread& thread : *threads) python_capture.insert_frames(thread);
-  return threads;
-}
+// The state of one read while its threads are captured.
+class StackCapture {
+ public:
+  StackCapture(const StackRead& read, AddressSpace&& address_space, QueryContext& queries)
+      : read_(read), queries_(queries), address_space_(std::move(address_space)), rules_(queries) {
+    address_space_.set_file_rule_source(&rules_);
+    if (read.view == InterpreterView::kPythonFrames)
+      python_.emplace(*read.process, address_space_, read.modules->python_installations);
+  }
+  StackCapture(const StackCapture&) = delete;
+
+  CaptureResult capture_alone() {
+    if (!python_) return capture_threads(*read_.process, address_space_, read_.selection);
+    CaptureResult threads = python_->capture_threads(read_.selection);
+    if (threads) insert_python_frames(*threads);
+    return threads;
+  }
+
+  CaptureRequest make_request() {
+    return {read_.process.get(), &address_space_, read_.selection, [this](const ThreadSnapshot& snapshot) {
+              if (python_) python_->record_frames(snapshot.thread_id);
+            }};
+  }
+
+  ThreadsPointer finish_request(CaptureResult threads) {
+    const auto is_inconsistent = [this](const CapturedThread& thread) {
+      return python_ && python_->is_inconsistent(thread);
+    };
+    if (!threads || queries_.has_missing_answers() || std::ranges::any_of(*threads, is_inconsistent))
+      return nullptr;
+    insert_python_frames(*threads);
+    return std::make_shared<const std::vector<CapturedThread>>(std::move(*threads));
+  }
+
+  symbols::CodeAddresses take_missing_addresses() { return rules_.take_missing_addresses(); }
+
+ private:
+  void insert_python_frames(std::vector<CapturedThread>& threads) const {
+    if (!python_) return;
+    for (CapturedThread& thread : threads) python_->insert_frames(thread);
+  }
+
+  const StackRead& read_;
+  QueryContext& queries_;
+  AddressSpace address_space_;
+  symbols::QueriedRules rules_;
+  std::optional<PythonCapture> python_;
+};
 
 Bytes format_threads(const StackRead& read, const std::vector<CapturedThread>& threads,
                      QueryContext& queries) {
@@ -35,30 +75,65 @@ Bytes format_threads(const StackRead& read, const std::vector<CapturedThread>& t
   return select_range(make_bytes(std::move(text)), read.range);
 }
 
-}  // namespace
-
-Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
-  auto address_space = open_address_space(*read.process, *read.modules);
-  if (!address_space) return forward_error(address_space);
-  symbols::QueriedRules rules(queries);
-  address_space->set_file_rule_source(&rules);
-  auto threads =
-      read.view == InterpreterView::kNativeFrames
-          ? capture_threads(*read.process, *address_space, read.selection)
-          : capture_with_python_frames(*read.process, *address_space, *read.modules, read.selection);
-  if (!threads) return forward_error(threads);
+Bytes format_with_continuation(const StackRead& read, const ThreadsPointer& threads,
+                               symbols::CodeAddresses addresses, QueryContext& queries) {
   Bytes content = format_threads(read, *threads, queries);
   if (!queries.has_missing_answers()) return content;
-  queries.set_continuation([read, addresses = rules.take_missing_addresses(),
-                            captured = std::make_shared<const std::vector<CapturedThread>>(std::move(
-                                *threads))](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
+  queries.set_continuation([read, addresses = std::move(addresses), threads](
+                               QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
     if (later_queries.has_expired() || !symbols::have_rules_arrived(later_queries, addresses)) {
-      return format_threads(read, *captured, later_queries);
+      return format_threads(read, *threads, later_queries);
     }
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     return read_stacks(read, later_queries);
   });
   return content;
+}
+
+}  // namespace
+
+Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt = 1;; ++attempt) {
+    auto address_space = open_address_space(*read.process, *read.modules);
+    if (!address_space) return forward_error(address_space);
+    StackCapture capture(read, std::move(*address_space), queries);
+    CaptureResult threads = capture.capture_alone();
+    if (!threads && threads.error().code == kReplacedAddressSpaceCode) {
+      if (attempt < kMaxAttemptCount) continue;
+      threads.error().code = ESRCH;
+    }
+    if (!threads) return forward_error(threads);
+    return format_with_continuation(read,
+                                    std::make_shared<const std::vector<CapturedThread>>(std::move(*threads)),
+                                    capture.take_missing_addresses(), queries);
+  }
+}
+
+std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,
+                                                    const std::stop_token& stop_token) {
+  std::vector<ThreadsPointer> results(reads.size());
+  std::deque<QueryContext> queries;
+  std::deque<StackCapture> captures;
+  std::vector<CaptureRequest> requests;
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < reads.size(); ++index) {
+    if (auto address_space = open_address_space(*reads[index].process, *reads[index].modules)) {
+      requests.push_back(
+          captures.emplace_back(reads[index], std::move(*address_space), queries.emplace_back(answers))
+              .make_request());
+      indexes.push_back(index);
+    }
+    if (stop_token.stop_requested()) return results;
+  }
+  std::vector<CaptureResult> captured = capture_processes(requests);
+  for (size_t position = 0; position < indexes.size(); ++position)
+    results[indexes[position]] = captures[position].finish_request(std::move(captured[position]));
+  return results;
+}
+
+Bytes format_captured_stacks(const StackRead& read, const ThreadsPointer& threads, QueryContext& queries) {
+  return format_with_continuation(read, threads, {}, queries);
 }
 
 Result<std::string> read_registers(const Process& process) {

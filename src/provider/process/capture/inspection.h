@@ -1,6 +1,8 @@
 // The contents of `stack`, `stack_source`, `thread_stacks` and `registers`.
 #pragma once
 
+#include <stop_token>
+
 #include "provider/process/capture/thread_capture.h"
 #include "provider/symbols/stack_text.h"
 
@@ -9,17 +11,28 @@ namespace tgfs::process {
 // Which frames show a Python program.
 enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
 
-struct StackRead {
-  ProcessPointer process;
-  std::shared_ptr<ModuleCache> modules;
+struct StackFormat {
   ThreadSelection selection = ThreadSelection::kMain;
   symbols::FrameStyle style = symbols::FrameStyle::kFunction;
   InterpreterView view = InterpreterView::kPythonFrames;
+};
+
+struct StackRead : StackFormat {
+  ProcessPointer process;
+  std::shared_ptr<ModuleCache> modules;
   ByteRange range;
 };
 
 // May block. The continuation only names the captured frames, unless call frame information has arrived.
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries);
+
+// Captures the threads of several reads together. Returns nothing for a read that needs `read_stacks`: one
+// that has failed, or that lacks call frame information or consistent Python frames.
+using ThreadsPointer = std::shared_ptr<const std::vector<CapturedThread>>;
+std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,
+                                                    const std::stop_token& stop_token);
+// Does not block.
+Bytes format_captured_stacks(const StackRead& read, const ThreadsPointer& threads, QueryContext& queries);
 
 // Of the main thread.
 Result<std::string> read_registers(const Process& process);

@@ -74,7 +74,7 @@ TEST(WorkerPool, BurstSharesFewThreads) {
     pool.submit_job([] { std::this_thread::sleep_for(1ms); }, [&] { ++done_count; });
   }
   ASSERT_TRUE(run_until(*loop, [&] { return done_count == 32; }));
-  EXPECT_LE(count_threads(), initial_thread_count + 3);
+  EXPECT_LE(count_threads(), initial_thread_count + 3 + 1);  // One more thread waits for a stall.
 }
 
 }  // namespace
