@@ -1,14 +1,13 @@
 #include "provider/symbols/symbol_table.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
-#include <atomic>
 
 namespace tgfs::symbols {
 namespace {
 
-constexpr size_t kSymbolsPerRead = 8192;
+using Symbol = SymbolTable::Symbol;
+
+constexpr size_t kSymbolsPerRead = 4096;
 // Each takes 16 bytes.
 constexpr size_t kMaxSymbolCount = size_t{1} << 24;
 constexpr uint32_t kMaxSymbolSize = (1U << 28) - 1;
@@ -35,11 +34,53 @@ bool is_code_symbol(const Elf64_Sym& symbol, std::span<const Section> sections) 
          (sections[symbol.st_shndx].header.sh_flags & SHF_EXECINSTR) != 0;
 }
 
-// Page faults are most of the cost of loading a large table: 442,000 symbols of libtorch take 1,500 pages.
-void request_huge_pages(void* data, size_t size) {
-  constexpr size_t kHugePageBytes = size_t{2} << 20;
-  if (std::align(kHugePageBytes, kHugePageBytes, data, size) != nullptr)
-    madvise(data, size / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
+uint32_t get_priority(const Elf64_Sym& symbol) {
+  const int binding = ELF64_ST_BIND(symbol.st_info);
+  if (binding == STB_GLOBAL) return 3;
+  if (binding == STB_WEAK) return 2;
+  // An untyped local label may be a mapping symbol of Arm (`$x`), at the start of a function.
+  return ELF64_ST_TYPE(symbol.st_info) == STT_NOTYPE ? 0 : 1;
+}
+
+void append_symbols(std::span<const Elf64_Sym> entries, std::span<const Section> sections,
+                    uint32_t table_index, std::vector<Symbol>& symbols) {
+  for (const Elf64_Sym& entry : entries) {
+    if (!is_code_symbol(entry, sections)) continue;
+    symbols.push_back({.start = entry.st_value,
+                       .name_offset = entry.st_name,
+                       .size = static_cast<uint32_t>(std::min<uint64_t>(entry.st_size, kMaxSymbolSize)),
+                       .priority = get_priority(entry),
+                       .table_index = table_index});
+  }
+}
+
+// The symbols that start after the address of one question, and not after that of the next.
+struct Interval {
+  Symbol covering;  // Of all symbols: the innermost whose size includes the next question's address.
+  Symbol last;
+  uint64_t first_start = UINT64_MAX;
+  uint64_t first_sized_start = UINT64_MAX;
+};
+
+void select_later(Symbol& best, const Symbol& symbol) {
+  if (symbol.start < best.start) return;
+  if (symbol.start > best.start || symbol.priority > best.priority || best.name_offset == 0) best = symbol;
+}
+
+// `intervals` has one element more than `questions`.
+void add_to_intervals(std::span<const Symbol> symbols, std::span<const NameQuestion> questions,
+                      std::span<Interval> intervals) {
+  for (const Symbol& symbol : symbols) {
+    size_t index =
+        std::ranges::lower_bound(questions, symbol.start, {}, &NameQuestion::address) - questions.begin();
+    Interval& interval = intervals[index];
+    select_later(interval.last, symbol);
+    interval.first_start = std::min(interval.first_start, symbol.start);
+    if (symbol.size != 0) interval.first_sized_start = std::min(interval.first_sized_start, symbol.start);
+    for (; index < questions.size() && questions[index].address - symbol.start < symbol.size; ++index) {
+      select_later(intervals[index].covering, symbol);
+    }
+  }
 }
 
 }  // namespace
@@ -49,16 +90,7 @@ void SymbolTable::add_section(const ElfFilePointer& file, const Section& section
   if (section.header.sh_link >= sections.size()) return;
   const Elf64_Shdr strings = sections[section.header.sh_link].header;
   if (strings.sh_type != SHT_STRTAB) return;
-  const size_t count = std::min(section.header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
-  symbols_.reserve(symbols_.size() + count);
-  request_huge_pages(symbols_.data(), symbols_.capacity() * sizeof(Symbol));
-  std::vector<Elf64_Sym> buffer;
-  for (size_t index = 0; index < count; index += buffer.size()) {
-    buffer.resize(std::min(kSymbolsPerRead, count - index));
-    file->read_bytes(section.header.sh_offset + index * sizeof(Elf64_Sym),
-                     {reinterpret_cast<char*>(buffer.data()), buffer.size() * sizeof(Elf64_Sym)});
-    append_symbols(buffer, sections);
-  }
+  unloaded_sections_.push_back({file, section.header, static_cast<uint32_t>(name_readers_.size())});
   name_readers_.emplace_back(
       [file, strings](uint32_t offset) { return read_string(*file, strings, offset); });
   if (section.header.sh_type != SHT_SYMTAB) return;
@@ -67,27 +99,30 @@ void SymbolTable::add_section(const ElfFilePointer& file, const Section& section
 }
 
 void SymbolTable::add_symbols(std::span<const Elf64_Sym> symbols, std::string names) {
-  append_symbols(symbols, {});
+  append_symbols(symbols, {}, name_readers_.size(), symbols_);
   name_readers_.emplace_back([names = std::move(names)](uint32_t offset) {
     return offset < names.size() ? std::string(names.c_str() + offset) : std::string();
   });
 }
 
-void SymbolTable::append_symbols(std::span<const Elf64_Sym> symbols, std::span<const Section> sections) {
-  for (const Elf64_Sym& symbol : symbols) {
-    if (!is_code_symbol(symbol, sections)) continue;
-    const int binding = ELF64_ST_BIND(symbol.st_info);
-    // An untyped local label may be a mapping symbol of Arm (`$x`), at the start of a function.
-    const bool is_label = binding == STB_LOCAL && ELF64_ST_TYPE(symbol.st_info) == STT_NOTYPE;
-    // Storing a bit field reads its word first, so a new page would fault twice without this zeroing store.
-    Symbol& entry = symbols_.emplace_back();
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    entry = {.start = symbol.st_value,
-             .name_offset = symbol.st_name,
-             .size = static_cast<uint32_t>(std::min<uint64_t>(symbol.st_size, kMaxSymbolSize)),
-             .priority = binding == STB_GLOBAL ? 3U : (binding == STB_WEAK ? 2U : (is_label ? 0U : 1U)),
-             .table_index = static_cast<uint32_t>(name_readers_.size())};
+void SymbolTable::visit_symbols(const std::function<void(std::span<const Symbol>)>& visit) {
+  const bool should_keep = std::exchange(has_made_pass_, true);
+  std::vector<Elf64_Sym> entries;
+  std::vector<Symbol> part;
+  for (const auto& [file, header, table_index] : unloaded_sections_) {
+    const size_t count = std::min(header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
+    if (should_keep) symbols_.reserve(symbols_.size() + count);
+    for (size_t index = 0; index < count; index += entries.size()) {
+      entries.resize(std::min(kSymbolsPerRead, count - index));
+      file->read_bytes(header.sh_offset + index * sizeof(Elf64_Sym),
+                       {reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Elf64_Sym)});
+      part.clear();
+      append_symbols(entries, file->get_sections(), table_index, should_keep ? symbols_ : part);
+      visit(part);
+    }
   }
+  if (should_keep) unloaded_sections_.clear();
+  visit(symbols_);
 }
 
 std::string SymbolTable::read_name(const Symbol& symbol) const {
@@ -96,59 +131,35 @@ std::string SymbolTable::read_name(const Symbol& symbol) const {
   return name.starts_with('$') ? "" : name;
 }
 
-std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion> questions) const {
-  // Each has the symbols that start after the previous question's address, and not after this one's.
-  struct Candidates {
-    const Symbol* covering = nullptr;  // Of all symbols: the innermost whose size includes the address.
-    const Symbol* nearest = nullptr;
-    uint64_t first_start = UINT64_MAX;
-    uint64_t first_sized_start = UINT64_MAX;
-  };
-  const auto select_better = [](const Symbol*& best, const Symbol& symbol) {
-    if (best == nullptr || symbol.start > best->start ||
-        (symbol.start == best->start && symbol.priority > best->priority)) {
-      best = &symbol;
-    }
-  };
-  std::vector<Candidates> candidates(questions.size() + 1);
-  for (const Symbol& symbol : symbols_) {
-    size_t index =
-        std::ranges::lower_bound(questions, symbol.start, {}, &NameQuestion::address) - questions.begin();
-    Candidates& gap = candidates[index];
-    select_better(gap.nearest, symbol);
-    gap.first_start = std::min(gap.first_start, symbol.start);
-    if (symbol.size != 0) gap.first_sized_start = std::min(gap.first_sized_start, symbol.start);
-    for (; index < questions.size() && questions[index].address - symbol.start < symbol.size; ++index) {
-      select_better(candidates[index].covering, symbol);
-    }
-  }
+std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion> questions) {
+  std::vector<Interval> intervals(questions.size() + 1);
+  visit_symbols([&](std::span<const Symbol> symbols) { add_to_intervals(symbols, questions, intervals); });
   for (size_t index = questions.size(); index-- > 0;) {
-    Candidates& gap = candidates[index];
-    gap.first_start = std::min(gap.first_start, candidates[index + 1].first_start);
-    gap.first_sized_start = std::min(gap.first_sized_start, candidates[index + 1].first_sized_start);
+    Interval& interval = intervals[index];
+    interval.first_start = std::min(interval.first_start, intervals[index + 1].first_start);
+    interval.first_sized_start = std::min(interval.first_sized_start, intervals[index + 1].first_sized_start);
   }
 
   std::vector<FoundSymbol> results;
-  const Symbol* nearest = nullptr;
+  Symbol nearest;
   for (size_t index = 0; index < questions.size(); ++index) {
     const NameQuestion& question = questions[index];
-    if (candidates[index].nearest != nullptr) nearest = candidates[index].nearest;
-    const Candidates& next = candidates[index + 1];
-    if (const Symbol* symbol = candidates[index].covering) {
-      results.push_back({read_name(*symbol), std::min(symbol->start + symbol->size, next.first_sized_start)});
+    if (intervals[index].last.name_offset != 0) nearest = intervals[index].last;
+    const Interval& next = intervals[index + 1];
+    if (const Symbol& symbol = intervals[index].covering; symbol.name_offset != 0) {
+      results.push_back({read_name(symbol), std::min(symbol.start + symbol.size, next.first_sized_start)});
       continue;
     }
     // A symbol of size 0 extends to the next symbol, unless another function may start between them.
     const auto contains_both = [&](const Section& section) {
-      return nearest->start >= section.header.sh_addr &&
+      return nearest.start >= section.header.sh_addr &&
              question.address - section.header.sh_addr < section.header.sh_size;
     };
     const bool has_name =
-        nearest != nullptr && nearest->size == 0 &&
-        (nearest->start == question.address ||
+        nearest.name_offset != 0 && nearest.size == 0 &&
+        (nearest.start == question.address ||
          (!question.is_function_start && std::ranges::any_of(complete_code_sections_, contains_both)));
-    results.push_back({has_name ? read_name(*nearest) : "",
-                       has_name && question.is_function_start ? next.first_sized_start : next.first_start});
+    results.push_back({has_name ? read_name(nearest) : "", next.first_start});
   }
   return results;
 }

@@ -30,21 +30,31 @@ class SymbolTable {
   void add_symbols(std::span<const Elf64_Sym> symbols, std::string names);
 
   // `questions` is sorted. One pass answers them all: a job has few distinct frames, so sorting costs more.
-  std::vector<FoundSymbol> find_symbols(std::span<const NameQuestion> questions) const;
+  // The first pass reads the sections in parts, and only a second pass keeps their symbols. Most files get
+  // one batch of questions, for which the page faults of a large table would cost more than the pass.
+  std::vector<FoundSymbol> find_symbols(std::span<const NameQuestion> questions);
 
- private:
   struct Symbol {
-    uint64_t start;
-    uint32_t name_offset;
-    uint32_t size : 28;
-    uint32_t priority : 2;  // Among aliases: global, then weak, then local.
-    uint32_t table_index : 2;
+    uint64_t start = 0;
+    uint32_t name_offset = 0;  // 0 if this is no symbol.
+    uint32_t size : 28 = 0;
+    uint32_t priority : 2 = 0;  // Among aliases: global, then weak, then local.
+    uint32_t table_index : 2 = 0;
   };
 
-  void append_symbols(std::span<const Elf64_Sym> symbols, std::span<const Section> sections);
+ private:
+  struct UnloadedSection {
+    ElfFilePointer file;
+    Elf64_Shdr header;
+    uint32_t table_index;
+  };
+
+  void visit_symbols(const std::function<void(std::span<const Symbol>)>& visit);
   std::string read_name(const Symbol& symbol) const;
 
   std::vector<Symbol> symbols_;
+  std::vector<UnloadedSection> unloaded_sections_;
+  bool has_made_pass_ = false;
   std::vector<std::function<std::string(uint32_t offset)>> name_readers_;  // By table index.
   std::vector<Section> complete_code_sections_;  // In which every function has a symbol.
 };
