@@ -11,6 +11,7 @@
 #include "tgfs/stacks/job_stop.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/sampling.h"
+#include "tgfs/stacks/symbol_progress.h"
 #include "tgfs/stacks/temporary_session.h"
 
 namespace tgfs::stacks {
@@ -42,9 +43,12 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
   Result<Report> report;
   Result<bool> is_control_complete = true;
   if (options.stops_job) {
-    is_control_complete = run_with_job_stopped(session, session_directory, options,
-                                               [&] { report = sample_stopped_job(session, options); });
+    is_control_complete = run_with_job_stopped(session, session_directory, options, [&] {
+      const SymbolProgress progress(session_directory);
+      report = sample_stopped_job(session, options);
+    });
   } else {
+    const SymbolProgress progress(session_directory);
     report = sample_job(session, options);
   }
   if (!is_control_complete) return forward_error(is_control_complete);
