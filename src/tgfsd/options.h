@@ -47,7 +47,8 @@ struct DaemonOptions {
   std::string listen_address;  // --listen HOST[:PORT]. 0.0.0.0 advertises this host's main address.
   std::string network;         // --network CIDR: replaces HOST with this host's address in that network.
 
-  uint32_t fan_out = 32;  // --fan-out. For the front end and the simulation.
+  uint32_t memory_budget_mib = 0;  // --memory-budget. 0 selects the default of the role.
+  uint32_t fan_out = 32;           // --fan-out. For the front end and the simulation.
 
   // The front end.
   std::vector<std::string> expected_nodes;  // --expected-nodes SET, repeatable. Here: one name an element.

@@ -3,6 +3,7 @@
 #include <sys/random.h>
 
 #include "runtime/transport/host_address.h"
+#include "tgfsd/allocator.h"
 
 namespace tgfs {
 namespace {
@@ -24,6 +25,7 @@ Result<SocketAddress> choose_advertised_address(const SocketAddress& listen_addr
 
 Status DaemonRuntime::initialize(const DaemonSettings& settings,
                                  std::function<void(const Status&)> on_connect_result) {
+  configure_allocator(settings.config.identity.role);
   auto signal_descriptor = open_signal_descriptor();
   if (!signal_descriptor) return forward_error(signal_descriptor);
   signal_descriptor_ = std::move(*signal_descriptor);
@@ -41,6 +43,7 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
   const auto address = choose_advertised_address(environment_->get_listen_address(), settings.config);
   if (!address) return forward_error(address);
   config_ = settings.config;
+  config_.memory.on_growth = trim_allocator;
   config_.identity.address = address->to_string();
   config_.identity.pid = getpid();
   while (config_.identity.incarnation == 0) {

@@ -7,6 +7,7 @@ namespace tgfs {
 namespace {
 
 constexpr uint64_t kMaxHeadroomDivisor = 9;
+constexpr uint64_t kGrowthStepBytes = uint64_t{8} << 20;
 
 double to_mebibytes(uint64_t byte_count) { return static_cast<double>(byte_count) / (1 << 20); }
 
@@ -18,12 +19,23 @@ Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size) {
   const uint64_t available_bytes = limit_bytes_ - std::min(2 * new_size, limit_bytes_ / kMaxHeadroomDivisor);
   uint64_t used_bytes = used_bytes_;
   while (used_bytes - old_size + new_size <= available_bytes) {
-    if (used_bytes_.compare_exchange_weak(used_bytes, used_bytes - old_size + new_size)) return {};
+    if (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes - old_size + new_size)) continue;
+    if (on_growth_ && (growth_bytes_ += new_size - old_size) >= kGrowthStepBytes) {
+      growth_bytes_ = 0;
+      on_growth_(used_bytes_);
+    }
+    return {};
+  }
+  if (new_size > available_bytes) {
+    return make_error(ENOMEM,
+                      "the memory budget of {} is exhausted: one read may use {:.1f} MiB; read less, read "
+                      "binary data with format=json, or raise `tgfs up --memory-budget`",
+                      daemon_name_, to_mebibytes(available_bytes));
   }
   return make_error(
       ENOMEM,
-      "the memory budget of {} is exhausted: this needs at least {:.1f} MiB, and other reads and "
-      "open files hold {:.1f} of the {:.1f} MiB that it may use",
+      "the memory budget of {} is exhausted: {:.1f} MiB are needed, and {:.1f} of {:.1f} MiB are in use; "
+      "read less at a time, close files, or raise `tgfs up --memory-budget`",
       daemon_name_, to_mebibytes(new_size), to_mebibytes(used_bytes - old_size),
       to_mebibytes(available_bytes));
 }

@@ -6,17 +6,26 @@
 #include <memory>
 #include <string>
 
+#include <functional>
 #include "base/common/bytes.h"
 #include "base/common/error.h"
 
 namespace tgfs {
 
+struct MemoryOptions {
+  uint64_t budget_bytes = 0;  // 0 selects the default of the daemon's role.
+  // Optional. Runs on the reserving thread after each few MiB of new reservations, before they are used.
+  std::function<void(uint64_t used_bytes)> on_growth;
+};
+
 // Thread-safe.
 class MemoryBudget {
  public:
   // `daemon_name` is for error messages, as in "the front end".
-  MemoryBudget(std::string daemon_name, uint64_t limit_bytes)
-      : daemon_name_(std::move(daemon_name)), limit_bytes_(limit_bytes) {}
+  MemoryBudget(std::string daemon_name, uint64_t default_bytes, const MemoryOptions& options = {})
+      : daemon_name_(std::move(daemon_name)),
+        limit_bytes_(options.budget_bytes != 0 ? options.budget_bytes : default_bytes),
+        on_growth_(options.on_growth) {}
 
   uint64_t get_used_bytes() const { return used_bytes_; }
 
@@ -27,7 +36,9 @@ class MemoryBudget {
 
   std::string daemon_name_;
   uint64_t limit_bytes_;
+  std::function<void(uint64_t)> on_growth_;
   std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> growth_bytes_ = 0;  // Since the last call of `on_growth_`.
 };
 
 // A share of a budget, which its destructor returns. Like a vector, it has a size and a capacity, and the

@@ -203,6 +203,8 @@ void append_runs(const std::string& prefix, std::span<const Dimension> dimension
 // Returns the names in the order written, with their repetitions.
 std::vector<NameRun> get_written_runs(std::span<const Term> terms) {
   std::vector<NameRun> runs;
+  if (terms.size() == 1 && terms[0].dimensions.size() == 1)
+    runs.reserve(terms[0].dimensions[0].ranges.size());
   for (const Term& term : terms) {
     if (term.dimensions.empty()) {
       append_name(runs, term.prefix);

@@ -125,6 +125,7 @@ std::vector<NameRun> NameTable::find_missing(std::span<const NameRun> expected) 
   expected_names.spans = std::vector<NameSpan>();
   const KeySets present_keys = collect_keys(data_->sorted, expected_names.patterns);
   std::vector<NameRun> missing;
+  missing.reserve(expected.size());
   for (size_t pattern = 0; pattern < expected_keys.size(); ++pattern) {
     const RangeSet missing_keys = std::exchange(expected_keys[pattern], {}) - present_keys[pattern];
     for (const Range& keys : missing_keys.get_ranges()) {

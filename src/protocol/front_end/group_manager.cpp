@@ -52,11 +52,11 @@ uint64_t count_storage_bytes(const Membership& membership) {
 }  // namespace
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
-                           std::shared_ptr<PluginSource> plugins)
+                           std::shared_ptr<PluginSource> plugins, const MemoryOptions& memory)
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
       resources_{FilterJobs(environment),
-                 std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes)},
+                 std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes, memory)},
       lookup_(coordinator),
       queues_(coordinator) {}
 

@@ -18,7 +18,8 @@ inline constexpr size_t kMaxPendingOperationCount = 1024;
 
 class GroupManager final : public GroupService {
  public:
-  GroupManager(Environment& environment, Coordinator& coordinator, std::shared_ptr<PluginSource> plugins);
+  GroupManager(Environment& environment, Coordinator& coordinator, std::shared_ptr<PluginSource> plugins,
+               const MemoryOptions& memory);
 
   void check_options(const GroupOptions& options, Callback<void> on_done) override;
 

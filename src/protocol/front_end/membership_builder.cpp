@@ -53,6 +53,7 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
     if (count > NameSet::kMaxSize) {
       return make_error(E2BIG, "the selectors name more than {} members", NameSet::kMaxSize);
     }
+    if (expected.empty()) expected.reserve(requested.size());
     if (!selector.names && is_job(scope)) expected.push_back({.prefix = prefix, .count = scope.job_size});
     for (const NameRun& run : requested) expected.emplace_back(run).prefix.insert(0, prefix);
   }
@@ -176,7 +177,10 @@ Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path&
       for (const auto& [prefix, scope] : next->second)
         append_name(matched, prefix.substr(0, prefix.size() - 1));
     }
-    append_runs(missing, NameTable(std::move(matched)).find_missing(members.find_missing(*expected)));
+    // Each step replaces its input, because a long selector makes these large.
+    *expected = members.find_missing(*expected);
+    if (!matched.empty()) *expected = NameTable(std::move(matched)).find_missing(*expected);
+    append_runs(missing, *expected);
   }
   // No selector implies a rank that the path names literally.
   for (const auto& [cause, affected] : absent_ranks_) {

@@ -27,7 +27,7 @@ struct MappedMembers {
 struct NodeReadResources {
   Environment& environment;
   FilterJobs filter_jobs;
-  std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the node server", kNodeBudgetBytes);
+  std::shared_ptr<MemoryBudget> budget;
 };
 
 struct NodeReadParameters {

@@ -23,7 +23,9 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
       scheduler_(environment, [this] { update_wakeup(); }),
       resolver_(environment, [this] { update_wakeup(); }),
       queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this)),
-      runner_(scheduler_, queries_, {environment, FilterJobs(environment, [this] { update_wakeup(); })},
+      runner_(scheduler_, queries_,
+              {environment, FilterJobs(environment, [this] { update_wakeup(); }),
+               std::make_shared<MemoryBudget>("the node server", kNodeBudgetBytes, get_config().memory)},
               {get_config().identity.name, std::move(root)}, get_config().plugins),
       resume_stopped_processes_(std::move(resume_stopped_processes)),
       leave_processes_stopped_(std::move(leave_processes_stopped)) {}

@@ -3,8 +3,7 @@
 // job.
 #pragma once
 
-#include <optional>
-
+#include "base/common/event_log.h"
 #include "protocol/overlay/partial_result.h"
 
 namespace tgfs {
@@ -13,9 +12,11 @@ inline constexpr int kViolationCode = ENOTRECOVERABLE;
 
 template <typename... Arguments>
 tl::unexpected<Error> make_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const std::string violation = fmt::format(format, std::forward<Arguments>(arguments)...);
+  log_event("an invariant of the protocol is violated: {}", violation);
   return make_error(kViolationCode,
                     "internal error, please report it: an invariant of the protocol is violated: {}",
-                    fmt::format(format, std::forward<Arguments>(arguments)...));
+                    violation);
 }
 
 // Returns the failure that carries `violation` to the front end. Unlike any other, it names no node or

@@ -40,12 +40,15 @@ Result<std::string> format_matches(const GroupReport& report, const GrepArgument
   return unite_sets(sets).map([](const std::string& members) { return members + '\n'; });
 }
 
-// A node's own message names the options of a selector, not those of this command.
-void explain_size_limit(GroupReport& report) {
+// A node's own message does not name the options of this command.
+void explain_limits(GroupReport& report) {
   for (Problem& problem : report.problems) {
-    if (problem.error_name != "EFBIG" || problem.members == report.get_members("omitted")) continue;
-    problem.message = fmt::format(
-        "not searched: more than {0} MiB; `--tail {0}M` searches the end of the file", kMaxReadBytes >> 20);
+    if (problem.error_name == "EFBIG" && problem.message.find("to return") != std::string::npos) {
+      problem.message = fmt::format("more than {} MiB of lines match; use --max-count, --count or --tail",
+                                    kMaxReadBytes >> 20);
+    } else if (problem.error_name == "ETIMEDOUT") {
+      problem.message += "; a large file may need a longer --timeout";
+    }
   }
 }
 
@@ -55,7 +58,7 @@ Result<ExitStatus> run_grep(client::Session& session, const GrepArguments& argum
   if (!report) return forward_error(report);
   if (const Status status = format_matches(*report, arguments).and_then(write_output); !status)
     return forward_error(status);
-  explain_size_limit(*report);
+  explain_limits(*report);
   return conclude_report(*report);
 }
 

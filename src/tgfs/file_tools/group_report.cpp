@@ -7,10 +7,6 @@
 namespace tgfs::tools {
 namespace {
 
-std::vector<NameRun> parse_runs(const std::string& set) {
-  return NameSet::parse(set).map(&NameSet::get_runs).value_or(std::vector<NameRun>());
-}
-
 // Adds `problem` for those of its names that no earlier problem has.
 void add_unexplained_names(GroupReport& report, Problem problem) {
   if (problem.members.empty()) return;
@@ -25,7 +21,19 @@ void add_unexplained_names(GroupReport& report, Problem problem) {
 }
 
 Result<GroupReport> parse_report(std::string_view text) try {
-  GroupReport report{nlohmann::json::parse(text), {}};
+  return make_report(nlohmann::json::parse(text));
+} catch (const nlohmann::json::exception& error) {
+  return make_error(EBADMSG, "invalid result: {}", error.what());
+}
+
+}  // namespace
+
+std::vector<NameRun> parse_runs(const std::string& set) {
+  return NameSet::parse(set).map(&NameSet::get_runs).value_or(std::vector<NameRun>());
+}
+
+GroupReport make_report(nlohmann::json document) {
+  GroupReport report{std::move(document), {}};
   for (const nlohmann::json& error : report.document.at("errors")) {
     // A node whose open failed has no members.
     const char* key = error.value("members", "").empty() ? "nodes" : "members";
@@ -37,11 +45,7 @@ Result<GroupReport> parse_report(std::string_view text) try {
                         {report.document.at("missing_nodes"), "EHOSTUNREACH", "missing from the group"});
   add_unexplained_names(report, {report.document.at("missing_members"), "ENOENT", "not found"});
   return report;
-} catch (const nlohmann::json::exception& error) {
-  return make_error(EBADMSG, "invalid result: {}", error.what());
 }
-
-}  // namespace
 
 std::vector<ContentClass> GroupReport::get_classes() const {
   std::vector<ContentClass> classes;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/sets/name_run.h"
 #include "client/client.h"
 
 namespace tgfs::tools {
@@ -33,6 +34,11 @@ struct GroupReport {
   // For the filters `classes` and `grep`.
   std::vector<ContentClass> get_classes() const;
 };
+
+// Returns the names of a set that a result has printed.
+std::vector<NameRun> parse_runs(const std::string& set);
+// Derives the problems. Throws if `document` lacks a key of a result.
+GroupReport make_report(nlohmann::json document);
 
 Result<GroupReport> read_report(client::File& file);
 Result<GroupReport> write_and_parse_report(client::File& file, std::string_view data, uint64_t offset = 0);

@@ -45,6 +45,7 @@ DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
   options.should_detach = true;
   options.plugin_directory = plan.node.plugin_directory;
   options.network = plan.network;
+  options.memory_budget_mib = plan.memory_budget_mib;
   options.hedge_delay = plan.hedge_delay;
   options.orphan_timeout = plan.orphan_timeout;
   if (mode == DaemonMode::kFrontEnd || mode == DaemonMode::kSimulation) options.fan_out = plan.fan_out;

@@ -62,11 +62,12 @@ struct LaunchPlan {
   std::string network;
   Duration hedge_delay = DaemonOptions{}.hedge_delay;
   Duration orphan_timeout = DaemonOptions{}.orphan_timeout;
+  uint32_t memory_budget_mib = 0;
 
   bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
 
   TGFS_FIELDS(kind, hosts, workload, node, remote, fan_out, mount_point, listen_address, network, hedge_delay,
-              orphan_timeout)
+              orphan_timeout, memory_budget_mib)
 };
 
 // Also saves the copy of the workload that simulated daemons load.

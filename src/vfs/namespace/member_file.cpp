@@ -21,12 +21,7 @@ class MemberFile final : public GeneratedFile {
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
     if (is_truncation_pending_) return on_done(Chunks{});
     if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
-    read_range(
-        {offset, read_ahead_.get_fetch_size(size)},
-        [this, self = shared_from_this(), offset, size, on_done = std::move(on_done)](Result<Chunks> chunks) {
-          if (chunks) chunks->front() = read_ahead_.store_bytes(offset, size, chunks->front());
-          on_done(std::move(chunks));
-        });
+    fetch_range(offset, size, read_ahead_.get_fetch_size(size), std::move(on_done));
   }
 
   void write(uint64_t offset, std::string_view data, Callback<void> on_done) override {
@@ -84,6 +79,20 @@ class MemberFile final : public GeneratedFile {
                                       is_complete_ = report->is_complete();
                                       on_done(std::move(report->chunks));
                                     });
+  }
+
+  // Reads `fetch_size` bytes, returns `size` of them and buffers the rest. A large fetch only saves trips, so
+  // one that a daemon has no memory for is repeated with the most that the kernel asks for in one read.
+  void fetch_range(uint64_t offset, uint64_t size, uint64_t fetch_size, Callback<Chunks> on_done) {
+    read_range({offset, fetch_size}, [this, self = shared_from_this(), offset, size, fetch_size,
+                                      on_done = std::move(on_done)](Result<Chunks> chunks) {
+      const uint64_t min_fetch_size = std::min(size, uint64_t{1} << 20);
+      if (!chunks && chunks.error().code == ENOMEM && fetch_size > min_fetch_size) {
+        return fetch_range(offset, size, min_fetch_size, on_done);
+      }
+      if (chunks) chunks->front() = read_ahead_.store_bytes(offset, size, chunks->front());
+      on_done(std::move(chunks));
+    });
   }
 
   void read_range(const ByteRange& range, Callback<Chunks> on_done) {

@@ -62,7 +62,9 @@ void FrameStream::send_reply(std::string frame, const Chunks& payload) {
 }
 
 void FrameStream::flush_output() {
-  while (!output_.empty()) {
+  // A client that reads as fast as this loop sends must not keep the event loop to itself.
+  constexpr ssize_t kMaxBytesPerTurn = 4 << 20;
+  for (ssize_t turn_size = 0; !output_.empty() && turn_size < kMaxBytesPerTurn;) {
     std::vector<iovec> vectors(std::min<size_t>(output_.size(), IOV_MAX));
     for (size_t index = 0; index < vectors.size(); ++index) vectors[index] = make_iovec(output_[index]);
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
@@ -73,6 +75,7 @@ void FrameStream::flush_output() {
       ::shutdown(socket_.get(), SHUT_RDWR);
       output_.clear();
     }
+    turn_size += sent_size;
     for (; !output_.empty() && sent_size >= std::ssize(output_.front().view); output_.pop_front()) {
       sent_size -= std::ssize(output_.front().view);
     }

@@ -1,0 +1,30 @@
+#include "tgfsd/allocator.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include "base/common/file_descriptor.h"
+#include "base/common/parsing.h"
+
+namespace tgfs {
+
+// By default, glibc keeps up to 64 MiB of freed memory in each of 8 arenas for each core.
+void configure_allocator(Role role) {
+  // The buffers of a read of millions of members stay below the front end's threshold, and so cause no page
+  // faults.
+  const bool is_front_end = role == Role::kFrontEnd;
+  const int mmap_threshold_bytes = is_front_end ? 8 << 20 : 1 << 20;
+  ::mallopt(M_ARENA_MAX, is_front_end ? 2 : 8);
+  ::mallopt(M_MMAP_THRESHOLD, mmap_threshold_bytes);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * mmap_threshold_bytes);
+}
+
+void trim_allocator(uint64_t reserved_bytes) {
+  constexpr uint64_t kMaxUntrimmedBytes = uint64_t{192} << 20;
+  const std::string page_counts = read_file("/proc/self/statm").value_or("");
+  const uint64_t resident_bytes =
+      parse_leading_number(page_counts.substr(page_counts.find(' ') + 1)) * ::sysconf(_SC_PAGESIZE);
+  if (resident_bytes + reserved_bytes > kMaxUntrimmedBytes) ::malloc_trim(0);
+}
+
+}  // namespace tgfs

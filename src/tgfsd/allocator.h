@@ -1,0 +1,17 @@
+// Keeps a daemon's resident memory near what it uses. See journal/memory-budgets.md.
+#pragma once
+
+#include <cstdint>
+
+#include "base/common/daemon_info.h"
+
+namespace tgfs {
+
+// Call it before the first thread starts.
+void configure_allocator(Role role);
+
+// Returns the allocator's free pages to the kernel if they and `reserved_bytes` could together make the
+// process large. Thread-safe.
+void trim_allocator(uint64_t reserved_bytes);
+
+}  // namespace tgfs
