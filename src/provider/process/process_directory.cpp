@@ -3,6 +3,7 @@
 #include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/process/capture/inspection.h"
+#include "provider/process/capture/loaded_files.h"
 #include "provider/process/variables.h"
 
 namespace tgfs::process {
@@ -39,6 +40,8 @@ constexpr auto kFileTypes = std::to_array<FileType>({
      [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
        return state.controller.apply_command(process, data);
      }},
+    {"maps",
+     [](ProviderState& state, const Process& process) { return read_loaded_files(process, state.modules); }},
     make_stack_type("native_stack", ThreadSelection::kMain, FrameStyle::kFunction,
                     InterpreterView::kNativeFrames),
     make_stack_type("native_stack_source", ThreadSelection::kMain, FrameStyle::kSource,
