@@ -9,13 +9,15 @@ namespace {
 
 constexpr Duration kTimeout = std::chrono::milliseconds(250);
 
-std::string format_fields(const Process& process, ModuleCache& modules) {
+std::optional<std::string> format_fields(const Process& process, ModuleCache& modules) {
   auto address_space = open_address_space(process, modules);
-  if (!address_space) return "";
+  if (!address_space) return std::nullopt;
   PythonCapture capture(process, *address_space, modules.python_installations);
   capture.discover_installation();  // After an exec, the first search only refreshes the list of files.
   const auto& installation = capture.get_installation();
-  if (!installation) return "";
+  if (!installation)
+    return address_space->get_code_memory().get_failed_read_count() == 0 ? std::optional<std::string>("")
+                                                                         : std::nullopt;
   if (!installation->interpreter)
     return fmt::format("python: unsupported ({})\n", installation->interpreter.error().message);
 
@@ -32,11 +34,18 @@ std::string format_fields(const Process& process, ModuleCache& modules) {
 }  // namespace
 
 std::string PythonStatusReader::read_fields(const Process& process, std::shared_ptr<ModuleCache> modules) {
+  const auto stat = process.read_stat();
+  const auto native_size = native_sizes_.find_value(process.get_key());
+  if (!stat || (native_size && *native_size == stat->virtual_bytes)) return "";
   const auto read = [key = process.get_key(), modules = std::move(modules)] {
     const auto owned = Process::open(extract_pid(key));
-    return owned && (*owned)->get_key() == key ? format_fields(**owned, *modules) : std::string();
+    return owned && (*owned)->get_key() == key ? format_fields(**owned, *modules) : std::nullopt;
   };
-  return calls_.run_call(process.get_key(), kTimeout, read).value_or("");
+  const std::optional<std::string> text =
+      calls_.run_call(process.get_key(), kTimeout, read).value_or(std::nullopt);
+  if (text == "")
+    native_sizes_.store_value(process.get_key(), std::make_shared<uint64_t>(stat->virtual_bytes));
+  return text.value_or("");
 }
 
 }  // namespace tgfs::process

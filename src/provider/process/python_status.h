@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/common/blocking_calls.h"
+#include "base/common/lru_cache.h"
 #include "provider/process/capture/module_cache.h"
 #include "provider/process/process.h"
 
@@ -15,7 +16,10 @@ class PythonStatusReader {
   std::string read_fields(const Process& process, std::shared_ptr<ModuleCache> modules);
 
  private:
-  BlockingCalls<uint64_t, std::string> calls_;  // By process key.
+  // Both by process key. A call returns nothing if it could not examine the process.
+  BlockingCalls<uint64_t, std::optional<std::string>> calls_;
+  // The virtual size at which a process had no interpreter. Loading one changes that size.
+  LruCache<uint64_t, uint64_t> native_sizes_{4096};
 };
 
 }  // namespace tgfs::process

@@ -66,7 +66,14 @@ std::optional<Installation> InstallationFinder::find_installation(unwind::Memory
   std::optional<Installation> installation = *cached;
   installation->file = file;
   installation->is_embedded = !is_interpreter_path(file->path);
-  if (installation->interpreter) installation->interpreter->runtime_address += file->load_bias;
+  if (auto& interpreter = installation->interpreter) {
+    interpreter->runtime_address += file->load_bias;
+    interpreter->file_start_address = file->base_address;
+    for (const Elf64_Phdr& segment : file->code->get_image().segments) {
+      if (segment.p_type == PT_LOAD)
+        interpreter->file_end_address = file->load_bias + segment.p_vaddr + segment.p_filesz;
+    }
+  }
   return installation;
 }
 

@@ -71,6 +71,9 @@ struct Interpreter {
   Version version;
   Layout layout;
   uint64_t runtime_address = 0;  // Of _PyRuntime.
+  // The addresses that the interpreter's file backs. Its static strings and code objects are there.
+  uint64_t file_start_address = 0;
+  uint64_t file_end_address = 0;
 };
 
 // `version_code` is PY_VERSION_HEX. Before 3.11 only its major and minor versions are used. Returns ENOTSUP

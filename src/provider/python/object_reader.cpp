@@ -18,11 +18,13 @@ void append_code_point(std::string& text, uint32_t code_point) {
 
 }  // namespace
 
-const ObjectReader::Page* ObjectReader::find_page(uint64_t page_address) {
+const ObjectReader::Page* ObjectReader::find_page(uint64_t page_address, bool is_in_any_file) {
   if (const auto known = pages_.find(page_address); known != pages_.end()) return known->second.get();
   if (pages_.size() >= kMaxPageCount) return nullptr;
   auto page = std::make_unique_for_overwrite<Page>();
-  if (memory_.read_bytes(page_address, *page) != kPageBytes) page.reset();
+  const bool is_in_file = is_in_any_file || (page_address >= interpreter_.file_start_address &&
+                                             page_address < interpreter_.file_end_address);
+  if ((is_in_file ? file_memory_ : memory_).read_bytes(page_address, *page) != kPageBytes) page.reset();
   return (pages_[page_address] = std::move(page)).get();
 }
 
@@ -55,7 +57,10 @@ std::string ObjectReader::read_block(uint64_t address, uint64_t size) {
 std::string ObjectReader::read_c_string(uint64_t address) {
   std::string text;
   while (text.size() < kMaxCStringLength) {
-    const auto character = read_value<char>(address + text.size());
+    const uint64_t position = address + text.size();
+    // The name of a type is a constant of whichever library defines it.
+    if (text.empty() || position % kPageBytes == 0) find_page(position - position % kPageBytes, true);
+    const auto character = read_value<char>(position);
     if (character == '\0') break;
     text.push_back(character);
   }

@@ -41,8 +41,11 @@ class ObjectReader {
   // The limit on the bytes that all calls copy out of the pages.
   static constexpr size_t kMaxCopiedBytes = size_t{16} << 20;
 
+  // `file_memory` reads the pages that a file may back, and must time out if its file system hangs.
+  ObjectReader(const Interpreter& interpreter, unwind::Memory& memory, unwind::Memory& file_memory)
+      : interpreter_(interpreter), memory_(memory), file_memory_(file_memory) {}
   ObjectReader(const Interpreter& interpreter, unwind::Memory& memory)
-      : interpreter_(interpreter), memory_(memory) {}
+      : ObjectReader(interpreter, memory, memory) {}
 
   const Layout& get_layout() const { return interpreter_.layout; }
   unsigned get_minor_version() const { return interpreter_.version.minor; }
@@ -73,11 +76,12 @@ class ObjectReader {
   using Page = std::array<std::byte, kPageBytes>;
 
   bool copy_bytes(uint64_t address, std::span<std::byte> buffer);
-  const Page* find_page(uint64_t page_address);
+  const Page* find_page(uint64_t page_address, bool is_in_any_file = false);
   std::string read_block(uint64_t address, uint64_t size);
 
   const Interpreter& interpreter_;
   unwind::Memory& memory_;
+  unwind::Memory& file_memory_;
   std::unordered_map<uint64_t, std::unique_ptr<Page>> pages_;  // Null for an unreadable page.
   std::unordered_map<uint64_t, TypeInfo> types_;
   size_t copied_byte_count_ = 0;

@@ -28,6 +28,15 @@ def parse_busy_frames(stack):
     return [(name, int(line or 0)) for name, line in frames]
 
 
+def remove_innermost_line(frames):
+    """Tracing has no event for some instructions, so the innermost frame may be at any line."""
+    return (*map(tuple, frames[:-1]), frames[-1][0])
+
+
+def read_traced_stacks(process):
+    return set(map(remove_innermost_line, json.loads(process.stdout.readline())))
+
+
 def test_sleeping_threads(python_program, read_process_file, targets):
     with run_target(python_program, targets / "sleeping.py") as process:
         expected = json.loads(process.stdout.readline())
@@ -48,16 +57,14 @@ def test_sleeping_threads(python_program, read_process_file, targets):
 
 def test_running_thread(python_program, read_process_file, targets):
     with run_target(python_program, targets / "busy.py") as process:
-        traced_stacks = [list(map(tuple, stack)) for stack in json.loads(process.stdout.readline())]
-        # Tracing has no event for some instructions, so the innermost frame may be at any line of its function.
-        expected = {(*stack[:-1], stack[-1][0]) for stack in traced_stacks}
+        traced_stacks = read_traced_stacks(process)
         wait_until(lambda: len(parse_busy_frames(read_process_file(process.pid, "stack_source"))) > 2)
         samples = set()
         for _ in range(SAMPLE_COUNT):
             stack = read_process_file(process.pid, "stack_source")
             frames = parse_busy_frames(stack)
             assert len(frames) >= 2, stack
-            assert len(frames) == 2 or (*frames[:-1], frames[-1][0]) in expected, stack
+            assert len(frames) == 2 or remove_innermost_line(frames) in traced_stacks, stack
             samples.add(tuple(frames))
         assert len(samples) > 10
 
@@ -93,12 +100,17 @@ def test_stopped_thread(python_program, read_process_file, targets):
     samples = []
     while len(samples) < SAMPLE_COUNT // 2:
         with run_target(python_program, targets / "busy.py") as process:
-            process.stdout.readline()
+            traced_stacks = read_traced_stacks(process)
             samples += itertools.islice(collect_stopped_samples(process, read_process_file), SAMPLE_COUNT // 2)
     source_lines = ["def", *(targets / "busy.py").read_text().splitlines()]
-    consistent_samples = [(stack, expected) for stack, expected in samples if "[no Python frames" not in stack]
-    assert len(consistent_samples) > 0.98 * len(samples)
-    for stack, expected in consistent_samples:
+    agreement_count = 0
+    for stack, expected in samples:
+        frames = parse_busy_frames(stack)
         # Unlike `traceback`, faulthandler shows a frame that has not run its first instruction.
         is_starting = source_lines[expected[-1][1]].lstrip().startswith("def")
-        assert parse_busy_frames(stack) in ([expected, expected[:-1]] if is_starting else [expected])
+        if frames == expected or (is_starting and frames == expected[:-1]):
+            agreement_count += 1
+        elif "[no Python frames" not in stack:
+            # On entry to the evaluation function, faulthandler can follow a stale frame pointer.
+            assert remove_innermost_line(frames) in traced_stacks, (frames, expected)
+    assert agreement_count > 0.98 * len(samples)

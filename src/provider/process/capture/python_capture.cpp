@@ -1,6 +1,10 @@
 #include "provider/process/capture/python_capture.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
+#include <cstring>
+#include <filesystem>
 
 #include "provider/process/polling.h"
 #include "provider/python/interleaving.h"
@@ -10,13 +14,25 @@ namespace {
 
 constexpr Duration kRetryTimeout = std::chrono::milliseconds(200);
 
-// Returns the thread's ID in each PID namespace from that of /proc down to its own.
-std::vector<pid_t> read_namespace_ids(const Process& process, pid_t thread_id) {
-  const std::string status = process.read_thread_file(thread_id, "status").value_or("");
-  std::vector<pid_t> ids;
-  for (const std::string_view field : split_fields(find_field(status, "NSpid").value_or(""), '\t'))
-    ids.push_back(parse_unsigned<pid_t>(field).value_or(0));
-  return ids;
+// Has the timeout of CodeMemory without its cache, because the interpreter changes its static objects.
+class UncachedFileMemory : public unwind::Memory {
+ public:
+  explicit UncachedFileMemory(CodeMemory& source) : source_(source) {}
+
+  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override {
+    const std::string bytes = source_.read_uncached(address, buffer.size());
+    std::memcpy(buffer.data(), bytes.data(), bytes.size());
+    return bytes.size();
+  }
+
+ private:
+  CodeMemory& source_;
+};
+
+// Returns the target of the link `ns/pid`, which identifies a PID namespace.
+std::filesystem::path read_namespace_link(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error);
 }
 
 // Orders the frames of a thread that has entered several interpreters. The native stack grows down.
@@ -61,11 +77,14 @@ const python::Interpreter* PythonCapture::find_interpreter() const {
 }
 
 pid_t PythonCapture::get_namespace_thread_id(pid_t thread_id) {
-  if (is_in_other_namespace_ == false) return thread_id;
-  const std::vector<pid_t> ids = read_namespace_ids(process_, thread_id);
-  if (ids.empty()) return thread_id;
-  is_in_other_namespace_ = ids.size() > 1;
-  return ids.back();
+  static const auto own_namespace = read_namespace_link("/proc/self/ns/pid");
+  if (!is_in_other_namespace_)
+    is_in_other_namespace_ = read_namespace_link(process_.get_pinned_path("ns/pid")) != own_namespace;
+  if (!*is_in_other_namespace_) return thread_id;
+  // `NSpid` has the thread's ID in each namespace, from that of /proc down to its own.
+  const std::string status = process_.read_thread_file(thread_id, "status").value_or("");
+  const std::string_view ids = find_field(status, "NSpid").value_or("");
+  return parse_unsigned<pid_t>(ids.substr(ids.rfind('\t') + 1)).value_or(thread_id);
 }
 
 void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
@@ -74,7 +93,8 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
   unwind::Memory& memory = address_space_.get_memory();
   if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
   const pid_t namespace_id = get_namespace_thread_id(thread_id);
-  python::ObjectReader reader(*interpreter, memory);
+  UncachedFileMemory file_memory(address_space_.get_code_memory());
+  python::ObjectReader reader(*interpreter, memory, file_memory);
   auto& stack = stacks_[thread_id];
   stack.emplace();
   for (const python::ThreadState& state : *thread_states_) {
@@ -110,6 +130,9 @@ bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
 bool PythonCapture::is_waiting_for_gil(const ThreadSnapshot& snapshot) const {
   // The futex call, and the pthread functions around it, take an address in the GIL.
   const uint64_t argument = snapshot.registers[unwind::kFirstArgumentRegister].value_or(0);
+  if (snapshot.blocked_context && snapshot.blocked_context->system_call.value_or(SYS_futex) != SYS_futex &&
+      snapshot.blocked_context->system_call != SYS_restart_syscall)
+    return false;
   const auto gil = python::read_gil(*find_interpreter(), address_space_.get_memory());
   return gil && gil->start_address <= argument && argument < gil->end_address;
 }
