@@ -9,7 +9,8 @@ namespace {
 
 constexpr uint64_t kWordBytes = sizeof(uint64_t);
 // A frame that needs its frame pointer may hold automatic arrays.
-constexpr uint64_t kMaxDynamicFrameBytes = 64 << 20;
+constexpr uint64_t kMaxDynamicFrameBytes = 256 << 20;
+constexpr uint64_t kMaxSmallFrameBytes = 4096;
 constexpr uint64_t kMaxUndescribedFrameBytes = 1 << 20;
 constexpr uint64_t kMaxAlignmentBytes = 4096;
 // For one stack.
@@ -126,17 +127,20 @@ bool CallerFinder::is_return_address(uint64_t address) {
 std::optional<Step> CallerFinder::scan_stack(const Cursor& cursor, const LoadedFile* file,
                                              const FrameRules& rules) {
   const uint64_t start = cursor.get_stack_pointer();
-  const uint64_t size =
-      needs_frame_pointer(cursor, rules) ? kMaxDynamicFrameBytes : kMaxUndescribedFrameBytes;
-  for (uint64_t slot = start; slot - start < size && rejected_count_ < kMaxRejectedCount;
-       slot += kWordBytes) {
+  std::optional<Step> step;
+  const auto visit_slot = [&](uint64_t slot) {
+    step = try_slot(cursor, file, rules, slot, false);
+    return step || ++rejected_count_ >= kMaxRejectedCount;
+  };
+  // A frame pointer is rarely unknown unless the thread sleeps, so its arrays need not be in the snapshot.
+  const bool may_have_arrays = needs_frame_pointer(cursor, rules);
+  const uint64_t end = start + (may_have_arrays ? kMaxSmallFrameBytes : kMaxUndescribedFrameBytes);
+  for (uint64_t slot = start; slot < end; slot += kWordBytes) {
     const auto value = stack_.read_value<uint64_t>(slot);
-    if (!value) break;
-    if (!code_map_.is_code(*value - 1)) continue;
-    if (auto step = try_slot(cursor, file, rules, slot, false)) return step;
-    ++rejected_count_;
+    if (!value || (code_map_.is_code(*value - 1) && visit_slot(slot))) return step;
   }
-  return std::nullopt;
+  if (may_have_arrays) code_map_.visit_code_pointers(end, kMaxDynamicFrameBytes, visit_slot);
+  return step;
 }
 
 std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFile* file,
@@ -233,6 +237,8 @@ CallerFinder::ChainVerdict CallerFinder::judge_chain(Cursor cursor, bool is_comp
     if (caller->is_return_address) {
       if (caller->get_stack_pointer() <= cursor.get_stack_pointer() && index == 0)
         return ChainVerdict::kInvalid;
+      // Some libraries of user-level threads end a stack with a null return address.
+      if (caller->registers[kProgramCounter] == 0 && !is_computed_call) return ChainVerdict::kUnverified;
       if (!code_map_.is_code(caller->get_address())) return ChainVerdict::kInvalid;
       const uint64_t return_address = caller->get_address() + 1;
       if (code_map_.is_entry_trampoline(return_address)) return ChainVerdict::kValid;

@@ -1,6 +1,8 @@
 // What the unwinder knows about the code of one process, during one read.
 #pragma once
 
+#include <functional>
+
 #include "provider/unwind/loaded_file.h"
 
 namespace tgfs::unwind {
@@ -19,6 +21,11 @@ class CodeMap {
   virtual std::optional<CodeRegion> find_region(uint64_t address) = 0;
   // Whether `address` is in executable memory. Fast for the arbitrary values that are on a stack.
   virtual bool is_code(uint64_t address) = 0;
+  // Calls `visit` with the address of each word in `size` bytes from `start` that points to code, until it
+  // returns true. Reads the live process, stays in the mapping of `start`, and skips pages that were never
+  // used.
+  virtual void visit_code_pointers(uint64_t start, uint64_t size,
+                                   const std::function<bool(uint64_t)>& visit) = 0;
 
   // Without a source, only the call frame information in memory is used. `source` outlives the later calls.
   void set_file_rule_source(FileRuleSource* source) { file_rule_source_ = source; }

@@ -80,6 +80,14 @@ FRAME void recurse_with_arrays(int depth) {
   sink = 0;
 }
 
+// Needs a larger stack than the default.
+FRAME void fill_huge_array(void) {
+  char array[array_size * 2000];
+  sink = memset(array, 1, sizeof(array) / 2);
+  pause();
+  sink = 0;
+}
+
 // Has no call frame information, and leaves the frame pointer of its caller in place.
 void spin_without_rules(void);
 __asm__(
@@ -166,6 +174,7 @@ FRAME void run_mode(const char* mode, char** arguments) {
   if (!strcmp(mode, "alloca")) use_alloca();
   if (!strcmp(mode, "indirect-alloca")) alloca_function();
   if (!strcmp(mode, "arrays")) recurse_with_arrays(2 + is_running);
+  if (!strcmp(mode, "huge")) fill_huge_array();
   if (!strcmp(mode, "assembly")) leave_stale_frames(), spin_without_rules();
   if (!strcmp(mode, "indirect-assembly")) leave_stale_frames(), assembly_function();
   if (!strcmp(mode, "returning-assembly")) leave_stale_frames(), polling_function();

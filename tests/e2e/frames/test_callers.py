@@ -1,15 +1,17 @@
 """Every caller is right, or follows from a marked guess, whatever the compiler has emitted."""
 
 import contextlib
+import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from tgfs_testing import wait_until
-from tgfs_testing.processes import run_target
+from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 SOURCE = Path(__file__).with_name("callers.c")
 MARK = "[inferred callers]"
@@ -114,6 +116,13 @@ def test_callers_are_proven_without_any_rules(session, tmp_path):
     assert MARK not in frames
 
 
+def test_callers_are_found_beyond_an_array_of_40_megabytes(session, tmp_path):
+    session.start(mount=False)
+    with run_target("prlimit", f"--stack={64 << 20}", compile_program(tmp_path), "huge") as process:
+        frames = wait_for_frames(session, process, ["pause"])
+    assert get_inner_frames(frames) == ["main", "run_mode", MARK, "fill_huge_array", "pause"]
+
+
 def test_coroutine_has_no_callers_from_the_enclosing_stack(session, tmp_path):
     session.start(mount=False)
     with run_target(compile_program(tmp_path), "coroutine") as process:
@@ -145,6 +154,45 @@ def test_library_that_takes_the_address_of_another_has_its_own_frames(session, t
                 f"{tmp_path}/{name}.so "
             )
             process.stdin.write(b"\n")
+
+
+@pytest.mark.parametrize("change", ["delete", "replace"])
+def test_deleted_library_is_unwound_and_never_named_from_its_replacement(session, tmp_path, change):
+    session.start(mount=False)
+    library = compile_library(tmp_path / "library.so", "read_mesh")
+    with run_target(compile_program(tmp_path), "libraries", library) as process:
+        wait_until(lambda: "library.so" in Path(f"/proc/{process.pid}/maps").read_text(), "dlopen")
+        library.unlink()
+        if change == "replace":
+            compile_library(library, "read_grid")
+        frames = wait_for_frames(session, process, ["read"])
+    assert get_inner_frames(frames) == ["main", "run_mode", "load_libraries", "run_library", "read_mesh", "read"]
+
+
+@run_in_pid_namespace
+def test_stack_survives_rules_on_a_hung_file_system(session, tmp_path):
+    session.start(mount=False)
+    storage, remote = tmp_path / "storage", tmp_path / "remote"
+    storage.mkdir()
+    remote.mkdir()
+    # The constant keeps `.eh_frame` away from the pages that the loader touches.
+    padding = tmp_path / "padding.s"
+    padding.write_text('.section .rodata\n.zero 1 << 22\n.section .gcc_except_table, "a"\n.zero 1 << 22\n')
+    compile_library(storage / "library.so", "read_mesh", "-Wl,-z,noexecstack", padding)
+    with subprocess.Popen(["bindfs", "-f", storage, remote]) as server:
+        wait_until(remote.is_mount, "the mount")
+        with run_target(compile_program(tmp_path), "libraries", remote / "library.so") as process:
+            wait_until(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith("0 0x0 "), "the read")
+            os.kill(server.pid, signal.SIGSTOP)
+            try:
+                frames = read_lines(session, process)
+            finally:
+                os.kill(server.pid, signal.SIGCONT)
+            assert frames[-1] == "read"
+            assert [frame.partition("+")[0] for frame in frames[-3:-1]] == ["[library.so"] * 2
+            assert get_inner_frames(frames)[:3] == ["main", "run_mode", "load_libraries"]
+            wait_for_frames(session, process, ["load_libraries", "run_library", "read_mesh", "read"])
+        server.terminate()
 
 
 def test_maps_differs_only_for_another_library_version(session, tmp_path):

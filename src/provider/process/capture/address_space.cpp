@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxFingerprintBytes = 1024;
 // The header of remapped code is in the mapping itself, or in one of the few before it.
 constexpr ptrdiff_t kMaxHeaderDistance = 4;
+constexpr size_t kScanBytes = 64 << 10;
+// Of the largest user address space. It rules out most floating-point data without a search.
+constexpr int kAddressBitCount = 56;
 
 // Reading a device's memory could have side effects.
 bool is_device(const Mapping& mapping) {
@@ -86,6 +89,37 @@ const std::vector<Mapping>& AddressSpace::get_all_mappings() {
   if (all_mappings_.empty())
     all_mappings_ = parse_mappings(process_.read_thread_file(thread_id_, "maps").value_or(""));
   return all_mappings_;
+}
+
+std::optional<Mapping> AddressSpace::find_mapping(uint64_t address) {
+  if (auto queried = query_mapping(get_maps_file(), address)) return std::move(*queried);
+  const auto& mappings = get_all_mappings();
+  const auto found = std::ranges::upper_bound(mappings, address, {}, &Mapping::end);
+  return found != mappings.end() && found->contains_address(address) ? std::optional(*found) : std::nullopt;
+}
+
+void AddressSpace::visit_code_pointers(uint64_t start, uint64_t size,
+                                       const std::function<bool(uint64_t)>& visit) {
+  const auto mapping = find_mapping(start);
+  if (!mapping || mapping->inode != 0 || get_code_mappings().empty()) return;
+  const uint64_t end = std::min(mapping->end, start + size);
+  const uint64_t code_start = get_code_mappings().front().start;
+  std::vector<uint64_t> words(kScanBytes / sizeof(uint64_t));
+  for (uint64_t address = start; end - address >= sizeof(uint64_t);) {
+    const size_t chunk_size = std::min(kScanBytes, end - address);
+    if (const size_t untouched_size = memory_.count_untouched_bytes(address, chunk_size)) {
+      address += untouched_size;
+      continue;
+    }
+    // Reading one word brings in a page that is swapped out.
+    const size_t used_size = std::max(memory_.count_resident_bytes(address, chunk_size), sizeof(uint64_t));
+    const auto chunk = std::span(words).first(used_size / sizeof(uint64_t));
+    if (get_memory().read_bytes(address, std::as_writable_bytes(chunk)) != chunk.size_bytes()) return;
+    for (const uint64_t word : chunk) {
+      if (word >= code_start && word >> kAddressBitCount == 0 && is_code(word - 1) && visit(address)) return;
+      address += sizeof(word);
+    }
+  }
 }
 
 std::optional<size_t> AddressSpace::find_mapping_index(uint64_t address) {

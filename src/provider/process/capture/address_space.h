@@ -27,6 +27,8 @@ class AddressSpace : public unwind::CodeMap {
 
   std::optional<unwind::CodeRegion> find_region(uint64_t address) override;
   bool is_code(uint64_t address) override { return find_mapping_index(address).has_value(); }
+  void visit_code_pointers(uint64_t start, uint64_t size,
+                           const std::function<bool(uint64_t)>& visit) override;
 
   // Returns the files with executable code whose path satisfies `is_selected`, in the order of their
   // addresses. Reads the first page of each selected file, and no page of the others.
@@ -45,6 +47,7 @@ class AddressSpace : public unwind::CodeMap {
   void refresh_layout();
   const FileDescriptor& get_maps_file();
   const std::vector<Mapping>& get_all_mappings();
+  std::optional<Mapping> find_mapping(uint64_t address);
   std::optional<size_t> find_mapping_index(uint64_t address);
   bool is_current(const MappedFile& file);
   FilePointer load_file(const Mapping& mapping);

@@ -11,6 +11,9 @@ namespace {
 // Divides every page size.
 constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kMaxPageCount = 256;
+// Of an entry of /proc/PID/pagemap.
+constexpr uint64_t kPresentFlag = uint64_t{1} << 63;
+constexpr uint64_t kSwappedFlag = uint64_t{1} << 62;
 
 // Unlike /proc/PID/mem, process_vm_readv releases the target's mmap lock while it waits for the file system.
 std::string read_page(pid_t thread_id, uint64_t address) {
@@ -22,7 +25,7 @@ std::string read_page(pid_t thread_id, uint64_t address) {
 
 }  // namespace
 
-size_t CodeMemory::count_resident_bytes(uint64_t address, size_t size) {
+size_t CodeMemory::count_matching_bytes(uint64_t address, size_t size, uint64_t flags, bool has_flag) {
   static const auto page_size = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
   if (!page_map_)
     page_map_ = process_.open_file(fmt::format("task/{}/pagemap", thread_id_)).value_or(FileDescriptor());
@@ -31,9 +34,19 @@ size_t CodeMemory::count_resident_bytes(uint64_t address, size_t size) {
   const size_t page_count = std::min(entries.size(), (page_offset + size + page_size - 1) / page_size);
   std::ignore = pread(page_map_->get(), entries.data(), page_count * sizeof(uint64_t),
                       static_cast<off_t>(address / page_size * sizeof(uint64_t)));
-  const size_t resident_count =
-      std::ranges::find_if(entries, [](uint64_t entry) { return entry >> 63 == 0; }) - entries.begin();
-  return resident_count == 0 ? 0 : std::min(size, resident_count * page_size - page_offset);
+  const size_t count =
+      std::ranges::find_if(entries, [&](uint64_t entry) { return ((entry & flags) != 0) != has_flag; }) -
+      entries.begin();
+  return count == 0 ? 0 : std::min(size, count * page_size - page_offset);
+}
+
+size_t CodeMemory::count_resident_bytes(uint64_t address, size_t size) {
+  return count_matching_bytes(address, size, kPresentFlag, true);
+}
+
+size_t CodeMemory::count_untouched_bytes(uint64_t address, size_t size) {
+  const size_t count = count_matching_bytes(address, size, kPresentFlag | kSwappedFlag, false);
+  return *page_map_ ? count : 0;
 }
 
 std::string CodeMemory::read_uncached(uint64_t address, size_t size) {

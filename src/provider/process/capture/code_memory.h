@@ -24,6 +24,8 @@ class CodeMemory : public unwind::Memory {
   // Returns how many of the `size` bytes at `address` precede the first page that is not in memory. Examines
   // 32 pages at most.
   size_t count_resident_bytes(uint64_t address, size_t size);
+  // The same, up to the first page that is in memory or swapped out.
+  size_t count_untouched_bytes(uint64_t address, size_t size);
 
   size_t get_failed_read_count() const { return failed_read_count_; }
   FileSystemTimeout& get_timeout() { return timeout_; }
@@ -31,6 +33,8 @@ class CodeMemory : public unwind::Memory {
   RemoteMemory& get_direct_memory() { return memory_; }
 
  private:
+  size_t count_matching_bytes(uint64_t address, size_t size, uint64_t flags, bool has_flag);
+
   const Process& process_;
   pid_t thread_id_;
   RemoteMemory memory_;
