@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <ctime>
 #include <memory>
 
 #include "provider/entry/basic_entries.h"
@@ -58,6 +59,16 @@ Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor) 
   std::vector<pid_t> ids;
   for (const auto& [id, inode] : *entries) ids.push_back(id);
   return ids;
+}
+
+double convert_to_seconds(uint64_t ticks) {
+  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+double get_uptime_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
 bool is_owned_by_current_user(pid_t pid) {

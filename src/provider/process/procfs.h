@@ -34,6 +34,10 @@ struct ProcessStat {
 
 Result<ProcessStat> parse_process_stat(std::string_view text);
 
+double convert_to_seconds(uint64_t ticks);
+// On the clock of `start_ticks`.
+double get_uptime_seconds();
+
 // Returns the process or thread IDs in the directory at `path`, in ascending order.
 Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor = AT_FDCWD);
 // The same with the inode number of each entry.

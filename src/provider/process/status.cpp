@@ -1,7 +1,5 @@
 #include "provider/process/status.h"
 
-#include <ctime>
-
 #include "base/common/text.h"
 
 namespace tgfs::process {
@@ -10,16 +8,6 @@ namespace {
 // CPU time has a resolution of 10 ms, so a shorter interval repeats the previous percentage.
 constexpr double kMinIntervalSeconds = 0.2;
 constexpr double kMaxSampleAgeSeconds = 600;
-
-double convert_to_seconds(uint64_t ticks) {
-  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
-}
-
-double get_uptime_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
 
 std::string_view get_state_name(const ProcessStat& stat) {
   if (stat.is_zombie()) return "zombie";

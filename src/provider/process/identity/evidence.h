@@ -34,8 +34,12 @@ struct ProcessEvidence {
   std::string slurm_job;
   CommunicationLibrary library = CommunicationLibrary::kNone;
   bool is_waiting_for_child = false;
+  bool is_waiting_for_input = false;
+  std::string output_channel;  // The pipe or terminal that is its standard output, if any.
   uint64_t network_namespace = 0;
-  uint64_t environ_address = 0;  // Of libc's `environ`; 0 if unknown.
+  uint64_t environ_address = 0;         // Of libc's `environ`; 0 if unknown.
+  uint64_t environment_digest = 0;      // Of the array that `environ` pointed to.
+  uint64_t searched_virtual_bytes = 0;  // `stat.virtual_bytes` at the last search for `library`.
 
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }

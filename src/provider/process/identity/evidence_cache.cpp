@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 
 #include <ctime>
-#include <set>
 
 #include "provider/process/identity/probe.h"
 
@@ -12,10 +11,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// The longest time for which a process that runs is not read again.
+// The longest time for which a process that runs is not read again, unless it is a settled rank.
 constexpr Duration kMaxEvidenceAge = milliseconds(100);
-// The same for a process with a communication library, which has become what it will stay.
-constexpr Duration kMaxRankEvidenceAge = milliseconds(1000);
 // A probe is abandoned once it has slept for the first time, or has waited for a core for the second.
 constexpr Duration kBlockedProbeTimeout = milliseconds(200);
 constexpr Duration kRunnableProbeTimeout = milliseconds(3000);
@@ -30,19 +27,25 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// True from the start of an exit. `statm` takes no lock, and is several times cheaper than `stat`.
-bool has_released_memory(pid_t pid) {
-  const FileDescriptor file(open(fmt::format("/proc/{}/statm", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  char first_digit = '0';
-  return read(file.get(), &first_digit, 1) != 1 || first_digit == '0';
+// Reads the file at `path`, which `file` keeps open. Returns an empty string after an error.
+std::string reread_short_file(FileDescriptor& file, const char* path) {
+  if (!file) file.reset(open(path, O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> buffer{};
+  return {buffer.data(),
+          static_cast<size_t>(std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)))};
 }
 
-// The last field of /proc/loadavg. Returns 0 if it is unavailable.
+// The size of the executable's code changes at nearly every exec, and is 0 from the start of an exit. `statm`
+// takes no lock, and is several times cheaper than `stat`.
+uint64_t read_code_page_count(FileDescriptor& file, pid_t pid) {
+  const std::string text = reread_short_file(file, fmt::format("/proc/{}/statm", pid).c_str());
+  const auto fields = split_fields(text, ' ');
+  return fields.size() > 3 ? parse_leading_number(fields[3]) : 0;
+}
+
+// Returns 0 if it is unavailable.
 uint64_t read_last_allocated_pid(FileDescriptor& file) {
-  if (!file) file.reset(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> buffer{};
-  const std::string_view text(buffer.data(),
-                              std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)));
+  const std::string text = reread_short_file(file, "/proc/loadavg");
   return parse_leading_number(text.substr(text.rfind(' ') + 1));
 }
 
@@ -81,10 +84,8 @@ Status EvidenceCache::refresh_listing() {
     while (position != entries_.end() && position->first < pid) erase_entry();
     if (position == entries_.end() || position->first != pid) position = entries_.try_emplace(position, pid);
     // The number also changes when the kernel evicts the inode, so the evidence stays for the probe to check.
-    if (CacheEntry& entry = position->second; std::exchange(entry.inode, inode) != inode) {
-      entry.is_due = true;
-      entry.change_time = now_;
-      entry.probe.reset();
+    if (CacheEntry& entry = position->second; entry.inode != inode) {
+      entry = {.inode = inode, .change_time = now_, .evidence = std::move(entry.evidence)};
     }
     ++position;
   }
@@ -92,18 +93,18 @@ Status EvidenceCache::refresh_listing() {
   return {};
 }
 
-void EvidenceCache::mark_changed(pid_t pid) {
+void EvidenceCache::mark_changed(pid_t pid, TimePoint change_time) {
   const auto found = entries_.find(pid);
   if (found == entries_.end()) return;
   // Evidence from this refresh is newer than the change.
   found->second.is_due |= found->second.read_time != now_;
-  found->second.change_time = now_;
+  found->second.change_time = std::max(found->second.change_time, change_time);
 }
 
 void EvidenceCache::mark_relatives_changed(pid_t pid, pid_t parent_pid) {
-  mark_changed(parent_pid);
+  mark_changed(parent_pid, now_);
   for (const auto& [other_pid, entry] : entries_) {
-    if (entry.evidence && entry.evidence->stat.parent_pid == pid) mark_changed(other_pid);
+    if (entry.evidence && entry.evidence->stat.parent_pid == pid) mark_changed(other_pid, now_);
   }
 }
 
@@ -114,25 +115,36 @@ void EvidenceCache::set_evidence(pid_t pid, CacheEntry& entry, EvidencePointer e
   const bool has_exited = old && (!entry.evidence || old->get_key() != entry.evidence->get_key() ||
                                   entry.evidence->stat.is_zombie());
   if (has_exited) mark_relatives_changed(pid, old->stat.parent_pid);
-  if (!old && entry.evidence->has_claims()) mark_changed(entry.evidence->stat.parent_pid);
+  if (old || !entry.is_own) return;
+  const ProcessStat& stat = entry.evidence->stat;
+  if (stat.start_ticks != 0) {
+    const std::chrono::duration<double> age(get_uptime_seconds() - convert_to_seconds(stat.start_ticks));
+    entry.change_time = now_ - std::chrono::duration_cast<Duration>(age);
+  }
+  const auto parent = entries_.find(stat.parent_pid);
+  const bool is_in_job =
+      parent != entries_.end() && parent->second.evidence && parent->second.evidence->has_claims();
+  if (is_in_job || entry.evidence->has_claims()) mark_changed(stat.parent_pid, entry.change_time);
 }
 
 void EvidenceCache::mark_active_processes() {
   for (auto& [pid, entry] : entries_) {
-    if (entry.is_due || entry.probe) continue;
-    const ProcessEvidence* evidence = entry.is_own ? entry.evidence.get() : nullptr;
-    // A quarter of the time without a change lets a starting process be read often, and all in O(log t)
-    // reads.
-    const bool is_settled = evidence != nullptr && evidence->library != CommunicationLibrary::kNone;
-    const bool is_old =
-        now_ - entry.read_time >=
-        std::min((now_ - entry.change_time) / 4, is_settled ? kMaxRankEvidenceAge : kMaxEvidenceAge);
+    if (entry.is_due || entry.probe || entry.is_ignored) continue;
+    // A starting process is read often, and a settled rank of age t only O(log t) times.
+    const Duration interval =
+        std::min((now_ - entry.change_time) / 4, entry.is_settled ? Duration::max() : kMaxEvidenceAge);
+    const bool is_old = now_ - entry.read_time >= interval;
     if (!is_old && !entry.evidence) continue;
     const auto cpu_time = read_cpu_time(pid);
     if (cpu_time == entry.cpu_time || (cpu_time && pid == getpid())) continue;
-    entry.is_due =
-        is_old || !cpu_time || (evidence != nullptr && evidence->has_claims() && has_released_memory(pid));
+    entry.is_due = is_old || !cpu_time ||
+                   (entry.evidence->has_claims() &&
+                    read_code_page_count(entry.memory_file, pid) != entry.code_page_count);
   }
+}
+
+void EvidenceCache::set_settled_ranks(const std::set<pid_t>& pids) {
+  for (auto& [pid, entry] : entries_) entry.is_settled = pids.contains(pid);
 }
 
 void EvidenceCache::start_probes() {
@@ -147,6 +159,8 @@ void EvidenceCache::start_probes() {
       set_evidence(pid, entry, nullptr);
       continue;
     }
+    entry.code_page_count = read_code_page_count(entry.memory_file, pid);
+    if (!entry.evidence || !entry.evidence->has_claims()) entry.memory_file.reset();
     if (!entry.output) entry.output = std::make_shared<ProbeOutput>();
     auto run_probe = [pid = pid, previous = entry.evidence, output = entry.output, node_name = node_name_] {
       output->thread_id = static_cast<pid_t>(syscall(SYS_gettid));
@@ -192,9 +206,12 @@ Status EvidenceCache::finish_probes() {
         result = *status;
         continue;
       }
+      entry.is_ignored = !*status;
       if (!*status) evidence = nullptr;
     } else if (!evidence) {
-      evidence = entry.evidence ? entry.evidence : read_basic_evidence(pid, Access::kBlocked);
+      evidence = read_basic_evidence(pid, Access::kBlocked);
+      lock.lock();
+      if (!entry.output->evidence) entry.output->evidence = evidence;
     }
     set_evidence(pid, entry, std::move(evidence));
   }

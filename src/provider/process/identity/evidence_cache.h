@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "base/common/blocking_calls.h"
 #include "provider/process/identity/evidence.h"
@@ -18,6 +19,8 @@ class EvidenceCache {
   // Returns whether the evidence may have changed. A process whose read blocks keeps what was read so far.
   Result<bool> refresh_evidence();
   ProcessTree build_tree();
+  // Names the ranks whose identity only an exec, an exit or a new relative can change.
+  void set_settled_ranks(const std::set<pid_t>& pids);
   // Returns the inode number of /proc/PID, which a later process with that PID does not have.
   uint64_t get_inode(pid_t pid) const { return entries_.at(pid).inode; }
 
@@ -33,16 +36,20 @@ class EvidenceCache {
     uint64_t inode = 0;
     bool is_own = false;
     bool is_due = true;
+    bool is_settled = false;
+    bool is_ignored = false;           // A kernel thread, or a process that has exited.
     std::optional<Duration> cpu_time;  // Before the last read.
     TimePoint read_time;
-    TimePoint change_time;  // When it appeared, or last gained or lost a parent or child.
+    TimePoint change_time;  // When it started, or last gained or lost a parent or child.
     EvidencePointer evidence;
+    FileDescriptor memory_file;  // /proc/PID/statm, open while the process has a claim.
+    uint64_t code_page_count = 0;
     std::shared_ptr<ProbeOutput> output;
     std::optional<PendingCall<Status>> probe;
   };
 
   Status refresh_listing();
-  void mark_changed(pid_t pid);
+  void mark_changed(pid_t pid, TimePoint change_time);
   void mark_relatives_changed(pid_t pid, pid_t parent_pid);
   void mark_active_processes();
   void start_probes();

@@ -78,32 +78,15 @@ class RankIdentifier {
         [&](const Candidate& peer) { return peer.get_rank() != candidate.get_rank() && predicate(peer); });
   }
 
-  std::set<uint64_t> find_working_signatures() const {
-    std::map<uint64_t, int> balances;
-    for (const Task* task : tasks_) {
-      // Only the outermost process of each program counts, not its forked workers.
-      for (const pid_t pid : task->member_pids) {
-        const ProcessEvidence& process = *tree_.find_process(pid);
-        if (process.stat.is_forked || process.stat.is_zombie()) continue;
-        balances[process.signature] += process.is_waiting_for_child ? -1 : 1;
-      }
-    }
-    std::set<uint64_t> signatures;
-    for (const auto& [signature, balance] : balances) {
-      if (balance >= 0) signatures.insert(signature);
-    }
-    return signatures;
-  }
-
   // Returns false if every task that its parent still has is a launcher.
   bool collect_candidates() {
-    const std::set<uint64_t> working_signatures = find_working_signatures();
+    const std::set<uint64_t> working_programs = find_working_programs(tree_, tasks_);
     bool has_launching_task = false;
     bool has_working_task = false;
     for (const Task* task : tasks_) {
       const RankMemory* memory = find_memory(task->claim.rank);
       Processes processes = find_rank_candidates(
-          tree_, *task, {memory != nullptr ? memory->process_key : 0, &working_signatures});
+          tree_, *task, {memory != nullptr ? memory->process_key : 0, &working_programs});
       const bool is_launcher = processes.front()->launcher.has_value();
       if (is_launcher && task->is_adopted() && processes.front()->launcher->launcher == Launcher::kTgfs)
         continue;

@@ -95,28 +95,35 @@ CommunicationLibrary find_communication_library(unwind::Memory& memory, std::str
   return library;
 }
 
-std::optional<std::string> read_live_environment(unwind::Memory& memory, uint64_t environ_address,
-                                                 std::string_view initial_environment,
-                                                 uint64_t initial_address) {
+std::optional<std::vector<uint64_t>> read_variable_addresses(unwind::Memory& memory,
+                                                             uint64_t environ_address) {
   const auto array_address = memory.read_value<uint64_t>(environ_address);
   if (!array_address) return std::nullopt;
+  std::vector<uint64_t> addresses;
+  for (bool has_more = true; has_more && addresses.size() < kMaxVariableCount;) {
+    std::array<uint64_t, 256> chunk{};
+    memory.read_bytes(*array_address + addresses.size() * sizeof(uint64_t),
+                      std::as_writable_bytes(std::span(chunk)));
+    auto* const end = std::ranges::find(chunk, 0);
+    addresses.insert(addresses.end(), chunk.begin(), end);
+    has_more = end == chunk.end();
+  }
+  // setenv may have freed the array during the read.
+  if (memory.read_value<uint64_t>(environ_address) != array_address) return std::nullopt;
+  return addresses;
+}
+
+std::string read_variables(unwind::Memory& memory, std::span<const uint64_t> addresses,
+                           std::string_view initial_environment, uint64_t initial_address) {
   std::string environment;
-  std::array<uint64_t, 256> pointers{};
-  for (size_t index = 0; index < kMaxVariableCount; index += pointers.size()) {
-    pointers.fill(0);
-    memory.read_bytes(*array_address + index * sizeof(uint64_t), std::as_writable_bytes(std::span(pointers)));
-    for (const uint64_t pointer : pointers) {
-      // setenv may have freed the array during the read.
-      if (pointer == 0 && memory.read_value<uint64_t>(environ_address) != array_address) return std::nullopt;
-      if (pointer == 0) return environment;
-      if (const uint64_t offset = pointer - initial_address; offset < initial_environment.size()) {
-        const std::string_view rest = initial_environment.substr(offset);
-        environment += rest.substr(0, rest.find('\0'));
-      } else {
-        environment += read_string(memory, pointer);
-      }
-      environment += '\0';
+  for (const uint64_t address : addresses) {
+    if (const uint64_t offset = address - initial_address; offset < initial_environment.size()) {
+      const std::string_view rest = initial_environment.substr(offset);
+      environment += rest.substr(0, rest.find('\0'));
+    } else {
+      environment += read_string(memory, address);
     }
+    environment += '\0';
   }
   return environment;
 }

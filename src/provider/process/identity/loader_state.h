@@ -17,10 +17,12 @@ uint64_t find_environ_address(unwind::Memory& memory, std::string_view auxiliary
 // Returns the kind of the first communication library that the process has loaded.
 CommunicationLibrary find_communication_library(unwind::Memory& memory, std::string_view auxiliary_vector);
 
-// Returns the variables in the format of /proc/PID/environ, or nothing if the process changed them meanwhile.
-// `initial_environment` is the content of that file, which starts at `initial_address`.
-std::optional<std::string> read_live_environment(unwind::Memory& memory, uint64_t environ_address,
-                                                 std::string_view initial_environment,
-                                                 uint64_t initial_address);
+// Returns the array that `environ` points to, or nothing if it is unreadable or changed during the read.
+std::optional<std::vector<uint64_t>> read_variable_addresses(unwind::Memory& memory,
+                                                             uint64_t environ_address);
+// Returns the variables at `addresses` in the format of /proc/PID/environ. `initial_environment` is the
+// content of that file, which starts at `initial_address`.
+std::string read_variables(unwind::Memory& memory, std::span<const uint64_t> addresses,
+                           std::string_view initial_environment, uint64_t initial_address);
 
 }  // namespace tgfs::process

@@ -21,6 +21,12 @@ constexpr auto kUtilityPrograms =
     std::to_array<std::string_view>({"tee", "cat", "sed", "awk", "gawk", "mawk", "grep", "tail", "logger",
                                      "gzip", "sleep", "vmstat", "nvidia-smi"});
 
+constexpr auto kInputSystemCalls = std::to_array<int64_t>({
+#ifdef SYS_poll
+    SYS_poll, SYS_select,
+#endif
+    SYS_read, SYS_ppoll, SYS_pselect6});
+
 // Uses the executable, because a script's command is the script's name.
 ProgramKind classify_program(const std::string& executable_link) {
   std::error_code error;
@@ -87,18 +93,15 @@ class ProcessProbe {
 
   Status read_memory(bool is_new_program) {
     if (Status status = is_new_program ? read_program() : Status(); !status) return status;
-    const auto environment = read_file("environ");
-    if (!environment) return forward_error(environment);
     // Between the start of exec and its end, the new address space has no variables yet.
     if (evidence_.stat.environment_address == 0) return {};
-    if (is_new_program) set_initial_claims(*environment);
     evidence_.access = Access::kReadable;
     if (evidence_.launcher) return {};
-    if (evidence_.has_claims()) evidence_.is_waiting_for_child = is_waiting_for_child();
+    if (evidence_.has_claims()) read_wait_state();
     // A shell points `environ` at the variables of its last command.
     if (evidence_.kind != ProgramKind::kOther) return {};
     publish_(evidence_);
-    return read_loader_state(*environment);
+    return read_loader_state();
   }
 
   Status read_program() {
@@ -113,11 +116,16 @@ class ProcessProbe {
     evidence_.launcher = find_launcher_program(evidence_.stat.command, evidence_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
     if (evidence_.kind == ProgramKind::kWrapper) evidence_.launcher.reset();
-    evidence_.environ_address = 0;
+    evidence_.environ_address = evidence_.environment_digest = evidence_.searched_virtual_bytes = 0;
     evidence_.library = CommunicationLibrary::kNone;
     struct stat status {};
     if (stat(get_path("ns/net").c_str(), &status) == 0) evidence_.network_namespace = status.st_ino;
-    return {};
+    return read_initial_environment().map([this] { set_initial_claims(*initial_environment_); });
+  }
+
+  Status read_initial_environment() {
+    if (initial_environment_) return {};
+    return read_file("environ").map([this](std::string text) { initial_environment_ = std::move(text); });
   }
 
   void set_initial_claims(std::string_view environment) {
@@ -129,22 +137,38 @@ class ProcessProbe {
     evidence_.slurm_job = std::move(parsed.slurm_job);
   }
 
-  Status read_loader_state(std::string_view initial_environment) {
+  Status read_loader_state() {
     auto file = process_.open_file(fmt::format("task/{}/mem", thread_id_));
     // Yama can deny this where it allows `environ`.
     if (!file) return is_denied(file.error()) ? Status() : forward_error(file);
     RemoteMemory memory(std::move(*file));
-    const auto auxiliary_vector = read_file("auxv");
-    if (!auxiliary_vector) return forward_error(auxiliary_vector);
+    const auto read_auxiliary_vector = [this] { return read_file("auxv").value_or(""); };
     if (evidence_.environ_address == 0)
-      evidence_.environ_address = find_environ_address(memory, *auxiliary_vector);
-    const auto environment = read_live_environment(memory, evidence_.environ_address, initial_environment,
-                                                   evidence_.stat.environment_address);
-    if (environment && *environment != initial_environment)
-      add_live_claims(*environment, initial_environment);
-    if (evidence_.has_claims() && evidence_.library == CommunicationLibrary::kNone)
-      evidence_.library = find_communication_library(memory, *auxiliary_vector);
+      evidence_.environ_address = find_environ_address(memory, read_auxiliary_vector());
+    if (Status status = read_added_claims(memory); !status) return status;
+    // Loading a library changes the size of the address space.
+    if (evidence_.has_claims() && evidence_.library == CommunicationLibrary::kNone &&
+        std::exchange(evidence_.searched_virtual_bytes, evidence_.stat.virtual_bytes) !=
+            evidence_.stat.virtual_bytes) {
+      evidence_.library = find_communication_library(memory, read_auxiliary_vector());
+    }
     return {};
+  }
+
+  Status read_added_claims(unwind::Memory& memory) {
+    const auto addresses = read_variable_addresses(memory, evidence_.environ_address);
+    if (!addresses) return {};
+    // setenv stores each new value at a new address.
+    const uint64_t digest = compute_digest({reinterpret_cast<const char*>(addresses->data()),
+                                            addresses->size() * sizeof(uint64_t)})
+                                .low;
+    if (digest == evidence_.environment_digest) return {};
+    return read_initial_environment().map([&] {
+      evidence_.environment_digest = digest;
+      const std::string environment =
+          read_variables(memory, *addresses, *initial_environment_, evidence_.stat.environment_address);
+      if (environment != *initial_environment_) add_live_claims(environment, *initial_environment_);
+    });
   }
 
   void add_live_claims(std::string_view environment, std::string_view initial_environment) {
@@ -160,11 +184,18 @@ class ProcessProbe {
     if (evidence_.slurm_job.empty()) evidence_.slurm_job = std::move(parsed.slurm_job);
   }
 
-  bool is_waiting_for_child() const {
+  void read_wait_state() {
     const auto system_call = read_file("syscall");
-    if (!system_call) return read_file("wchan") == "do_wait";
-    const uint64_t number = parse_leading_number(*system_call);
-    return number == SYS_wait4 || number == SYS_waitid;
+    const auto number = system_call.map([](const std::string& text) {
+      return parse_unsigned<int64_t>(std::string_view(text).substr(0, text.find(' '))).value_or(-1);
+    });
+    // Yama can deny `syscall`.
+    evidence_.is_waiting_for_child =
+        number ? *number == SYS_wait4 || *number == SYS_waitid : read_file("wchan") == "do_wait";
+    evidence_.is_waiting_for_input = std::ranges::count(kInputSystemCalls, number.value_or(-1)) != 0;
+    std::error_code error;
+    const std::string output = std::filesystem::read_symlink(get_path("fd/1"), error);
+    evidence_.output_channel = output.starts_with("pipe:") || output.starts_with("/dev/pts/") ? output : "";
   }
 
   const Process& process_;
@@ -172,6 +203,7 @@ class ProcessProbe {
   const std::function<void(const ProcessEvidence&)>& publish_;
   pid_t thread_id_;
   ProcessEvidence evidence_;
+  std::optional<std::string> initial_environment_;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@ using Processes = ProcessTree::Processes;
 
 // In clock ticks, of which Linux has 100 a second.
 constexpr uint64_t kMaxWrapperCpuTicks = 200;
-constexpr uint64_t kMaxWrapperStartupTicks = 100;
+constexpr uint64_t kMaxWrapperStartupTicks = 20;
 
 std::string_view get_file_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
@@ -25,6 +25,21 @@ bool has_forwarded_arguments(const ProcessEvidence& parent, const ProcessEvidenc
   const bool has_script =
       inner.size() > 1 && !inner[1].starts_with('-') && child.stat.command.starts_with("python");
   return has_script && (outer.size() > inner.size() || !is_same_name(outer[0], inner[0]));
+}
+
+// Ranks of one program may have different arguments, but an interpreter runs any program.
+uint64_t get_program_key(const ProcessEvidence& process) {
+  const std::string& command = process.stat.command;
+  const bool is_interpreter = command.starts_with("python") || command.starts_with("perl");
+  return is_interpreter ? process.signature : std::hash<std::string>()(command);
+}
+
+// Whether `process` waits for the exit of a child, or for the output of its only child.
+bool is_waiting(const ProcessTree& tree, const ProcessEvidence& process) {
+  if (process.is_waiting_for_child) return true;
+  const Processes& children = tree.get_children(process.pid);
+  return process.is_waiting_for_input && children.size() == 1 && !children[0]->output_channel.empty() &&
+         children[0]->output_channel != process.output_channel;
 }
 
 class RoleFinder {
@@ -86,7 +101,15 @@ class RoleFinder {
     if (has_descendant([&](Other other) { return has_forwarded_arguments(process, other); })) return true;
     // A wrapper need not be in its wait at every scan.
     if (has_descendant([&](Other other) { return other.get_key() == hints_.pinned_key; })) return true;
-    return process.is_waiting_for_child && !is_rank_in_subcommand(process, children);
+    // It polls for a child that does all the work.
+    const ProcessEvidence& child = *children.front();
+    if (children.size() == 1 && !child.stat.is_forked && child.stat.cpu_ticks > kMaxWrapperCpuTicks &&
+        process.stat.cpu_ticks < kMaxWrapperStartupTicks && process.get_key() != hints_.pinned_key) {
+      return true;
+    }
+    const bool has_program = has_descendant(
+        [](Other other) { return other.kind != ProgramKind::kWrapper && other.access != Access::kBlocked; });
+    return has_program && is_waiting(tree_, process) && !is_rank_in_subcommand(process, children);
   }
 
   static bool has_added_torch_claim(const ProcessEvidence& process) {
@@ -99,7 +122,7 @@ class RoleFinder {
         process.get_key() == hints_.pinned_key &&
         children.back()->stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
     return was_rank || process.stat.cpu_ticks > kMaxWrapperCpuTicks ||
-           hints_.working_signatures->contains(process.signature);
+           hints_.working_programs->contains(get_program_key(process));
   }
 
   const ProcessTree& tree_;
@@ -108,6 +131,26 @@ class RoleFinder {
 };
 
 }  // namespace
+
+std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks) {
+  std::map<uint64_t, int> balances;
+  for (const Task* task : tasks) {
+    for (const pid_t pid : task->member_pids) {
+      const ProcessEvidence& process = *tree.find_process(pid);
+      const uint64_t key = get_program_key(process);
+      // Only the outermost process of a program counts, not its workers.
+      if (process.stat.is_zombie() ||
+          (&process != task->root && get_program_key(*tree.find_parent(process)) == key))
+        continue;
+      balances[key] += is_waiting(tree, process) ? -1 : 1;
+    }
+  }
+  std::set<uint64_t> programs;
+  for (const auto& [key, balance] : balances) {
+    if (balance >= 0) programs.insert(key);
+  }
+  return programs;
+}
 
 Processes find_rank_candidates(const ProcessTree& tree, const Task& task, const RoleHints& hints) {
   return RoleFinder(tree, task, hints).find_candidates();

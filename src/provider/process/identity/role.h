@@ -9,9 +9,11 @@ namespace tgfs::process {
 
 struct RoleHints {
   uint64_t pinned_key = 0;  // Of the process that was the rank before.
-  // Programs that most of the job's tasks run without waiting for a child.
-  const std::set<uint64_t>* working_signatures = nullptr;
+  const std::set<uint64_t>* working_programs = nullptr;
 };
+
+// Returns the keys of the programs that at least half of a job's `tasks` run without waiting for a child.
+std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks);
 
 // Returns the processes of `task` that can be the rank: one, or several if the evidence does not decide.
 ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task,

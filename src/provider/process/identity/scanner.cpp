@@ -10,6 +10,19 @@ bool contains_process(const ProcessSnapshot& snapshot, const Process& process) {
   return evidence != nullptr && evidence->get_key() == process.get_key();
 }
 
+// A rank with children and no communication library may yet turn out to be their wrapper.
+std::set<pid_t> find_settled_ranks(const ProcessSnapshot& snapshot) {
+  std::set<pid_t> pids;
+  for (const auto& [name, job] : snapshot.jobs) {
+    for (const auto& [rank, pid] : job.rank_pids) {
+      if (snapshot.tree.find_process(pid)->library != CommunicationLibrary::kNone ||
+          snapshot.tree.get_children(pid).empty())
+        pids.insert(pid);
+    }
+  }
+  return pids;
+}
+
 }  // namespace
 
 Result<ProcessPointer> ProcessSnapshot::open_process(pid_t pid) const {
@@ -55,6 +68,7 @@ Result<SnapshotPointer> ProcessScanner::scan_processes() {
       if (process->access != Access::kOtherUser)
         next->inodes[process->pid] = evidence_.get_inode(process->pid);
     }
+    evidence_.set_settled_ranks(find_settled_ranks(*next));
     snapshot = std::move(next);
   }
   const std::lock_guard snapshot_lock(snapshot_mutex_);
