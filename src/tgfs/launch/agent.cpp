@@ -1,8 +1,10 @@
 #include "tgfs/launch/agent.h"
 
 #include <csignal>
+#include <filesystem>
 #include <iostream>
 
+#include "base/common/lines.h"
 #include "provider/process/capture/yama.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
@@ -35,6 +37,15 @@ std::string explain_start_error(const Error& error) {
   return error.message + "; choose an open port with --listen, or another network with --network";
 }
 
+// Containers share their kernel's boot ID but not their processes, and copies of one virtual machine's
+// snapshot share both numbers but not their address.
+std::string get_host_id(const std::string& node_address) {
+  std::error_code error;
+  return fmt::format("{} {} {} {}", trim_text(read_file("/proc/sys/kernel/random/boot_id").value_or("")),
+                     std::filesystem::read_symlink("/proc/self/ns/pid", error).string(), geteuid(),
+                     node_address.substr(0, node_address.rfind(':')));
+}
+
 Status start_daemons(const AgentRequest& request) {
   const TimePoint deadline = Clock::now() + request.timeout;
   std::optional<StartingDaemon> relay;
@@ -52,7 +63,8 @@ Status start_daemons(const AgentRequest& request) {
                 .error = address ? "" : explain_start_error(address.error()),
                 .was_reached = true,
                 .has_relay = relay && relay->wait_until_ready(deadline),
-                .warning = explain_ptrace_restriction()});
+                .warning = explain_ptrace_restriction(),
+                .host_id = node && address ? get_host_id(*address) : ""});
   return {};
 }
 

@@ -42,8 +42,9 @@ struct HostReport {
   bool was_reached = false;  // An agent ran on the host.
   bool has_relay = false;
   std::string warning;
+  std::string host_id;  // Equal for two names of one host. Empty unless a node server started.
 
-  TGFS_FIELDS(host, error, was_reached, has_relay, warning)
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id)
 };
 
 using ReportHandler = std::function<void(const HostReport&)>;

@@ -23,9 +23,11 @@ struct LaunchOutcome {
   HostList hosts_without_relay;  // Those whose node server started.
   MessagesByName errors;
   MessagesByName warnings;
+  std::map<std::string, std::string> host_ids;
 
   void add_report(const HostReport& report) {
     ++report_count;
+    if (!report.host_id.empty()) host_ids[report.host] = report.host_id;
     node_count += report.error.empty() ? 1 : 0;
     relay_count += report.has_relay ? 1 : 0;
     if (report.error.empty() && !report.has_relay) hosts_without_relay.push_back(report.host);
@@ -87,6 +89,18 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
   return outcome;
 }
 
+MessagesByName find_aliases(const HostList& hosts, const std::map<std::string, std::string>& host_ids) {
+  MessagesByName aliases;
+  std::map<std::string_view, std::string_view> first_names;
+  for (const std::string& host : hosts) {
+    const auto id = host_ids.find(host);
+    if (id == host_ids.end()) continue;
+    if (const auto [first, is_new] = first_names.try_emplace(id->second, host); !is_new)
+      aliases[host] = fmt::format("the same host as {}", first->second);
+  }
+  return aliases;
+}
+
 std::string explain_unattached_node(const DaemonStatus& node) {
   return fmt::format(
       "joined, but {} cannot connect to it ({}); allow TCP connections between the hosts' unprivileged "
@@ -96,8 +110,8 @@ std::string explain_unattached_node(const DaemonStatus& node) {
 
 }  // namespace
 
-Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                            const std::string& join_address, Duration timeout) {
+Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                         const std::string& join_address, Duration timeout) {
   Result<LaunchOutcome> outcome = run_launcher(session, plan, join_address, timeout);
   if (!outcome) return forward_error(outcome);
   if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
@@ -116,7 +130,7 @@ Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, con
       outcome->errors.emplace(daemon.identity.name, explain_unattached_node(daemon));
     }
   }
-  return outcome->errors;
+  return RemoteStart{outcome->errors, find_aliases(plan.hosts, outcome->host_ids)};
 }
 
 Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,

@@ -7,10 +7,14 @@
 
 namespace tgfs {
 
-// Starts the daemons of `plan.hosts`, which join `join_address`, and waits until they are up. Returns the
-// cause for each host whose node server is not.
-Result<MessagesByName> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                            const std::string& join_address, Duration timeout);
+struct RemoteStart {
+  MessagesByName failures;  // The cause for each host whose node server is not up.
+  MessagesByName aliases;   // The hosts that are an earlier host of the list under another name.
+};
+
+// Starts the daemons of `plan.hosts`, which join `join_address`, and waits until they are up.
+Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                         const std::string& join_address, Duration timeout);
 
 // Kills the daemons that `start_remote_daemons` started on `hosts`, as far as those hosts answer.
 Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,

@@ -162,9 +162,11 @@ Status end_session_on_host(const std::string& tag, bool should_resume) {
   return status;
 }
 
-void cancel_job_steps(const std::string& tag) {
+void cancel_job_step(const std::string& tag, pid_t reaper_pid) {
   for (const SessionProcess& process : find_session_processes(tag)) {
-    if (process.kind == ProcessKind::kSrun) signal_session_process(tag, process, SIGTERM);
+    if (process.kind != ProcessKind::kSrun) continue;
+    const auto stat = Process::open(process.pid).and_then(&Process::read_stat);
+    if (stat && stat->parent_pid == reaper_pid) signal_session_process(tag, process, SIGTERM);
   }
 }
 

@@ -35,8 +35,8 @@ Status end_session_processes(const std::string& tag);
 // The same, and then with `should_resume` resumes the processes that a killed node server left stopped.
 Status end_session_on_host(const std::string& tag, bool should_resume);
 
-// Makes each srun that has `tag` end its job step.
-void cancel_job_steps(const std::string& tag);
+// Makes the srun that has `tag` and is a child of `reaper_pid` end its job step.
+void cancel_job_step(const std::string& tag, pid_t reaper_pid);
 // Kills `pid` if it has `tag`.
 void kill_session_process(const std::string& tag, pid_t pid);
 // Returns the PID of the front end, unless it exits within a moment, as one that was just killed does.

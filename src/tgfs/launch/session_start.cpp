@@ -66,7 +66,18 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   if (!address) return forward_error(address);
   if (plan.kind == SessionKind::kFrontEndOnly) return MessagesByName{};
   if (plan.is_single_host()) return start_local_daemons(session, plan);
-  return start_remote_daemons(session, plan, *address, request.timeout);
+  const Result<RemoteStart> started = start_remote_daemons(session, plan, *address, request.timeout);
+  if (!started) return forward_error(started);
+  if (started->aliases.empty()) return started->failures;
+
+  // Two node servers on one host would present each process twice, and send it each signal twice. Starting
+  // again keeps the second name off the roster, where results would name it as a missing node.
+  print_diagnostic("leaving out:" + format_messages(started->aliases));
+  if (const auto stopped = stop_session(session, /*should_resume=*/true); !stopped)
+    return forward_error(stopped);
+  StartRequest reduced = request;
+  std::erase_if(reduced.plan.hosts, [&](const std::string& host) { return started->aliases.contains(host); });
+  return start_daemons(session, reduced);
 }
 
 // Returns EHOSTUNREACH if no node server is up.

@@ -55,7 +55,7 @@ class SrunLauncher {
       if (!is_complete) return forward_error(is_complete);
       std::erase_if(hosts_, [this](const std::string& host) { return !pending_hosts_.contains(host); });
       if (*is_complete) return request_.should_stop ? collect_reports() : grant_key_and_collect_reports();
-      cancel_job_steps(request_.session_tag);
+      cancel_job_step(request_.session_tag, process_->get_pid());
     }
     return {};
   }

@@ -31,6 +31,7 @@ class Subprocess {
   Subprocess& operator=(const Subprocess&) = delete;
   ~Subprocess();
 
+  pid_t get_pid() const { return pid_; }
   // Queues `data` for standard input. `read_lines` sends what does not fit at once.
   void send_input(std::string_view data);
   // Returns the new lines of standard output and standard error, without surrounding whitespace.

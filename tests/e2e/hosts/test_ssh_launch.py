@@ -137,3 +137,11 @@ def test_down_ends_paused_daemons_without_a_front_end(network):
     network.run_command("kill", "-KILL", network.get_daemons()["front_end"]["pid"])
     assert "no confirmation from cn6" in network.run_command("tgfs", "down", expected_status=3).stderr
     assert network.list_tgfs_processes() == []
+
+
+def test_host_with_two_names_counts_once(network):
+    address = network.run_command("getent", "hosts", HOSTS[0]).stdout.split()[0]
+    errors = network.run_command("tgfs", "up", "--hosts", f"{HOSTS[0]},{HOSTS[1]},{address}").stderr
+    assert f"{address}: the same host as {HOSTS[0]}" in errors
+    report = network.read_group("nodes/@all:format=json/system/loadavg")
+    assert (report["status"], network.get_responding_nodes()) == ("complete", set(HOSTS[:2]))
