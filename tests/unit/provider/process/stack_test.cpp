@@ -192,14 +192,6 @@ TEST_F(StackTest, LeavesStoppedProcessStopped) {
   }
 }
 
-TEST_F(StackTest, RestartsInterruptedSystemCall) {
-  const Target target = start_target("epoll");
-  for (int iteration = 0; iteration < 5; ++iteration) {
-    ASSERT_TRUE(target.wait_for_state('S'));
-    ASSERT_THAT(read_path(target.get_path("registers")), StartsWith("rip: 0x"));
-  }
-}
-
 TEST_F(StackTest, LosesNoSignal) {
   constexpr int kSignalCount = 3000;
   Target target = start_target("count");

@@ -1,6 +1,5 @@
 // Enters the state that its first argument names, and writes its PID to standard output when it is about to.
 #include <dlfcn.h>
-#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -53,14 +52,6 @@ asm(".pushsection .text\nspin_in_assembly: jmp spin_in_assembly\n"
   raise(SIGUSR1);
 }
 
-// Returns on EINTR.
-[[gnu::noinline]] void wait_in_epoll() {
-  const int descriptor = epoll_create1(0);
-  epoll_event event{};
-  report_ready();
-  epoll_wait(descriptor, &event, 1, -1);
-}
-
 // The parent of vfork has the state D until its child exits.
 [[gnu::noinline]] void wait_in_vfork() {
   if (vfork() != 0) return;
@@ -98,7 +89,6 @@ int main(int argument_count, char** arguments) {
   if (mode == "template") solver::relax_grid(argument_count);
   if (mode == "recurse") recurse_deeply(std::atoi(arguments[2]));
   if (mode == "signal") raise_on_alternate_stack();
-  if (mode == "epoll") wait_in_epoll();
   if (mode == "vfork") wait_in_vfork();
   if (mode == "count") count_signals();
   if (mode == "thread") std::thread(spin_forever).join();

@@ -1,0 +1,49 @@
+"""A hung file system costs only what depends on it."""
+
+import contextlib
+import shutil
+import subprocess
+
+import psutil
+import pytest
+
+from tgfs_testing import wait_until
+from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
+
+
+@contextlib.contextmanager
+def run_file_server(storage, mount_point):
+    with psutil.Popen(["bindfs", "-f", "--no-allow-other", storage, mount_point]) as server:
+        try:
+            wait_until(mount_point.is_mount, "the mount")
+            yield server
+        finally:
+            server.kill()
+            subprocess.run(["fusermount3", "-uzq", mount_point], check=False)
+
+
+@pytest.mark.usefixtures("require_fuse")
+@run_in_pid_namespace
+def test_ranks_with_a_hung_executable_can_be_read_and_controlled(session, tmp_path):
+    storage, remote = tmp_path / "storage", tmp_path / "remote"
+    storage.mkdir()
+    remote.mkdir()
+    shutil.copy(STACK_TARGET_PROGRAM, storage / "program")
+    session.start(mount=False)
+    with (
+        run_target(STACK_TARGET_PROGRAM.with_name("blocking_target"), "select", job="job", rank=0) as local_rank,
+        contextlib.ExitStack() as remote_processes,
+        run_file_server(storage, remote) as server,
+    ):
+        remote_rank = remote_processes.enter_context(run_target(remote / "program", "sleep", job="job", rank=1))
+        server.suspend()
+        for _ in range(3):
+            session.run("read", "jobs/job/@all:timeout=200ms/stack_source")
+        assert session.run("read", "jobs/job/@all/status").returncode == 0
+
+        stacks = session.run("stacks", "job", "--stop", "--format", "folded").stdout.splitlines()
+        assert len(stacks) == 2
+        assert any(line.endswith("pause 1") for line in stacks)
+        assert any(";main;" in line for line in stacks)
+        assert psutil.STATUS_STOPPED not in (local_rank.status(), remote_rank.status())
+        assert session.run("write", "jobs/job/@all/ctl", "kill").returncode == 0

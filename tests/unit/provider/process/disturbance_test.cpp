@@ -1,0 +1,103 @@
+// A read does not change what a process does.
+#include "fixture.h"
+#include "provider/process/capture/thread_capture.h"
+#include "provider/process/capture/user_mode_timer.h"
+
+namespace tgfs::process {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class DisturbanceTest : public ProviderTest {
+ protected:
+  static Target start_program(std::string_view path, std::string_view arguments) {
+    return Target(fmt::format("exec '{}' {}", path, arguments));
+  }
+  static ThreadStatus read_main_status(const Target& target) {
+    return read_thread_status(*Process::open(target.get_pid()).value(), target.get_pid()).value();
+  }
+};
+
+TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
+  for (const auto& [call, expected_result] :
+       {std::pair{"write", 1 << 22}, {"recv", 2}, {"epoll_wait", 1}, {"select", 1}}) {
+    SCOPED_TRACE(call);
+    Target target = start_program(BLOCKING_PROGRAM, call);
+    ASSERT_TRUE(wait_until(kTestTimeout, [&] {
+      return target.get_state() == 'S' && read_path(target.get_path("stack")).find(call) != std::string::npos;
+    }));
+    const uint64_t sleep_count = read_main_status(target).sleep_count;
+    for (const char* name : {"stack", "stack_source", "thread_stacks"})
+      EXPECT_THAT(read_path(target.get_path(name)), HasSubstr("main"));
+    const std::string registers = read_path(target.get_path("registers"));
+    EXPECT_THAT(registers, StartsWith("rip: 0x"));
+    EXPECT_EQ(find_field(registers, "rbp"), std::nullopt);
+    EXPECT_EQ(read_main_status(target).sleep_count, sleep_count);
+    kill(target.get_pid(), SIGUSR1);
+    EXPECT_EQ(target.read_number(), expected_result);
+  }
+}
+
+TEST_F(DisturbanceTest, ReadsAllRegistersInCallThatResumesExactly) {
+  const Target target = start_target("sleep");
+  read_until_suffix(target.get_path("stack"), "pause\n");
+  EXPECT_THAT(read_path(target.get_path("registers")), HasSubstr("\nrbp: 0x"));
+}
+
+TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
+  if (!UserModeTimer::create(gettid())) GTEST_SKIP() << "the kernel refuses perf_event_open";
+  for (const char* arguments : {"200 0", "200 500"}) {
+    for (int read_count = 0; read_count < 200;) {
+      Target target = start_program(TRANSFER_PROGRAM, arguments);
+      while (read_path(target.get_path("thread_stacks")).starts_with("thread 0")) ++read_count;
+      ASSERT_EQ(target.read_number(), 0) << arguments;
+    }
+  }
+}
+
+TEST_F(DisturbanceTest, ReadsRunningThreadThatBlocksAllSignals) {
+  const Target target = start_program(TRANSFER_PROGRAM, "1 1000000000 block-signals");
+  EXPECT_THAT(read_path(target.get_path("stack")), HasSubstr("\nmain\n"));
+  EXPECT_EQ(find_field(target.read_proc_file("status"), "SigPnd"), "0000000000000000");
+}
+
+TEST_F(DisturbanceTest, LeavesNoTracerAfterExecveFromOtherThread) {
+  const Target target = start_program(BLOCKING_PROGRAM, "execute");
+  for (int stack_count = 0; stack_count < 100;) {
+    stack_count += read_path(target.get_path("thread_stacks")).starts_with("thread") ? 1 : 0;
+    const std::string status = read_file(fmt::format("/proc/{}/status", target.get_pid())).value_or("");
+    ASSERT_EQ(find_field(status, "TracerPid").value_or("0"), "0");
+  }
+}
+
+TEST_F(DisturbanceTest, ResumesThreadWhileItsInspectionBlocks) {
+  const Target target = start_target("spin");
+  const ProcessPointer process = Process::open(target.get_pid()).value();
+  ModuleCache modules;
+  AddressSpace address_space = open_address_space(*process, modules).value();
+  int call_count = 0;
+  const auto threads =
+      capture_threads(*process, address_space, ThreadSelection::kMain, [&](const ThreadSnapshot&) {
+        if (call_count++ == 0) {
+          EXPECT_TRUE(wait_until(kTestTimeout, [&] { return read_main_status(target).tracer_id == 0; }));
+        }
+      });
+  EXPECT_GE(call_count, 2);  // The overdue snapshot is discarded.
+  EXPECT_TRUE(threads.value().front().stack.is_complete);
+}
+
+TEST_F(DisturbanceTest, ServesConcurrentReadsOfOneThread) {
+  const Target target = start_target("spin");
+  read_until_suffix(target.get_path("stack"), "spin_forever\n");
+  std::vector<std::jthread> readers;
+  for (const char* name : {"stack", "thread_stacks", "native_stack"}) {
+    readers.emplace_back([&, name] {
+      for (int index = 0; index < 100; ++index)
+        ASSERT_THAT(read_path(target.get_path(name)), HasSubstr("spin_forever"));
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tgfs::process

@@ -1,0 +1,61 @@
+// Blocks in the call that its argument names, and writes that call's result. SIGUSR1 lets the call complete.
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/select.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <string_view>
+#include <thread>
+
+int main(int /*argument_count*/, char** arguments) {
+  prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+  const std::string_view mode = arguments[1];
+  if (mode == "execute") {
+    // Only the first program writes its PID.
+    if (arguments[2] == nullptr) dprintf(STDOUT_FILENO, "%d\n", getpid());
+    const auto spin_forever = [] {
+      for (const volatile bool is_running = true; is_running;) {
+      }
+    };
+    std::thread(spin_forever).detach();
+    std::thread([&] {
+      usleep(2000);
+      execl(arguments[0], arguments[0], "execute", "again", nullptr);
+    }).detach();
+    spin_forever();
+  }
+
+  static std::array<char, 1 << 22> buffer;
+  std::array<int, 2> sockets{};
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data());
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const std::jthread peer([&] {
+    sigwaitinfo(&signals, nullptr);
+    mode == "write" ? recv(sockets[1], buffer.data(), buffer.size(), MSG_WAITALL)
+                    : send(sockets[1], "", 1, 0);
+  });
+  const int epoll_descriptor = epoll_create1(0);
+  epoll_event event{EPOLLIN};
+  epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, sockets[0], &event);
+  fd_set descriptors{};
+  FD_SET(sockets[0], &descriptors);
+  timeval timeout{.tv_sec = 1000};
+  if (mode == "recv") send(sockets[1], "", 1, 0);
+
+  dprintf(STDOUT_FILENO, "%d\n", getpid());
+  ssize_t result = -1;
+  if (mode == "write") result = write(sockets[0], buffer.data(), buffer.size());
+  if (mode == "recv") result = recv(sockets[0], buffer.data(), 2, MSG_WAITALL);
+  if (mode == "epoll_wait") result = epoll_wait(epoll_descriptor, &event, 1, 1000000);
+  if (mode == "select") result = select(sockets[0] + 1, &descriptors, nullptr, nullptr, &timeout);
+  dprintf(STDOUT_FILENO, "%zd\n", result);
+  return 0;
+}
