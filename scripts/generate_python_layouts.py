@@ -86,7 +86,11 @@ FIELDS: dict[str, dict[int, str | None]] = {
     "type_instance_size": {9: "PyTypeObject.tp_basicsize"},
     "type_dict_offset": {9: "PyTypeObject.tp_dictoffset"},
     "type_shared_keys": {11: "PyHeapTypeObject.ht_cached_keys"},
-    "managed_dict_distance": {11: "=-MANAGED_DICT_OFFSET", 12: "=3 * sizeof(PyObject*)", 13: "=-MANAGED_DICT_OFFSET"},
+    "managed_dict_distance": {
+        11: "=-MANAGED_DICT_OFFSET",
+        12: "=3 * sizeof(PyObject*)",
+        13: "=-MANAGED_DICT_OFFSET",
+    },
     "string_length": {9: "PyASCIIObject.length"},
     "string_state": {9: "PyASCIIObject.state"},
     "string_kind_shift": {9: "=__builtin_ctz(STATE_MASK(kind))"},
@@ -210,7 +214,9 @@ def format_table(rows: list[Row]) -> str:
         first, *others = builds = list(group)
         for other in others:
             if other.initializer != first.initializer:
-                raise ValueError(f"3.{minor}.{first.micro_version} and 3.{minor}.{other.micro_version} differ")
+                raise ValueError(
+                    f"3.{minor}.{first.micro_version} and 3.{minor}.{other.micro_version} differ"
+                )
         releases = f"3.{minor}.{first.micro_version} to 3.{minor}.{builds[-1].micro_version}"
         entries.append(
             f"    // Equal in {len(builds)} builds from {releases}.\n"

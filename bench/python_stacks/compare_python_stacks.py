@@ -1,4 +1,4 @@
-"""Time the stacks of Python ranks against py-spy and against native ranks. Each round prints one line of JSON."""
+"""Time the stacks of Python ranks against py-spy and native ranks. Each round prints one line of JSON."""
 
 import argparse
 import contextlib
@@ -49,7 +49,9 @@ def run_hung_training(rank_count: int) -> Iterator[list[int]]:
         launcher.wait()
 
 
-def time_commands(commands: Sequence[Sequence[object]], environment: dict[str, str], is_parallel: bool) -> float:
+def time_commands(
+    commands: Sequence[Sequence[object]], environment: dict[str, str], is_parallel: bool
+) -> float:
     """Return the milliseconds from the start of the first command to the exit of the last."""
     with tempfile.TemporaryFile("w+") as output_file:
         start_time = time.perf_counter()
@@ -71,13 +73,14 @@ def measure_first_reads(pids: list[int]) -> Json:
         session.start(mount=False)
         job_name = MpiJob(pids).find_name(session)
     figures: Json = {}
-    for name, options in [("tgfs_ms", []), ("tgfs_lines_ms", ["--lines"])]:
+    options: tuple[str, ...]
+    for name, options in [("tgfs_ms", ()), ("tgfs_lines_ms", ("--lines",))]:
         with contextlib.closing(Session()) as session:
             session.start(mount=False)
             command = [session.program, "stacks", job_name, *options]
             figures[name] = time_commands([command], session.environment, is_parallel=False)
     py_spy = get_conda_prefix("py-spy") / "bin/py-spy"
-    for options, is_parallel in itertools.product([[], ["--native"]], [False, True]):
+    for options, is_parallel in itertools.product([(), ("--native",)], [False, True]):
         name = f"py_spy{'_native' if options else ''}{'_parallel' if is_parallel else ''}_ms"
         commands = [[py_spy, "dump", "--pid", pid, *options] for pid in pids]
         figures[name] = time_commands(commands, dict(os.environ), is_parallel)
@@ -87,7 +90,10 @@ def measure_first_reads(pids: list[int]) -> Json:
 def write_call_chains(directory: Path, depth: int) -> dict[str, list[object]]:
     """Return a Python and a native command, each of which blocks below `depth` distinct functions."""
     python_lines = ["import os", "def level_0(): os.write(1, b'ready\\n'), os.read(0, 1)"]
-    c_lines = ["#include <unistd.h>", 'void level_0(void) { char byte; write(1, "ready\\n", 6); read(0, &byte, 1); }']
+    c_lines = [
+        "#include <unistd.h>",
+        'void level_0(void) { char byte; write(1, "ready\\n", 6); read(0, &byte, 1); }',
+    ]
     for level in range(1, depth):
         python_lines.append(f"def level_{level}(): level_{level - 1}()")
         c_lines.append(f"void level_{level}(void) {{ level_{level - 1}(); }}")
@@ -121,11 +127,15 @@ def main() -> None:
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         pids = stack.enter_context(run_hung_training(arguments.ranks))
-        commands = write_call_chains(Path(stack.enter_context(tempfile.TemporaryDirectory())), arguments.depth)
+        commands = write_call_chains(
+            Path(stack.enter_context(tempfile.TemporaryDirectory())), arguments.depth
+        )
         for (name, command), rank in itertools.product(commands.items(), range(arguments.ranks)):
             stack.enter_context(run_target(*command, job=name, rank=rank))
         for _ in range(arguments.rounds):
-            figures = measure_first_reads(pids) | measure_warm_reads(list(commands), arguments.ranks, arguments.depth)
+            figures = measure_first_reads(pids) | measure_warm_reads(
+                list(commands), arguments.ranks, arguments.depth
+            )
             print(json.dumps(figures), flush=True)
 
 

@@ -21,9 +21,10 @@ uint64_t find_value(std::span<const Attribute> attributes, std::string_view name
 std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& stack) {
   std::unordered_set<std::string_view> visited_files;
   // `python -c` and `python -m` put another `__main__` below the script, so the innermost one counts.
-  for (auto frame = stack.frames.rbegin(); frame != stack.frames.rend(); ++frame) {
-    if (!visited_files.insert(frame->code->file).second) continue;
-    const std::vector<Binding> globals = list_globals(reader, *frame);
+  for (size_t index = stack.frames.size(); index-- > 0;) {
+    const Frame& frame = stack.frames[index];
+    if (!visited_files.insert(frame.code->file).second) continue;
+    const std::vector<Binding> globals = list_globals(reader, frame);
     // `__name__` is the first global of a module.
     const auto first = read_names(reader, std::span(globals).first(std::min<size_t>(1, globals.size())));
     const std::string name = read_value(reader, find_value(first, "__name__")).text;

@@ -81,7 +81,7 @@ def read_faulthandler_frames(process):
 
 
 def collect_stopped_samples(process, read_process_file):
-    """Yield the stack from tgfs and the frames from faulthandler, whose signal handler sees the same instant."""
+    """Yield the views of tgfs and of faulthandler, whose signal handler sees the same instant."""
     while True:
         process.suspend()
         while process.status() != psutil.STATUS_STOPPED:
@@ -101,7 +101,9 @@ def test_stopped_thread(python_program, read_process_file, targets):
     while len(samples) < SAMPLE_COUNT // 2:
         with run_target(python_program, targets / "busy.py") as process:
             traced_stacks = read_traced_stacks(process)
-            samples += itertools.islice(collect_stopped_samples(process, read_process_file), SAMPLE_COUNT // 2)
+            samples += itertools.islice(
+                collect_stopped_samples(process, read_process_file), SAMPLE_COUNT // 2
+            )
     source_lines = ["def", *(targets / "busy.py").read_text().splitlines()]
     agreement_count = 0
     for stack, expected in samples:

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from tgfs_testing import wait_until
 from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 EXPECTED_VARIABLES = r"""global_step: 41
@@ -84,3 +85,29 @@ if __name__ == "__main__":
             assert read_process_file(int(parent.stdout.readline()), "globals/step") == "5\n"
         finally:
             parent.kill()
+
+
+@pytest.mark.parametrize(
+    ("loop", "is_advancing"),
+    [
+        ("while True: time.sleep(0.001); self.state.counts['steps'] += 1", True),
+        ("for batch in [object() for _ in range(10**6)]: time.sleep(0.001)", True),
+        ("while True: time.sleep(0.001); self.state = State()", False),
+    ],
+    ids=["attribute", "iterator", "equal_object"],
+)
+def test_progress_follows_values(loop, is_advancing, python_program, read_process_file):
+    source = f"""
+import time
+class State:
+    def __init__(self): self.counts = {{"steps": 1000}}
+class Trainer:
+    def fit(self):
+        self.state = State()
+        print(flush=True)
+        {loop}
+Trainer().fit()
+"""
+    with run_target(python_program, "-c", source) as process:
+        expected = f"state_changed: {str(is_advancing).lower()}"
+        wait_until(lambda: expected in read_process_file(process.pid, "progress"), expected, timeout_s=20)

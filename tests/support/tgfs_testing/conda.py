@@ -38,7 +38,16 @@ def get_conda_prefix(*package_specs: str) -> Path:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not completion_marker.exists():
             shutil.rmtree(prefix, ignore_errors=True)
-            command = ["micromamba", "create", "--quiet", "--yes", "--prefix", str(prefix), "-c", "conda-forge"]
+            command = [
+                "micromamba",
+                "create",
+                "--quiet",
+                "--yes",
+                "--prefix",
+                str(prefix),
+                "-c",
+                "conda-forge",
+            ]
             subprocess.run([*command, *package_specs], check=True, umask=0o022)
             completion_marker.touch()
     return prefix
