@@ -18,7 +18,7 @@ It has no hardware counters. A cell with several values has one for each pair of
 | change | node server | relay | kept |
 | --- | --- | --- | --- |
 | No encryption at all, as a bound | -17%, -16% | -22%, -24% | |
-| **Records protected outside libssl** | **-13%, -13%, -10%** | **-22%, -20%, -19%** | yes |
+| **Records protected outside libssl** | **-13%, -13%, -10%** | **-22%, -20%, -19%** | at first: see below |
 | ChaCha20-Poly1305 instead of AES-128-GCM | -2% | +1% | no |
 | libssl without read-ahead (two reads a record) | -2% | -2% | |
 | `SSL_MODE_RELEASE_BUFFERS` | +7% | +1% | no |
@@ -42,13 +42,28 @@ dependent cache misses on each link's state: the `SSL` object, its BIO, two buff
 
 ## Records outside libssl
 
-libssl does the handshake and is then freed. A link keeps two keys, two initialization vectors and two sequence
-numbers, 80 bytes, and all links share one cipher context that gets a new key for each record. The bytes on
-the wire are still TLS 1.3, and `tests/unit/transport/tls_stream_test.cpp` exchanges them with libssl in both
-directions. The price is about 150 lines of security-relevant code, with no support for KeyUpdate, which no tgfs
-daemon sends. Kernel TLS makes the same split, but this kernel does not offer it, and a cluster's need not.
+In the first release, libssl did the handshake and was then freed. A link kept two keys, two initialization vectors
+and two sequence numbers, 80 bytes, and all links shared one cipher context that got a new key for each record. The
+bytes on the wire were still TLS 1.3. The price was about 150 lines of security-relevant code, with no support for
+KeyUpdate. Kernel TLS makes the same split, but this kernel does not offer it, and a cluster's need not.
 
-`alternatives/libssl-records.patch` goes back to `SSL_read` and `SSL_write`.
+No fault was found in it, but a site's security review will not accept a private record layer for that gain. Since
+9eb577c libssl frames the records again. `alternatives/own-record-layer.patch` applies to that commit and undoes it.
+`bench/run main --nodes 1024 --samples 200` and `bench/run idle --nodes 1024`, alternately on an idle machine:
+
+| | own records | libssl |
+| --- | --- | --- |
+| read, p50 in ms | 5.63, 5.40, 6.06 | 6.59, 7.00, 6.65 |
+| read, p99 in ms | 9.4, 11.4, 8.3 | 14.0, 9.5, 10.7 |
+| open and read, p50 in ms | 11.2, 10.7, 11.2 | 12.4, 13.6, 12.6 |
+| first open and read in ms | 17.2, 14.9, 17.1 | 27.2, 32.5, 19.9 |
+| CPU time of the whole run in s | 194, 186, 198 | 215, 228, 220 |
+| PSS of a node server in KB | 350, 350, 354 | 352, 354, 348 |
+| PSS of a relay in KB | 1,714, 1,678, 1,689 | 1,811, 1,785, 1,809 |
+
+libssl keeps its buffers, since releasing them cost CPU time (above), and reads ahead, so a short message takes one
+system call. Read-ahead can leave records in libssl that no socket event announces. Instead of a timer for those, a
+read turns read-ahead off while its own buffer still has room for all that libssl can hold.
 
 ## Scheduling policy
 

@@ -19,3 +19,6 @@ own. Passing a logger through `Environment` would not have reached the providers
 
 A relay serves no files, and giving it some would have made it a target of operations. Its host's node server
 presents the log directory instead, through the code of exports, which already handles a hung file system.
+
+`tgfs up --simulate 8000`, alternately on a heavily loaded machine, took 11.8, 6.6 and 3.5 s at c328a07, and 9.4, 5.5
+and 3.7 s with logs and the other changes since. That shows no large cost, and is too noisy for more.

@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <ranges>
+#include <numeric>
 
 #include "runtime/session/private_file.h"
 #include "runtime/transport/tcp_socket.h"
@@ -107,12 +107,17 @@ std::optional<SessionKey> find_key_grant(const std::string& path, std::span<cons
       return std::nullopt;
     return key;
   };
-  const std::optional<SessionKey> private_key = read_key(0);
-  if (!private_key ||
-      !std::ranges::binary_search(std::views::iota(off_t{1}, status.st_size / std::ssize(host)),
-                                  std::optional(host), {}, read_key)) {
-    return std::nullopt;
+  off_t begin = 1;
+  for (off_t end = status.st_size / std::ssize(host); begin < end;) {
+    const off_t middle = std::midpoint(begin, end);
+    if (read_key(middle) < host) {
+      begin = middle + 1;
+    } else {
+      end = middle;
+    }
   }
+  const std::optional<SessionKey> private_key = read_key(0);
+  if (!private_key || read_key(begin) != host) return std::nullopt;
   const Result<SessionKey> secret = derive_shared_secret(*private_key, host);
   return secret ? std::optional(*secret) : std::nullopt;
 }

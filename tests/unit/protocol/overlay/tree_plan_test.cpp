@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <ranges>
 
 #include "base/sets/balanced_tree.h"
 
@@ -18,8 +17,10 @@ size_t compute_max_child_count(size_t node_count, size_t relay_count, uint32_t f
         roster.join_daemon({{.name = std::to_string(index), .role = role, .incarnation = index + 1}}));
   }
   std::map<NodeId, size_t> child_counts;
-  for (const NodeId parent : plan_parents(roster, fan_out)) ++child_counts[parent];
-  return std::ranges::max(std::views::values(child_counts));
+  size_t max_count = 0;
+  for (const NodeId parent : plan_parents(roster, fan_out))
+    max_count = std::max(max_count, ++child_counts[parent]);
+  return max_count;
 }
 
 TEST(TreePlanTest, FanOutHoldsWithAnySurplusOfRelays) {
