@@ -18,7 +18,9 @@ MIN_SAMPLE_COUNT = 3  # Of each file, over all runs.
 
 def list_readable_files(session):
     directory = f"nodes/{session.get_daemons('node')[0].name}/proc/{os.getpid()}"
-    return sorted(path.name for path in (session.mount / directory).iterdir() if path.is_file() and path.name != "ctl")
+    return sorted(
+        path.name for path in (session.mount / directory).iterdir() if path.is_file() and path.name != "ctl"
+    )
 
 
 def check_results_under_sampling(session, command, variables, select_result):
@@ -59,7 +61,9 @@ def test_mpi_program_computes_the_same_result(session, tmp_path, implementation)
     source = Path(__file__).with_name("relaxation.c")
     subprocess.run([f"mpicc.{implementation}", "-g", "-O0", "-o", program, source], check=True)
     command = [f"mpirun.{implementation}", "-n", "2", program]
-    check_results_under_sampling(session, command, MPI_ENVIRONMENT | {"TMPDIR": str(tmp_path)}, str.splitlines)
+    check_results_under_sampling(
+        session, command, MPI_ENVIRONMENT | {"TMPDIR": str(tmp_path)}, str.splitlines
+    )
 
 
 @pytest.mark.usefixtures("require_fuse")

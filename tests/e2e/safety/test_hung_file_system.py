@@ -31,11 +31,15 @@ def test_ranks_with_a_hung_executable_can_be_read_and_controlled(session, tmp_pa
     shutil.copy(STACK_TARGET_PROGRAM, storage / "program")
     session.start(mount=False)
     with (
-        run_target(STACK_TARGET_PROGRAM.with_name("blocking_target"), "select", job="job", rank=0) as local_rank,
+        run_target(
+            STACK_TARGET_PROGRAM.with_name("blocking_target"), "select", job="job", rank=0
+        ) as local_rank,
         contextlib.ExitStack() as remote_processes,
         run_file_server(storage, remote) as server,
     ):
-        remote_rank = remote_processes.enter_context(run_target(remote / "program", "sleep", job="job", rank=1))
+        remote_rank = remote_processes.enter_context(
+            run_target(remote / "program", "sleep", job="job", rank=1)
+        )
         server.suspend()
         for _ in range(3):
             session.run("read", "jobs/job/@all:timeout=200ms/stack_source")

@@ -8,20 +8,23 @@ namespace tgfs::process {
 namespace {
 
 constexpr size_t kMaxRecordCount = 512;  // Each holds a descriptor.
-// A thread in a transfer sleeps more often than this.
-constexpr Duration kMinTimeWithoutSleep = std::chrono::milliseconds(5);
-constexpr Duration kMaxWaitingTime = std::chrono::milliseconds(50);
+// A thread in a transfer sleeps more often than this. Elapsed time would prove nothing: a thread that was
+// woken in a call may wait for a CPU for long.
+constexpr Duration kMinCpuTimeWithoutSleep = std::chrono::milliseconds(3);
+constexpr Duration kMaxWaitingTime = std::chrono::milliseconds(250);
 
 constexpr uint64_t get_signal_bit(int number) { return uint64_t{1} << (number - 1); }
 
-// Returns a signal that the thread ignores and does not block, or 0. The kernel queues such a signal only while
-// the thread has a tracer, so it has no effect even if the tracer dies.
+// Returns a signal that the thread ignores and does not block, or 0. The kernel queues such a signal only
+// while the thread has a tracer, so it has no effect even if the tracer dies.
 int choose_ignored_signal(const ThreadStatus& status) {
-  constexpr uint64_t kIgnoredByDefault = get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH) | get_signal_bit(SIGCHLD);
+  constexpr uint64_t kIgnoredByDefault =
+      get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH) | get_signal_bit(SIGCHLD);
   // Sending a job control signal discards others, even if it is ignored.
   constexpr uint64_t kUsableIfIgnored = get_signal_bit(SIGPIPE) | get_signal_bit(SIGXFSZ);
-  const uint64_t signals = ((kIgnoredByDefault & ~status.caught_signals) | (kUsableIfIgnored & status.ignored_signals)) &
-                           ~status.blocked_signals;
+  const uint64_t signals =
+      ((kIgnoredByDefault & ~status.caught_signals) | (kUsableIfIgnored & status.ignored_signals)) &
+      ~status.blocked_signals;
   if ((signals & get_signal_bit(SIGURG)) != 0) return SIGURG;
   return static_cast<int>(std::bit_width(signals));
 }
@@ -31,7 +34,8 @@ int choose_ignored_signal(const ThreadStatus& status) {
 StopTriggerCache::ThreadRecord& StopTriggerCache::find_record(const Process& process, pid_t thread_id) {
   const auto key = std::pair(process.get_key(), thread_id);
   if (records_.size() == kMaxRecordCount && !records_.contains(key)) {
-    records_.erase(std::ranges::min_element(records_, {}, [](const auto& entry) { return entry.second.use_time; }));
+    records_.erase(
+        std::ranges::min_element(records_, {}, [](const auto& entry) { return entry.second.use_time; }));
   }
   ThreadRecord& record = records_[key];
   record.use_time = Clock::now();
@@ -50,23 +54,30 @@ std::shared_ptr<UserModeTimer> StopTriggerCache::find_timer(const Process& proce
 }
 
 std::optional<StopTrigger> StopTriggerCache::choose_trigger(const Process& process, pid_t thread_id,
-                                                            const ThreadStatus& status, Duration waiting_time) {
+                                                            const ThreadStatus& status,
+                                                            Duration waiting_time) {
   if (const int signal_number = choose_ignored_signal(status)) {
     if (auto timer = find_timer(process, thread_id)) return StopTrigger{std::move(timer), signal_number};
   }
+  const std::chrono::nanoseconds cpu_time(
+      parse_leading_number(process.read_thread_file(thread_id, "schedstat").value_or("")));
   const std::lock_guard lock(mutex_);
   ThreadRecord& record = find_record(process, thread_id);
-  if (std::exchange(record.sleep_count, status.sleep_count) != status.sleep_count || record.sleep_count_time == kNever)
-    record.sleep_count_time = record.use_time;
-  if (record.use_time - record.sleep_count_time < kMinTimeWithoutSleep && waiting_time < kMaxWaitingTime)
-    return std::nullopt;
+  if (std::exchange(record.sleep_count, status.sleep_count) != status.sleep_count ||
+      !record.sleep_count_cpu_time)
+    record.sleep_count_cpu_time = cpu_time;
+  // Without CONFIG_SCHED_INFO, the CPU time is 0.
+  const Duration time_without_sleep =
+      cpu_time > Duration() ? cpu_time - *record.sleep_count_cpu_time : waiting_time;
+  if (time_without_sleep < kMinCpuTimeWithoutSleep && waiting_time < kMaxWaitingTime) return std::nullopt;
   return StopTrigger{};
 }
 
 void StopTriggerCache::record_outcome(const Process& process, pid_t thread_id, bool has_stopped) {
   const std::lock_guard lock(mutex_);
   ThreadRecord& record = find_record(process, thread_id);
-  // The kernel counts a stop as a sleep. A timer that did not fire may belong to an earlier thread with this ID.
+  // The kernel counts a stop as a sleep. A timer that did not fire may belong to an earlier thread with this
+  // ID.
   if (has_stopped) ++record.sleep_count;
   if (!has_stopped) record.timer.reset();
 }

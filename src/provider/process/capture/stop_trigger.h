@@ -10,8 +10,8 @@
 
 namespace tgfs::process {
 
-// With a timer, the stop is the delivery of `signal_number`. Without one, it is a PTRACE_INTERRUPT, which is sent
-// only if the thread is still in `expected_context`.
+// With a timer, the stop is the delivery of `signal_number`. Without one, it is a PTRACE_INTERRUPT, which is
+// sent only if the thread is still in `expected_context`.
 struct StopTrigger {
   std::shared_ptr<UserModeTimer> timer;
   int signal_number = 0;
@@ -21,10 +21,10 @@ struct StopTrigger {
 // Remembers the timers and the context switches of recently read threads. Thread-safe.
 class StopTriggerCache {
  public:
-  // Returns nothing if the thread has no timer and has slept recently, so that it may be in a call that is about
-  // to sleep again. After `waiting_time` of such answers, it is interrupted nevertheless.
-  std::optional<StopTrigger> choose_trigger(const Process& process, pid_t thread_id, const ThreadStatus& status,
-                                            Duration waiting_time);
+  // Returns nothing if the thread has no timer and has slept recently, so that it may be in a call that is
+  // about to sleep again. After `waiting_time` of such answers, it is interrupted nevertheless.
+  std::optional<StopTrigger> choose_trigger(const Process& process, pid_t thread_id,
+                                            const ThreadStatus& status, Duration waiting_time);
   // Records the outcome of a trigger from `choose_trigger`.
   void record_outcome(const Process& process, pid_t thread_id, bool has_stopped);
 
@@ -33,7 +33,7 @@ class StopTriggerCache {
     TimePoint use_time;
     std::optional<std::shared_ptr<UserModeTimer>> timer;  // Null if the kernel has refused.
     uint64_t sleep_count = 0;
-    TimePoint sleep_count_time = kNever;  // When that count was first seen.
+    std::optional<Duration> sleep_count_cpu_time;  // The thread's CPU time when that count was first seen.
   };
 
   ThreadRecord& find_record(const Process& process, pid_t thread_id);  // Requires `mutex_`.

@@ -13,9 +13,11 @@ using namespace std::chrono_literals;
 
 // How long to wait for another sampling tool to detach, or for a tgfs daemon to sleep.
 constexpr Duration kRefusalTimeout = 100ms;
-// After this time, a thread that wakes too often for a snapshot within one sleep needs only to be in the same call
-// with the same stack before and after.
-constexpr Duration kSingleSleepTimeout = 20ms;
+// After this time, a thread that wakes too often for a snapshot within one sleep needs only to be in the same
+// call with the same stack before and after.
+constexpr Duration kSingleSleepTimeout = 2ms;
+// How long to poll for the next sleep of such a thread.
+constexpr Duration kSleepPollingTime = 100us;
 constexpr Duration kSnapshotTimeout = 30s;
 constexpr size_t kMaxRefusalCount = 100;
 constexpr Duration kMaxRetryDelay = 200us;
@@ -68,37 +70,50 @@ class SnapshotRound {
       if (is_tgfs_tracer(status->tracer_id)) return retry_task(task);
       return refuse_task(task, {EPERM, "the thread has a tracer"});
     }
-    const auto context = status->state == 'R' ? std::nullopt : read_blocked_context(process, task.thread_id);
+    const bool has_slept =
+        std::exchange(task.sleep_count, status->sleep_count).value_or(status->sleep_count) !=
+        status->sleep_count;
+    const bool wakes_often = has_slept && waiting_time_ >= kSingleSleepTimeout;
+    const Duration polling_time = wakes_often ? kSleepPollingTime : Duration();
+    const auto context = status->state == 'R' && !wakes_often
+                             ? std::nullopt
+                             : read_blocked_context(process, task.thread_id, polling_time);
     if (context) {
       if (Status checked = check_not_waiting_for_mount(process, context); !checked) return checked;
       if (!task.needs_all_registers || !can_stop_sleeping_thread(status->state, *context))
-        return copy_sleeping_thread(task, *status, *context);
+        return copy_sleeping_thread(task, *status, *context, polling_time);
     } else if (status->state != 'R') {
       const auto text = process.read_thread_file(task.thread_id, "syscall");
       return text ? retry_task(task) : refuse_task(task, text.error());
     }
     // Two node servers that stopped each other's tracing threads would deadlock.
     if ((status->has_tgfs_name || process.get_pid() == getpid()) && process.is_tgfs_daemon()) {
-      return context ? copy_sleeping_thread(task, *status, *context)
+      return context ? copy_sleeping_thread(task, *status, *context, polling_time)
                      : refuse_task(task, {EBUSY, "the process is a tgfs daemon, which is never stopped"});
     }
-    auto trigger = context ? StopTrigger{.expected_context = context}
-                           : get_trigger_cache().choose_trigger(process, task.thread_id, *status, waiting_time_);
+    auto trigger = context
+                       ? StopTrigger{.expected_context = context}
+                       : get_trigger_cache().choose_trigger(process, task.thread_id, *status, waiting_time_);
     if (!trigger) return retry_task(task);
     targets_.push_back({&process, task.thread_id, std::move(*trigger), task.needs_vector_registers});
     target_tasks_.push_back(&task);
     return {};
   }
 
-  Status copy_sleeping_thread(SnapshotTask& task, const ThreadStatus& status, const BlockedContext& context) {
-    const auto is_in_same_call = [&] { return read_blocked_context(*task.process, task.thread_id) == context; };
+  // A `polling_time` is given for a thread that wakes too often.
+  Status copy_sleeping_thread(SnapshotTask& task, const ThreadStatus& status, const BlockedContext& context,
+                              Duration polling_time) {
+    const auto is_in_same_call = [&] {
+      return read_blocked_context(*task.process, task.thread_id, polling_time) == context;
+    };
     task.snapshot = {task.thread_id, context.registers, std::nullopt, context};
     task.user_registers.reset();
     copy_thread_memory(task);
     // Reading the context waits until the thread is off its CPU, so any run since has changed the status.
     if (!is_in_same_call()) return retry_task(task);
-    if (read_thread_status(*task.process, task.thread_id) == status) return {};
-    const bool is_stable = waiting_time_ >= kSingleSleepTimeout && (!task.stack || task.stack->is_unchanged());
+    if (status.state != 'R' && read_thread_status(*task.process, task.thread_id) == status) return {};
+    const bool is_stable =
+        polling_time > Duration() && (!task.stack || task.stack->is_unchanged()) && is_in_same_call();
     return is_stable ? Status() : retry_task(task);
   }
 
@@ -108,8 +123,9 @@ class SnapshotRound {
       TraceTarget& target = targets_[index];
       SnapshotTask& task = *target_tasks_[index];
       task.user_registers = target.registers;
-      task.snapshot = {task.thread_id, convert_registers(target.registers), get_thread_pointer(target.registers),
-                       target.trigger.expected_context, std::move(target.vector_registers)};
+      task.snapshot = {task.thread_id, convert_registers(target.registers),
+                       get_thread_pointer(target.registers), target.trigger.expected_context,
+                       std::move(target.vector_registers)};
       copy_thread_memory(task);
     });
     for (size_t index = 0; index < targets_.size(); ++index) {
@@ -125,7 +141,8 @@ class SnapshotRound {
 
   Status handle_missed_stop(SnapshotTask& task, int error_code) {
     if (error_code == 0 || error_code == ESRCH) return retry_task(task);
-    // EPERM may come from a concurrent read whose tracer has already detached, so only a series of refusals counts.
+    // EPERM may come from a concurrent read whose tracer has already detached, so only a series of refusals
+    // counts.
     if (++task.refusal_count < kMaxRefusalCount) return retry_task(task);
     return refuse_task(task, {error_code, fmt::format("PTRACE_SEIZE: {}", get_error_name(error_code))});
   }
@@ -137,8 +154,8 @@ class SnapshotRound {
 
   Status retry_task(SnapshotTask& task) {
     if (waiting_time_ >= kSnapshotTimeout) {
-      return make_error(EBUSY, "thread {} neither ran its own code nor stayed asleep within {}", task.thread_id,
-                        format_duration(kSnapshotTimeout));
+      return make_error(EBUSY, "thread {} neither ran its own code nor stayed asleep within {}",
+                        task.thread_id, format_duration(kSnapshotTimeout));
     }
     unfinished_tasks_.push_back(&task);
     return {};
@@ -153,7 +170,8 @@ class SnapshotRound {
 }  // namespace
 
 bool SnapshotTask::can_get_all_registers() const {
-  return !user_registers && snapshot.blocked_context && can_stop_sleeping_thread(state, *snapshot.blocked_context);
+  return !user_registers && snapshot.blocked_context &&
+         can_stop_sleeping_thread(state, *snapshot.blocked_context);
 }
 
 void take_snapshots(std::span<SnapshotTask* const> tasks) {
@@ -161,7 +179,8 @@ void take_snapshots(std::span<SnapshotTask* const> tasks) {
   std::vector<SnapshotTask*> unfinished = SnapshotRound({}).run_tasks(tasks);
   while (!unfinished.empty()) {
     const Duration waiting_time = Clock::now() - start_time;
-    std::this_thread::sleep_for(waiting_time < kRefusalTimeout ? std::min(waiting_time / 8, kMaxRetryDelay) : 1ms);
+    std::this_thread::sleep_for(waiting_time < kRefusalTimeout ? std::min(waiting_time / 8, kMaxRetryDelay)
+                                                               : 1ms);
     unfinished = SnapshotRound(waiting_time).run_tasks(unfinished);
   }
 }

@@ -38,7 +38,10 @@ struct SnapshotTask {
   ThreadSnapshot snapshot;
   std::optional<UserRegisters> user_registers;  // Empty if the thread was not stopped.
   char state = 0;                               // The thread's letter in `ps`.
+
+  // Of the earlier attempts.
   size_t refusal_count = 0;
+  std::optional<uint64_t> sleep_count;
 
   // Whether `needs_all_registers` would give more registers than the last snapshot has.
   bool can_get_all_registers() const;

@@ -45,10 +45,18 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
   return status;
 }
 
-std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id) {
+std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
+                                                   Duration polling_time) {
+  const auto file = process.open_file(fmt::format("task/{}/syscall", thread_id));
+  if (!file) return std::nullopt;
   // The text is `running`, `-1 SP PC`, or `NUMBER ARGUMENT... SP PC`.
-  const std::string text = process.read_thread_file(thread_id, "syscall").value_or("");
-  const auto fields = split_fields(text, ' ');
+  std::array<char, 256> text{};
+  ssize_t size = 0;
+  const TimePoint deadline = Clock::now() + polling_time;
+  do {
+    size = pread(file->get(), text.data(), text.size(), 0);
+  } while (size > 0 && text[0] == 'r' && Clock::now() < deadline);
+  const auto fields = split_fields(std::string_view(text.data(), std::max<ssize_t>(size, 0)), ' ');
   if (fields.size() < 3) return std::nullopt;
   BlockedContext context;
   context.registers[unwind::kStackPointer] = parse_leading_number(fields[fields.size() - 2], 16);

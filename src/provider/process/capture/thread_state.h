@@ -31,8 +31,9 @@ struct BlockedContext {
   bool operator==(const BlockedContext&) const = default;
 };
 
-// Returns nothing if the thread is running.
-std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id);
+// Returns nothing if the thread is running. With `polling_time`, spins for that long until the thread sleeps.
+std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
+                                                   Duration polling_time = {});
 
 // Returns EDEADLK if the thread is blocked on a descriptor of a tgfs mount: it may be waiting for the
 // operation that is examining it, and handles no signal before that operation's reply.

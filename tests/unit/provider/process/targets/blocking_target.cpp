@@ -38,7 +38,7 @@ int main(int /*argument_count*/, char** arguments) {
   sigaddset(&signals, SIGUSR1);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const std::jthread peer([&] {
-    sigwaitinfo(&signals, nullptr);
+    TEMP_FAILURE_RETRY(sigwaitinfo(&signals, nullptr));
     mode == "write" ? recv(sockets[1], buffer.data(), buffer.size(), MSG_WAITALL)
                     : send(sockets[1], "", 1, 0);
   });
