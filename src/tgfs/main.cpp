@@ -12,6 +12,8 @@ int main(int argument_count, char** arguments) {
   tgfs::add_launch_commands(command_line);
   tgfs::add_file_commands(command_line);
   tgfs::add_stacks_command(command_line);
+  tgfs::add_diagnose_command(command_line);
+  tgfs::add_watch_command(command_line);
   tgfs::tools::add_top_command(command_line);
   tgfs::tools::add_grep_command(command_line);
   tgfs::tools::add_tail_command(command_line);

@@ -151,7 +151,8 @@ Groups select_suspects(const Groups& groups) {
     const bool is_listed =
         std::ranges::any_of(std::span(suspects).first(owner_count),
                             [&](const RankGroup& owner) { return owner.ranks.includes(group.ranks); });
-    if (!is_listed && (state < State::kChanges || state > State::kCommunicates)) suspects.push_back(group);
+    if (!is_listed && state != State::kAdvances && (state < State::kChanges || state > State::kCommunicates))
+      suspects.push_back(group);
   }
   if (suspects.empty()) return select_deviating_groups(groups);
 

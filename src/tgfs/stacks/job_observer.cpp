@@ -26,6 +26,13 @@ Status JobObserver::take_sample() {
       [&](tools::GroupReport&& result) { last_result_ = std::move(result); });
 }
 
+bool JobObserver::has_live_rank() const {
+  return !last_result_.get_members("ok").empty() ||
+         std::ranges::any_of(last_result_.problems, [](const tools::Problem& problem) {
+           return problem.error_name != "ESRCH" && problem.error_name != "ENOENT";
+         });
+}
+
 JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
   const nlohmann::json& document = last_result_.document;
   const bool has_all_nodes = document.value("missing_nodes", "").empty();

@@ -13,6 +13,8 @@ class JobObserver {
   static Result<JobObserver> open(client::Session& session, const Options& options);
 
   Status take_sample();
+  // Whether some rank of the last sample may still exist.
+  bool has_live_rank() const;
   // `rank_names` gets the names of the suspects.
   JobDiagnosis diagnose(RankNames& rank_names) const;
 

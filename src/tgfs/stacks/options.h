@@ -25,7 +25,10 @@ struct Options {
   bool shows_lines = false;
   bool shows_native_frames = false;
   bool shows_threads = false;
+  bool shows_children = false;
   bool stops_job = false;
+  std::string load_path;                      // A saved report to show instead of a job.
+  std::string compare_path;                   // An earlier report.
   std::vector<std::string> launch_arguments;  // For `tgfs up`.
 
   // A job that this tool has stopped gives no evidence.

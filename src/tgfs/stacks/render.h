@@ -16,6 +16,9 @@ std::string format_counted_set(const Report& report, const RangeSet& ranks);
 std::vector<std::string> format_header_lines(const Report& report);
 // Returns a line such as `hung, after 5 samples in 0.8 s`.
 std::string format_verdict(const JobDiagnosis& diagnosis);
+std::string serialize_json(const nlohmann::ordered_json& value, int indent);
+// Returns `frames` as one line of the format `folded`, without a count.
+std::string fold_frames(const std::vector<std::string>& frames);
 
 std::string render_text(const Report& report, const TextStyle& style);
 std::string render_json(const Report& report);

@@ -3,6 +3,7 @@
 #include "base/common/stack_formats.h"
 #include "tgfs/stacks/prefix_tree.h"
 #include "tgfs/stacks/render.h"
+#include "tgfs/stacks/saved_report.h"
 
 namespace tgfs::stacks {
 namespace {
@@ -13,10 +14,6 @@ constexpr size_t kMaxEdgeLabelLength = 60;
 constexpr const char* kPageTemplate =
 #include "page.inc"
     ;
-
-std::string serialize_json(const Json& value, int indent) {
-  return value.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
-}
 
 Json describe_ranks(const Report& report, const RangeSet& ranks,
                     const std::optional<Representative>& process) {
@@ -80,8 +77,19 @@ std::string format_dot_label(std::span<const std::string> lines) {
 
 }  // namespace
 
+std::string serialize_json(const Json& value, int indent) {
+  return value.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string fold_frames(const std::vector<std::string>& frames) {
+  std::string text;
+  for (const std::string& frame : frames) text += escape_folded_frame(frame) + ';';
+  text.pop_back();
+  return text;
+}
+
 std::string render_json(const Report& report) {
-  Json document = {{"job", report.job}};
+  Json document = {{"version", kReportVersion}, {"job", report.job}};
   if (report.diagnosis) document["diagnosis"] = describe_diagnosis(report);
   document.update(Json(report.accounting.document));
   document["stopped"] = report.rank_names.format_set(report.stopped_ranks);
@@ -144,11 +152,8 @@ std::string render_dot(const Report& report) {
 
 std::string render_folded(const Report& report) {
   std::string text;
-  for (const StackClass& stack_class : report.classes) {
-    for (const std::string& frame : stack_class.frames) text += escape_folded_frame(frame) + ';';
-    text.back() = ' ';
-    text += fmt::format("{}\n", stack_class.ranks.size());
-  }
+  for (const StackClass& stack_class : report.classes)
+    text += fmt::format("{} {}\n", fold_frames(stack_class.frames), stack_class.ranks.size());
   return text;
 }
 

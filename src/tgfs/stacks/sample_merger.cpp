@@ -52,7 +52,7 @@ void SampleMerger::add_sample(tools::GroupReport result) {
   ++report_.sample_count;
 }
 
-Report SampleMerger::build_report() && {
+Report SampleMerger::take_report() {
   std::map<Frames, RangeUnion> ranks_by_stack;
   while (!ranks_by_state_.empty()) {
     const auto state = ranks_by_state_.extract(ranks_by_state_.begin());

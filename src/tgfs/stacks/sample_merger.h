@@ -18,13 +18,13 @@ class SampleMerger {
 
   // Takes a result of the filter `classes`.
   void add_sample(tools::GroupReport result);
-  Report build_report() &&;
+  Report take_report();
 
- private:
   using Frames = std::vector<std::string>;
-
+  // Returns the cut stack of each thread.
   std::vector<Frames> parse_stacks(const std::string& content) const;
 
+ private:
   const RE2* cut_pattern_;
   bool has_threads_;
   Report report_;

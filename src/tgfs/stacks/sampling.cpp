@@ -5,7 +5,10 @@
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
 #include "tgfs/command/progress_line.h"
+#include "tgfs/file_tools/omitted_members.h"
 #include "tgfs/file_tools/selection.h"
+#include "tgfs/stacks/ambiguous_ranks.h"
+#include "tgfs/stacks/child_stacks.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/sample_merger.h"
 
@@ -14,59 +17,7 @@ namespace {
 
 constexpr size_t kMaxRepresentativeCount = 1000;
 
-std::string make_stack_path(const Options& options) {
-  std::string selection = options.format_selection(options.ranks);
-  // A cut at the node would drop the later threads too.
-  if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
-  return fmt::format("{}:format=json/{}{}{}", selection, options.shows_native_frames ? "native_" : "",
-                     options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
-}
-
-}  // namespace
-
-Result<Report> sample_job(client::Session& session, const Options& options) {
-  const ProgressLine progress;
-  progress.show_text("opening the job");
-  auto file = session.open_file(make_stack_path(options));
-  if (!file) return forward_error(file);
-
-  std::optional<Result<JobObserver>> observer;
-  if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
-
-  const RE2 cut_pattern(options.cut);
-  SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
-  TimePoint next_sample_time;
-  for (uint32_t index = 0; index < options.sample_count; ++index) {
-    std::this_thread::sleep_until(next_sample_time);
-    progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
-    auto result = tools::read_report(*file);
-    if (!result) return forward_error(result);
-    merger.add_sample(std::move(*result));
-    next_sample_time = Clock::now() + options.interval;
-    if (!observer || !*observer) continue;
-    if (const Status status = (*observer)->take_sample(); !status) observer = forward_error(status);
-  }
-  Report report = std::move(merger).build_report();
-  report.job = options.job;
-  if (!observer) return report;
-  // The stacks are a result by themselves.
-  const auto diagnosis = observer->and_then(
-      [&](JobObserver& value) { return finish_diagnosis(value, options, report.rank_names); });
-  report.diagnosis =
-      diagnosis ? *diagnosis
-                : JobDiagnosis{{.summary = "The evidence could not be read: " + diagnosis.error().message}};
-  return report;
-}
-
-RangeSet find_stopped_ranks(client::Session& session, const Options& options, Report& report) {
-  // Usually no rank is stopped, and the failed open is the only trip.
-  const auto result = session
-                          .open_file(options.format_selection(options.ranks) +
-                                     ":where=state=stopped:filter=count:format=json/status")
-                          .and_then([](client::File&& file) { return tools::read_report(file); });
-  return result ? report.rank_names.parse_set(result->get_members("ok")) & report.sampled_ranks : RangeSet();
-}
-
+// A class keeps no representative if its lowest rank does not answer.
 void find_representatives(client::Session& session, const Options& options, Report& report) {
   const auto classes =
       std::span(report.classes).first(std::min(report.classes.size(), kMaxRepresentativeCount));
@@ -92,6 +43,71 @@ void find_representatives(client::Session& session, const Options& options, Repo
       if (stack_class.ranks.front() == member) stack_class.representative = representative;
     }
   }
+}
+
+}  // namespace
+
+std::string make_stack_path(const Options& options, std::string selection) {
+  // A cut at the node would drop the later threads too.
+  if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
+  return fmt::format("{}:format=json/{}{}{}", selection, options.shows_native_frames ? "native_" : "",
+                     options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
+}
+
+Result<Report> sample_job(client::Session& session, const Options& options) {
+  const auto make_path = [&](const std::string& ranks) {
+    return make_stack_path(options, options.format_selection(ranks));
+  };
+  const ProgressLine progress;
+  progress.show_text("opening the job");
+  auto file = session.open_file(make_path(options.ranks));
+  if (!file) return forward_error(file);
+
+  std::optional<Result<JobObserver>> observer;
+  if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
+
+  const RE2 cut_pattern(options.cut);
+  SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
+  TimePoint next_sample_time;
+  for (uint32_t index = 0; index < options.sample_count; ++index) {
+    std::this_thread::sleep_until(next_sample_time);
+    progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
+    auto result = tools::read_report(*file);
+    if (!result) return forward_error(result);
+    merger.add_sample(tools::read_omitted_members(session, std::move(*result), make_path));
+    next_sample_time = Clock::now() + options.interval;
+    if (!observer || !*observer) continue;
+    if (const Status status = (*observer)->take_sample(); !status) observer = forward_error(status);
+  }
+  Report report = merger.take_report();
+  report.job = options.job;
+  if (options.shows_children) {
+    if (const Status status = add_child_stacks(session, options, merger, report); !status)
+      return forward_error(status);
+  }
+  if (!observer) return report;
+  // The stacks are a result by themselves.
+  const auto diagnosis = observer->and_then(
+      [&](JobObserver& value) { return finish_diagnosis(value, options, report.rank_names); });
+  report.diagnosis =
+      diagnosis ? *diagnosis
+                : JobDiagnosis{{.summary = "The evidence could not be read: " + diagnosis.error().message}};
+  return report;
+}
+
+RangeSet find_stopped_ranks(client::Session& session, const Options& options, Report& report) {
+  // Usually no rank is stopped, and the failed open is the only trip.
+  const auto result = session
+                          .open_file(options.format_selection(options.ranks) +
+                                     ":where=state=stopped:filter=count:format=json/status")
+                          .and_then([](client::File&& file) { return tools::read_report(file); });
+  return result ? report.rank_names.parse_set(result->get_members("ok")) & report.sampled_ranks : RangeSet();
+}
+
+void complete_report(client::Session& session, const Options& options, Report& report) {
+  name_rank_candidates(session, options, report);
+  if (options.format != "folded") report.stopped_ranks = find_stopped_ranks(session, options, report);
+  if (options.format != "dot" && options.format != "folded") find_representatives(session, options, report);
 }
 
 }  // namespace tgfs::stacks

@@ -6,14 +6,17 @@
 
 namespace tgfs::stacks {
 
+// `selection` is a path that ends in a selector.
+std::string make_stack_path(const Options& options, std::string selection);
+
 // `options` has been validated, and names a job.
 Result<Report> sample_job(client::Session& session, const Options& options);
 
 // Returns the sampled ranks of `report` that are known to be stopped now.
 RangeSet find_stopped_ranks(client::Session& session, const Options& options, Report& report);
 
-// Sets the representatives of the 1,000 smallest classes. A class keeps none if its lowest rank does not
-// answer.
-void find_representatives(client::Session& session, const Options& options, Report& report);
+// Adds what the output format shows besides stacks: the candidates of ambiguous ranks, the stopped ranks, and
+// the representatives of the suspects and of the 1,000 smallest classes.
+void complete_report(client::Session& session, const Options& options, Report& report);
 
 }  // namespace tgfs::stacks

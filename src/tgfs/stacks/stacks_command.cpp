@@ -6,11 +6,12 @@
 #include "base/sets/name_set.h"
 #include "tgfs/command/options.h"
 #include "tgfs/file_tools/display.h"
-#include "tgfs/stacks/ambiguous_ranks.h"
+#include "tgfs/stacks/comparison.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/job_stop.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/sampling.h"
+#include "tgfs/stacks/saved_report.h"
 #include "tgfs/stacks/symbol_progress.h"
 #include "tgfs/stacks/temporary_session.h"
 
@@ -27,6 +28,22 @@ std::string render_report(const Report& report, const std::string& format) {
   const bool is_terminal = isatty(STDOUT_FILENO) != 0;
   return render_text(report, {.is_abbreviated = is_terminal,
                               .has_color = is_terminal && std::getenv("NO_COLOR") == nullptr});
+}
+
+Result<ExitStatus> print_report(Report report, const Options& options) {
+  if (options.format != "text") tools::print_problems(report.accounting.problems);
+  if (options.compare_path.empty()) {
+    return write_output(render_report(report, options.format)).map([&] {
+      return get_exit_status(report.is_complete());
+    });
+  }
+  const auto earlier = load_report(options.compare_path);
+  if (!earlier) return forward_error(earlier);
+  if (options.format != "text") tools::print_problems(earlier->accounting.problems);
+  const ExitStatus status = get_exit_status(earlier->is_complete() && report.is_complete());
+  return render_comparison(*earlier, std::move(report), options.format).and_then(write_output).map([&] {
+    return status;
+  });
 }
 
 // The stop and the samples have different memberships: a node can miss the first and answer the others.
@@ -54,48 +71,38 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
   if (!is_control_complete) return forward_error(is_control_complete);
   if (!report) return forward_error(report);
 
-  name_rank_candidates(session, options, *report);
-  if (options.format != "folded") report->stopped_ranks = find_stopped_ranks(session, options, *report);
+  complete_report(session, options, *report);
   if (options.format != "text" && !report->unstopped_ranks.empty())
     print_diagnostic(report->rank_names.format_set(report->unstopped_ranks) +
                      ": read without a confirmed stop");
-  if (options.format != "dot" && options.format != "folded") find_representatives(session, options, *report);
-  if (options.format != "text") tools::print_problems(report->accounting.problems);
-  return write_output(render_report(*report, options.format)).map([&] {
-    return get_exit_status(report->is_complete() && *is_control_complete);
+  return print_report(std::move(*report), options).map([&](ExitStatus status) {
+    return *is_control_complete ? status : ExitStatus::kPartial;
   });
 }
 
-Result<ExitStatus> print_stacks(const std::string& session_directory, Options options) {
-  auto session = client::Session::connect(session_directory);
-  if (!session) return forward_error(session);
+Result<ExitStatus> print_stacks(client::Session& session, const std::string& session_directory,
+                                Options options) {
   // A job's exact name saves the listing, which reaches every node. The ID of a Slurm job is an alias
   // that can name a different step on each node.
   if (RE2::FullMatch(options.job, R"(\w[\w.-]*)") && !RE2::FullMatch(options.job, R"(\d+)")) {
-    auto status = print_job(*session, session_directory, options);
+    auto status = print_job(session, session_directory, options);
     if (status || (status.error().code != ENOENT && status.error().code != EHOSTUNREACH)) return status;
   }
-  const auto job = select_job(*session, options.job);
+  const auto job = select_job(session, options.job);
   if (!job) return forward_error(job);
   options.job = *job;
-  return print_job(*session, session_directory, options);
-}
-
-bool is_session_absent(const std::string& session_directory) {
-  const auto session = client::Session::connect(session_directory);
-  return !session && session.error().code == ECONNREFUSED;
+  return print_job(session, session_directory, options);
 }
 
 Result<ExitStatus> run_stacks(const CommandContext& context, const Options& options) {
-  std::vector<std::string> launch_arguments = options.launch_arguments;
-  if (launch_arguments.empty()) {
-    if (!is_session_absent(context.session_directory))
-      return print_stacks(context.session_directory, options);
-    if (const char* slurm_job = std::getenv("SLURM_JOB_ID")) launch_arguments = {"--slurm-job", slurm_job};
-  }
-  const auto session = start_temporary_session(std::move(launch_arguments));
-  if (!session) return forward_error(session);
-  return print_stacks(session->directory, options);
+  if (!options.load_path.empty())
+    return load_report(options.load_path).and_then([&](Report&& report) {
+      return print_report(std::move(report), options);
+    });
+  return run_in_session(context, options.launch_arguments,
+                        [&](client::Session& session, const std::string& directory) {
+                          return print_stacks(session, directory, options);
+                        });
 }
 
 // Each check returns the error message, or an empty string.
@@ -113,6 +120,7 @@ void add_sampling_options(CLI::App& command, Options& options) {
   };
   command.add_flag("-l,--lines", options.shows_lines, "Shows source lines and inlined calls.");
   command.add_flag("-t,--threads", options.shows_threads, "Shows all threads, not only the main thread.");
+  command.add_flag("--children", options.shows_children, "Shows each rank's descendants below it.");
   command.add_flag("--native", options.shows_native_frames,
                    "Shows a Python interpreter's own frames instead of the Python frames.");
   command.add_flag("--stop", options.stops_job,
@@ -126,26 +134,22 @@ void add_sampling_options(CLI::App& command, Options& options) {
       ->excludes(cut);
   add_option("-n,--samples", "N", options.sample_count, "Reads N times, and reports which ranks moved.")
       ->check(CLI::Range(1U, kMaxSampleCount).description(""));
-  add_duration_option(command, "--interval", options.interval, "The time between samples (default: 200ms).");
+  add_duration_option(command, "--interval", options.interval,
+                      fmt::format("The time between samples (default: {}ms).",
+                                  options.interval / std::chrono::milliseconds(1)));
   add_timeout_option(command, options.timeout);
   add_option("--format", "FORMAT", options.format, "text, json, dot, folded or html.")
       ->check(CLI::IsMember({"text", "json", "dot", "folded", "html"}).description(""));
 }
 
-void add_launch_options(CLI::App& command, std::vector<std::string>& launch_arguments) {
-  const auto add_option = [&](const std::string& name, const char* type_name, const char* description) {
-    const auto append_argument = [&launch_arguments, name](const std::string& value) {
-      launch_arguments.insert(launch_arguments.end(), {name, value});
-    };
-    command.add_option_function<std::string>(name, append_argument, description)
-        ->type_name(type_name)
-        ->group("Temporary session (see `tgfs up`)");
-  };
-  add_option("--hosts", "SET", "The job's hosts.");
-  add_option("--hostfile", "FILE", "The job's host file.");
-  add_option("--slurm-job", "ID", "The Slurm job. Default without a session: $SLURM_JOB_ID.");
-  add_option("--launcher", "ssh|srun", "How to start the daemons.");
-  add_option("--network", "CIDR", "The network of the daemons.");
+CLI::App& add_job_command(CommandLine& command_line, const std::string& name, const std::string& description,
+                          const std::shared_ptr<Options>& options) {
+  CLI::App& command = command_line.add_command(
+      name, description, [options](const CommandContext& context) { return run_stacks(context, *options); });
+  command.add_option("JOB", options->job, "The job's name. Optional if there is only one job.");
+  add_sampling_options(command, *options);
+  add_launch_options(command, options->launch_arguments);
+  return command;
 }
 
 }  // namespace
@@ -153,10 +157,29 @@ void add_launch_options(CLI::App& command, std::vector<std::string>& launch_argu
 
 void tgfs::add_stacks_command(CommandLine& command_line) {
   const auto options = std::make_shared<stacks::Options>();
-  CLI::App& command = command_line.add_command(
-      "stacks", "Shows the merged stacks of a job.",
-      [options](const CommandContext& context) { return stacks::run_stacks(context, *options); });
-  command.add_option("JOB", options->job, "The job's name. Optional if there is only one job.");
-  stacks::add_sampling_options(command, *options);
-  stacks::add_launch_options(command, options->launch_arguments);
+  CLI::App& command =
+      stacks::add_job_command(command_line, "stacks", "Shows the merged stacks of a job.", options);
+  CLI::Option* load = add_text_option(command, "--load", "FILE", options->load_path,
+                                      "Shows a saved JSON report instead of a job.");
+  // A saved report has been sampled already.
+  for (CLI::Option* option : command.get_options()) {
+    if (option != load && !option->check_name("--format") && !option->check_name("--session") &&
+        !option->check_name("--help"))
+      load->excludes(option);
+  }
+  add_text_option(command, "--compare", "FILE", options->compare_path,
+                  "Shows the changes since a saved JSON report.")
+      ->check(CLI::Validator(CLI::ExistingFile).description(""));
+}
+
+void tgfs::add_diagnose_command(CommandLine& command_line) {
+  const auto options = std::make_shared<stacks::Options>();
+  options->shows_lines = true;
+  options->sample_count = 10;
+  options->interval = std::chrono::milliseconds(300);
+  options->max_extension = std::chrono::seconds(30);
+  CLI::App& command = stacks::add_job_command(
+      command_line, "diagnose", "Tells whether a job is hung, and which ranks cause it.", options);
+  command.remove_option(command.get_option("--stop"));
+  command.get_option("--samples")->check(CLI::Range(2U, stacks::kMaxSampleCount).description(""));
 }

@@ -1,4 +1,4 @@
-// `tgfs stacks`: the merged stacks of a job.
+// The commands that examine a job: `tgfs stacks`, `diagnose` and `watch`.
 #pragma once
 
 #include "tgfs/command/command.h"
@@ -6,5 +6,7 @@
 namespace tgfs {
 
 void add_stacks_command(CommandLine& command_line);
+void add_diagnose_command(CommandLine& command_line);
+void add_watch_command(CommandLine& command_line);
 
 }  // namespace tgfs

@@ -6,7 +6,7 @@
 
 #include "base/common/child_process.h"
 #include "base/common/file_descriptor.h"
-#include "tgfs/command/command.h"
+#include "tgfs/stacks/cleanup_process.h"
 
 namespace tgfs::stacks {
 namespace {
@@ -27,7 +27,10 @@ Status run_subcommand(const std::string& name, const std::string& session_direct
   return make_error(EIO, "`tgfs {}` failed for the temporary session", name);
 }
 
-}  // namespace
+struct TemporarySession {
+  std::string directory;
+  std::unique_ptr<CleanupProcess> cleanup;  // Runs `tgfs down` and removes `directory`.
+};
 
 Result<TemporarySession> start_temporary_session(std::vector<std::string> launch_arguments) {
   std::string directory = "/tmp/tgfs-stacks-XXXXXX";
@@ -42,6 +45,39 @@ Result<TemporarySession> start_temporary_session(std::vector<std::string> launch
   if (const Status status = run_subcommand("up", directory, std::move(launch_arguments)); !status)
     return forward_error(status);
   return TemporarySession{directory, std::move(*cleanup)};
+}
+
+}  // namespace
+
+Result<ExitStatus> run_in_session(const CommandContext& context, std::vector<std::string> launch_arguments,
+                                  const SessionAction& action) {
+  if (launch_arguments.empty()) {
+    auto session = client::Session::connect(context.session_directory);
+    if (session) return action(*session, context.session_directory);
+    if (session.error().code != ECONNREFUSED) return forward_error(session);
+    if (const char* slurm_job = std::getenv("SLURM_JOB_ID")) launch_arguments = {"--slurm-job", slurm_job};
+  }
+  const auto temporary = start_temporary_session(std::move(launch_arguments));
+  if (!temporary) return forward_error(temporary);
+  auto session = client::Session::connect(temporary->directory);
+  if (!session) return forward_error(session);
+  return action(*session, temporary->directory);
+}
+
+void add_launch_options(CLI::App& command, std::vector<std::string>& launch_arguments) {
+  const auto add_option = [&](const std::string& name, const char* type_name, const char* description) {
+    const auto append_argument = [&launch_arguments, name](const std::string& value) {
+      launch_arguments.insert(launch_arguments.end(), {name, value});
+    };
+    command.add_option_function<std::string>(name, append_argument, description)
+        ->type_name(type_name)
+        ->group("Temporary session (see `tgfs up`)");
+  };
+  add_option("--hosts", "SET", "The job's hosts.");
+  add_option("--hostfile", "FILE", "The job's host file.");
+  add_option("--slurm-job", "ID", "The Slurm job. Default without a session: $SLURM_JOB_ID.");
+  add_option("--launcher", "ssh|srun", "How to start the daemons.");
+  add_option("--network", "CIDR", "The network of the daemons.");
 }
 
 }  // namespace tgfs::stacks

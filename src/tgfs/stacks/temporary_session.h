@@ -1,18 +1,21 @@
-// A session that lasts for one run of the tool.
+// The session of one run of a tool: the running one, or else a temporary one.
 #pragma once
 
 #include <vector>
 
-#include "tgfs/stacks/cleanup_process.h"
+#include "client/client.h"
+#include "tgfs/command/command.h"
 
 namespace tgfs::stacks {
 
-struct TemporarySession {
-  std::string directory;
-  std::unique_ptr<CleanupProcess> cleanup;  // Runs `tgfs down` and removes `directory`.
-};
+using SessionAction =
+    std::function<Result<ExitStatus>(client::Session&, const std::string& session_directory)>;
 
-// Runs `tgfs up` with `launch_arguments` on a new directory.
-Result<TemporarySession> start_temporary_session(std::vector<std::string> launch_arguments);
+// Starts a temporary session if there are `launch_arguments` for `tgfs up`, or if no session is running.
+Result<ExitStatus> run_in_session(const CommandContext& context, std::vector<std::string> launch_arguments,
+                                  const SessionAction& action);
+
+// Adds the options that become `launch_arguments`.
+void add_launch_options(CLI::App& command, std::vector<std::string>& launch_arguments);
 
 }  // namespace tgfs::stacks

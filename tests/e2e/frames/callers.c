@@ -35,12 +35,30 @@ FRAME void leave_stale_frames(void) {
 
 FRAME void use_switch(int selector, long a, long b, long c, long d, long e, long f, long g) {
   switch (selector) {
-    case 0: sink = &a; break;
-    case 1: sink = &b; leave_stale_frames(); break;
-    case 2: sink = &c; getpid(); break;
-    case 3: sink = &d; pause(); sink = &g; break;
-    case 4: sink = &e; getuid(); break;
-    case 5: sink = &f; getgid(); break;
+    case 0:
+      sink = &a;
+      break;
+    case 1:
+      sink = &b;
+      leave_stale_frames();
+      break;
+    case 2:
+      sink = &c;
+      getpid();
+      break;
+    case 3:
+      sink = &d;
+      pause();
+      sink = &g;
+      break;
+    case 4:
+      sink = &e;
+      getuid();
+      break;
+    case 5:
+      sink = &f;
+      getgid();
+      break;
   }
   sink = 0;
 }
@@ -189,7 +207,8 @@ FRAME void run_mode(const char* mode, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
-  high_stack_top = (char*)mmap(0, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (1 << 16);
+  high_stack_top =
+      (char*)mmap(0, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (1 << 16);
   puts("ready");
   fflush(stdout);
   run_mode(arguments[1], arguments + 2);

@@ -1,0 +1,84 @@
+#include "tgfs/stacks/saved_report.h"
+
+#include "base/common/file_descriptor.h"
+#include "base/common/text.h"
+#include "base/sets/name_set.h"
+#include "tgfs/stacks/range_union.h"
+
+namespace tgfs::stacks {
+namespace {
+
+using Json = nlohmann::json;
+
+// Each function throws std::exception for a missing key or a wrong value.
+RangeSet parse_ranks(Report& report, const std::string& text) {
+  if (const auto names = NameSet::parse(text); !text.empty() && !names)
+    throw std::runtime_error(names.error().message);
+  return report.rank_names.parse_set(text);
+}
+
+std::optional<Representative> parse_representative(const Json& process) {
+  if (process.is_null()) return std::nullopt;
+  return Representative{process.at("rank"), process.at("host"), process.at("pid")};
+}
+
+JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
+  JobDiagnosis result{{.summary = document.at("summary")},
+                      document.at("sample_count"),
+                      std::chrono::milliseconds(document.at("observed_ms").get<uint32_t>())};
+  for (const auto verdict : {diagnosis::Verdict::kHung, diagnosis::Verdict::kProgressing}) {
+    if (document.at("verdict") == get_verdict_name(verdict)) result.verdict = verdict;
+  }
+  for (const Json& item : document.at("suspects")) {
+    const RangeSet ranks = parse_ranks(report, item.at("members"));
+    if (ranks.empty()) throw std::runtime_error("a suspect has no members");
+    result.suspects.push_back({ranks, item.at("reason"), item.at("frames")});
+    if (const auto process = parse_representative(item.at("representative")))
+      result.representatives[ranks.front()] = *process;
+  }
+  return result;
+}
+
+Report parse_saved_report(Json document) {
+  Report report{.job = document.at("job"), .sample_count = document.at("samples").at("count")};
+  RangeUnion sampled_ranks;
+  for (const Json& item : document.at("classes")) {
+    StackClass& stack_class =
+        report.classes.emplace_back(StackClass{item.at("frames"), parse_ranks(report, item.at("members")),
+                                               parse_representative(item.at("representative"))});
+    if (stack_class.frames.empty() || stack_class.ranks.empty())
+      throw std::runtime_error("a class has no frames or no members");
+    for (std::string& frame : stack_class.frames) frame = escape_control_characters(frame);
+    sampled_ranks.add_set(stack_class.ranks);
+  }
+  report.sampled_ranks = sampled_ranks.build_set();
+  report.moved_ranks = parse_ranks(report, document.at("samples").value("moved", ""));
+  report.unmoved_ranks = parse_ranks(report, document.at("samples").value("unmoved", ""));
+  report.stopped_ranks = parse_ranks(report, document.value("stopped", ""));
+  report.unstopped_ranks = parse_ranks(report, document.value("unstopped", ""));
+  if (document.contains("diagnosis")) report.diagnosis = parse_diagnosis(report, document.at("diagnosis"));
+
+  for (const char* key :
+       {"version", "job", "diagnosis", "stopped", "unstopped", "samples", "classes", "tree"})
+    document.erase(key);
+  if (!document.at("status").is_string()) throw std::runtime_error("status is not a string");
+  report.accounting = tools::make_report(std::move(document));
+  return report;
+}
+
+}  // namespace
+
+Result<Report> load_report(const std::string& path) try {
+  const auto text = read_file(path);
+  if (!text) return forward_error(text);
+  Json document = Json::parse(*text);
+  if (const uint64_t version = document.value("version", 1); version > kReportVersion) {
+    return make_error(ENOTSUP, "{}: the report has version {}, and this tgfs reads versions up to {}", path,
+                      version, kReportVersion);
+  }
+  return parse_saved_report(std::move(document));
+} catch (const std::exception& error) {
+  return make_error(EINVAL, "{}: not a report of `tgfs stacks --format json`: {}", path, error.what());
+}
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,108 @@
+// `tgfs watch`, which waits beside a job until it hangs.
+#include <filesystem>
+#include <thread>
+
+#include "runtime/session/private_file.h"
+#include "tgfs/stacks/job_observer.h"
+#include "tgfs/stacks/job_selection.h"
+#include "tgfs/stacks/render.h"
+#include "tgfs/stacks/sampling.h"
+#include "tgfs/stacks/stacks_command.h"
+#include "tgfs/stacks/temporary_session.h"
+
+namespace tgfs::stacks {
+namespace {
+
+constexpr Duration kMaxInterval = std::chrono::seconds(30);
+constexpr Duration kStartPollInterval = std::chrono::milliseconds(500);
+constexpr int kIntervalsPerWindow = 5;
+
+struct WatchOptions : Options {
+  Duration hang_timeout = std::chrono::minutes(10);
+  std::string output_path = "tgfs-report.json";
+};
+
+// A batch script starts this command before its job, or at the same time.
+Result<std::string> wait_for_job(client::Session& session, const WatchOptions& options) {
+  const TimePoint deadline = Clock::now() + options.hang_timeout + kMaxInterval;
+  while (true) {
+    auto job = select_job(session, options.job);
+    if (job || job.error().code != ENOENT || Clock::now() > deadline) return job;
+    std::this_thread::sleep_for(kStartPollInterval);
+  }
+}
+
+// Observes the job until it advances or ends, or for the whole timeout.
+Result<JobDiagnosis> observe_window(client::Session& session, const WatchOptions& options,
+                                    RankNames& rank_names) {
+  auto observer = JobObserver::open(session, options);
+  if (!observer) return forward_error(observer);
+  while (true) {
+    if (const Status status = observer->take_sample(); !status) return forward_error(status);
+    if (!observer->has_live_rank()) return make_error(ENOENT, "the job has ended");
+    JobDiagnosis diagnosis = observer->diagnose(rank_names);
+    if (diagnosis.verdict == diagnosis::Verdict::kProgressing || diagnosis.duration >= options.hang_timeout)
+      return diagnosis;
+    std::this_thread::sleep_for(std::min(kMaxInterval, options.hang_timeout / kIntervalsPerWindow));
+  }
+}
+
+Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& options,
+                               JobDiagnosis diagnosis) {
+  auto report = sample_job(session, options);
+  if (!report) return forward_error(report);
+  report->diagnosis = std::move(diagnosis);
+  complete_report(session, options, *report);
+  // The job is hung whether or not the report can be saved, and the text then is all that remains of it.
+  const Status saved = write_private_file(options.output_path, render_json(*report), IfExists::kReplace);
+  print_diagnostic(saved ? "saved the report in " + options.output_path : saved.error().message);
+  if (const Status written = write_output(render_text(*report, {})); !written)
+    print_diagnostic(written.error().message);
+  return ExitStatus::kHung;
+}
+
+Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
+  const auto job = wait_for_job(session, options);
+  if (!job) return forward_error(job);
+  options.job = *job;
+  std::string last_summary;
+  while (true) {
+    RankNames rank_names;
+    auto diagnosis = observe_window(session, options, rank_names);
+    if (!diagnosis && diagnosis.error().code == ENOENT) return ExitStatus::kComplete;
+    if (!diagnosis) return forward_error(diagnosis);
+    if (diagnosis->verdict == diagnosis::Verdict::kHung || !diagnosis->suspects.empty())
+      return report_hang(session, options, std::move(*diagnosis));
+    const bool is_undetermined = diagnosis->verdict == diagnosis::Verdict::kUndetermined;
+    if (is_undetermined && std::exchange(last_summary, diagnosis->summary) != diagnosis->summary)
+      print_diagnostic(format_verdict(*diagnosis) + ": " + diagnosis->summary);
+  }
+}
+
+Result<ExitStatus> run_watch(const CommandContext& context, const WatchOptions& options) {
+  const std::filesystem::path directory = std::filesystem::absolute(options.output_path).parent_path();
+  if (access(directory.c_str(), W_OK) != 0) return make_system_error("--output " + options.output_path);
+  if (options.hang_timeout < std::chrono::seconds(1))
+    return make_error(EINVAL, "--after must be at least 1s, got {}", format_duration(options.hang_timeout));
+  return run_in_session(context, options.launch_arguments, [&](client::Session& session, const std::string&) {
+    return watch_job(session, options);
+  });
+}
+
+}  // namespace
+}  // namespace tgfs::stacks
+
+void tgfs::add_watch_command(CommandLine& command_line) {
+  const auto options = std::make_shared<stacks::WatchOptions>();
+  options->shows_lines = true;
+  CLI::App& command = command_line.add_command(
+      "watch", "Waits until a job ends or hangs. For a hang, saves a report and exits with status 4.",
+      [options](const CommandContext& context) { return stacks::run_watch(context, *options); });
+  command.add_option("JOB", options->job, "The job's name. Optional if there is only one job.");
+  add_duration_option(command, "--after", options->hang_timeout,
+                      "The time without progress that is a hang (default: 10m).");
+  add_text_option(command, "-o,--output", "FILE", options->output_path,
+                  "The report (default: tgfs-report.json).");
+  add_timeout_option(command, options->timeout);
+  stacks::add_launch_options(command, options->launch_arguments);
+}

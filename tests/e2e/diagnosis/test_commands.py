@@ -1,0 +1,184 @@
+"""`tgfs diagnose` and `watch`, saved reports, and the evidence files."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tgfs_testing import wait_until
+from tgfs_testing.processes import run_in_pid_namespace, run_target
+
+FORMATS = ["text", "json", "dot", "folded", "html"]
+EXIT_HUNG = 4
+RELEASED_REPORT = Path(__file__).parent / "report_0.1.0.json"
+SPINNING_RANK = 8 * 32 * 5 // 13
+
+
+def run_python(source, rank=0):
+    return run_target(sys.executable, "-c", source, job="job", rank=rank)
+
+
+@pytest.fixture
+def simulation(session):
+    session.start("--simulate", 8, mount=False)
+    return session
+
+
+def test_simulated_culprit_comes_first_in_each_format(simulation):
+    options = ["--samples", 2, "--interval", "1ms"]
+    diagnosis = simulation.run_json("diagnose", *options, "--format", "json")["diagnosis"]
+    suspect = diagnosis["suspects"][0]
+    assert (diagnosis["verdict"], suspect["members"]) == ("hung", str(SPINNING_RANK))
+    assert suspect["representative"]["host"] == f"sim{SPINNING_RANK // 32}"
+    assert suspect["frames"][-1].startswith("amr::spin_on_lock at sim.cpp:")
+    text = simulation.run("diagnose", *options).stdout
+    assert text.startswith("hung, after 2 samples in ")
+    assert suspect["reason"] in text
+    assert suspect["reason"] in simulation.run("diagnose", *options, "--format", "html").stdout
+    assert "diagnosis" not in simulation.run_json("stacks", "--format", "json")
+
+
+def test_dead_node_makes_its_ranks_unobserved(simulation):
+    simulation.kill_daemons(f"sim{SPINNING_RANK // 32}")
+    diagnosis = simulation.run_json("stacks", "-n", 2, "--format", "json")["diagnosis"]
+    assert diagnosis["verdict"] == "undetermined"
+    assert [suspect["members"] for suspect in diagnosis["suspects"]] == ["96-127"]
+
+
+@pytest.mark.parametrize("output_format", FORMATS)
+def test_saved_report_renders_as_the_job_did(simulation, tmp_path, output_format):
+    simulation.kill_daemons("sim1")
+    wait_until(lambda: simulation.get_topology()["sim1"].state == "down", "the detection of the crash")
+    live = simulation.run("stacks", "--lines", "--format", output_format)
+    path = tmp_path / "report.json"
+    text = simulation.run("stacks", "--lines", "--format", "json").stdout
+    path.write_bytes(b"\xef\xbb\xbf" + text.replace("\n", "\r\n").encode())
+    simulation.run("down")
+    loaded = simulation.run("stacks", "--load", path, "--format", output_format)
+    assert (loaded.stdout, loaded.stderr, loaded.returncode) == (live.stdout, live.stderr, 3)
+
+
+def test_report_of_the_first_release_opens_whole(session):
+    saved = json.loads(RELEASED_REPORT.read_text())
+    loaded = session.run_json("stacks", "--load", RELEASED_REPORT, "--format", "json")
+    assert {key: loaded[key] for key in saved} == saved
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [("", "not a report"), ("[1]", "not a report"), ('{"job": "a"}', "'samples'"), ('{"version": 9}', "version 9")],
+)
+def test_bad_report_is_refused_with_the_cause(session, tmp_path, content, message):
+    (tmp_path / "bad.json").write_text(content)
+    result = session.run("stacks", "--load", tmp_path / "bad.json", check=False)
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+
+
+def test_comparison_names_the_ranks_that_moved(simulation, tmp_path):
+    earlier = tmp_path / "earlier.json"
+    earlier.write_text(simulation.run("stacks", "--format", "json").stdout)
+    simulation.run("write", f"jobs/sim/@{SPINNING_RANK}/ctl", "step")
+    simulation.run("write", "jobs/sim/@0/ctl", "kill")
+    changes = simulation.run_json("stacks", "--compare", earlier, "--format", "json")
+    assert (changes["moved"], changes["only_earlier"], changes["only_later"]) == (str(SPINNING_RANK), "0", "")
+    by_frame = {stack["frames"][-1]: (stack["left"], stack["entered"]) for stack in changes["stacks"]}
+    assert by_frame["amr::spin_on_lock"] == (str(SPINNING_RANK), "")
+    assert by_frame["PMPI_Sendrecv"] == ("", str(SPINNING_RANK))
+    assert f"Moved: [1 rank: {SPINNING_RANK}]" in simulation.run("stacks", "--compare", earlier).stdout
+
+
+def start_watch(session, report_path):
+    command = [session.program, "watch", "--after", "1s", "--output", report_path]
+    return subprocess.Popen(command, env=session.environment, stdout=subprocess.PIPE, text=True)
+
+
+@run_in_pid_namespace
+def test_watch_reports_a_job_only_once_it_hangs(session, tmp_path):
+    source = (
+        "import os, select\nprint(flush=True)\ntotal = step = 0\n"
+        "while not select.select([0], [], [], 0)[0]:\n"
+        "    for _ in range(9999): step += 1; total += step ** 0.5\n"
+        "os.read(os.pipe()[0], 1)"
+    )
+    report_path = tmp_path / "report.json"
+    with start_watch(session, report_path) as watch, run_python(source) as rank:
+        wait_until(lambda: rank.cpu_times().user > 2.5, "work for more than twice the timeout")
+        assert watch.poll() is None
+        rank.stdin.write(b"\n")
+        assert watch.communicate()[0].startswith("hung")
+        assert watch.returncode == EXIT_HUNG
+    assert "<module> at <string>:6" in session.run("stacks", "--load", report_path).stdout.split("complete:")[0]
+
+
+@run_in_pid_namespace
+def test_watch_ends_with_the_job(session, tmp_path):
+    session.start(mount=False)
+    with run_python("import time; print(flush=True); time.sleep(600)"):
+        watch = start_watch(session, tmp_path / "report.json")
+        wait_until(session.count_open_groups, "the first sample")
+    assert watch.communicate()[0] == ""
+    assert (watch.returncode, list(tmp_path.iterdir())) == (0, [])
+
+
+@run_in_pid_namespace
+def test_wait_has_equal_text_for_equal_situations(session, tmp_path):
+    os.mkfifo(tmp_path / "input")
+    source = (
+        "import os, threading, time\n"
+        "threading.Thread(target=time.sleep, args=(50,)).start()\n"
+        f"print(flush=True); os.read(os.open('{tmp_path}/input', os.O_RDWR), 1)"
+    )
+    expected = (
+        f"thread 0\n  waits_for: pipe\n  system_call: read\n  object: {tmp_path}/input\n"
+        "thread 1\n  waits_for: sleep\n  system_call: clock_nanosleep\n  timeout_ms: 60000\n"
+    )
+    session.start(mount=False)
+    with run_python(source, 0), run_python(source, 1) as rank:
+
+        def read_classes():
+            classes = session.run_json("read", "jobs/job/@all:format=json/wait")["result"]
+            return {item["members"]: item["content"] for item in classes}
+
+        wait_until(lambda: read_classes() == {"0-1": expected}, "equal waits")
+        rank.suspend()
+        wait_until(lambda: rank.status() == psutil.STATUS_STOPPED, "the stop")
+        assert read_classes()["1"].startswith("thread 0\n  waits_for: resume\n")
+
+
+@run_in_pid_namespace
+def test_progress_tells_a_changed_state_from_a_spin(session):
+    session.start(mount=False)
+    with (
+        run_python("print(flush=True)\nflag = False\nwhile not flag: flag = False", 0),
+        run_python("print(flush=True)\nstep = 0\nwhile True: step += 1", 1),
+    ):
+
+        def read_classes():
+            classes = session.run_json("read", "jobs/job/@all:field=state_changed:format=json/progress")["result"]
+            return {item["members"]: item["content"].strip() for item in classes}
+
+        assert read_classes() == {"0-1": "unknown"}
+        wait_until(lambda: read_classes() == {"0": "false", "1": "true"}, "a change of only the counting rank")
+
+
+@run_in_pid_namespace
+def test_children_appear_below_their_rank(session):
+    source = (
+        "import os\ndef load_batch(): os.read(0, 1)\ndef wait_for_batch(): os.wait()\n"
+        "if os.fork() == 0: print(flush=True); load_batch(); os._exit(0)\nwait_for_batch()"
+    )
+    session.start(mount=False)
+    with run_python(source, 0), run_python(source, 1):
+
+        def has_nested_stack():
+            lines = session.run("stacks", "--children", "--format", "folded").stdout.splitlines()
+            nested = [line.split(";[child process];") for line in lines if "[child process]" in line]
+            return [("wait_for_batch" in rank, "load_batch" in child, child[-2:]) for rank, child in nested] == [
+                (True, True, " 2")
+            ]
+
+        wait_until(has_nested_stack, "the child's stack below its rank's")
