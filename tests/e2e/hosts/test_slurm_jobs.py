@@ -13,7 +13,9 @@ def start_slurm(module_network):
 
 
 def count_tasks(network):
-    return int(network.run_command("pgrep", "--count", "--full", "^/usr/bin/sleep 600", expected_status=None).stdout)
+    return int(
+        network.run_command("pgrep", "--count", "--full", "^/usr/bin/sleep 600", expected_status=None).stdout
+    )
 
 
 @pytest.fixture
@@ -35,7 +37,9 @@ def submit_job(network):
 
 
 def read_stacks(network, job_id):
-    report = json.loads(network.run_command("tgfs", "stacks", "--slurm-job", job_id, "--format", "json").stdout)
+    report = json.loads(
+        network.run_command("tgfs", "stacks", "--slurm-job", job_id, "--format", "json").stdout
+    )
     return report["job"], [entry["members"] for entry in report["classes"]]
 
 

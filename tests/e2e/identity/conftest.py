@@ -11,7 +11,7 @@ from tgfs_testing.mpi import MPI_ENVIRONMENT
 
 @pytest.fixture
 def start_process(tmp_path):
-    """A function that starts a command with further variables. Its processes, also orphans, end with the test."""
+    """A function that starts a command with further variables. Its processes end with the test."""
     marker = str(tmp_path)
     processes = []
 

@@ -29,7 +29,8 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_get_parent(&parent);
   for (int group = 0; parent == MPI_COMM_NULL && group < 2; ++group)
-    MPI_Comm_spawn(arguments[0], MPI_ARGV_NULL, 2, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &children, MPI_ERRCODES_IGNORE);
+    MPI_Comm_spawn(arguments[0], MPI_ARGV_NULL, 2, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &children,
+                   MPI_ERRCODES_IGNORE);
   dprintf(1, "%d %d\n", rank, getpid());
   for (;;) pause();
 }
@@ -104,7 +105,9 @@ def test_wrapped_ring_has_its_three_classes(implementation, session, find_rank, 
     source = SOURCE_DIRECTORY / "examples/ring.c"
     launcher = start_mpi_job(start_process, implementation, source, tmp_path / "ring", 4, wrapper)
     assert "4 ranks started" in launcher.stdout.readline()
-    identities = [find_rank(child.pid) for child in launcher.children(recursive=True) if child.name() == "ring"]
+    identities = [
+        find_rank(child.pid) for child in launcher.children(recursive=True) if child.name() == "ring"
+    ]
     job = identities[0][0]
     assert sorted(identities) == [(job, rank) for rank in range(4)]
     wait_for_classes(session, job, ["0,2", "1", "3"])

@@ -55,7 +55,9 @@ def test_orphan_does_not_replace_a_killed_rank(worker, job, session, start_rank,
     assert find_rank(pids[1]) == (job, 1)
     os.kill(pids[1], signal.SIGKILL)
     for _ in ["the session that saw the rank", "a new session"]:
-        wait_until(lambda: "remain only in PID" in session.run("stacks", job).stdout, "the cause of the absence")
+        wait_until(
+            lambda: "remain only in PID" in session.run("stacks", job).stdout, "the cause of the absence"
+        )
         report = session.run_json("read", f"jobs/{job}/@all:format=json/cmdline")
         assert (report["status"], report["members"]["ok"]) == ("partial", "0")
         session.run("down")

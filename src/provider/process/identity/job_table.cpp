@@ -72,7 +72,8 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
   job.aliases.erase("");
 }
 
-// The ranks of an execute-only or setuid program show no variables, but a launcher's child is probably a rank.
+// The ranks of an execute-only or setuid program show no variables, but a launcher's child is probably a
+// rank.
 void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
   for (const EvidencePointer& process : tree.get_processes()) {
     if (process->access != Access::kNotDumpable || process->has_claims() || process->stat.is_forked) continue;

@@ -58,7 +58,7 @@ Result<SnapshotPointer> ProcessScanner::scan_processes() {
 
   SnapshotPointer snapshot = get_snapshot_since({});
   if (*has_changed) {
-    auto next = std::make_shared<ProcessSnapshot>(evidence_.build_tree());
+    auto next = std::make_shared<ProcessSnapshot>(ProcessSnapshot{evidence_.build_tree()});
     const JobTable no_jobs;
     next->jobs = identify_jobs(next->tree, snapshot ? snapshot->jobs : no_jobs);
     std::erase_if(next->jobs, [&](const auto& job) {

@@ -161,7 +161,8 @@ TEST_F(JobTableTest, UnreadableSiblingOfARankIsNamed) {
 TEST_F(JobTableTest, JobWithOnlyUnreadableRanksIsListedWithTheCause) {
   ProcessEvidence& rank = get_process(start_program(start_program(kInitPid, "slurmstepd"), "solver"));
   rank.access = Access::kNotDumpable;
-  EXPECT_THAT(scan_only_job("unreadable").description.absent_ranks.at(0).cause.message, HasSubstr("not dumpable"));
+  EXPECT_THAT(scan_only_job("unreadable").description.absent_ranks.at(0).cause.message,
+              HasSubstr("not dumpable"));
 }
 
 }  // namespace

@@ -1,0 +1,58 @@
+# Rank identity from ancestry, role, the live environment and memory
+
+## Problem
+
+c328a07 guessed the ranks afresh at each call from `/proc/PID/environ`, and the outermost candidate won. On real
+launchers that showed another process in a rank's place, or half a job, as `complete`:
+
+- Intel MPI under Slurm gave 3 of 6 ranks, because its proxy has no `--control-port` and the ranks of a node share
+  `SLURM_PROCID`.
+- The orphaned data loader of a killed PyTorch rank replaced it. So did a daemon that a wrapper script started.
+- `setproctitle` removed a rank, and the workers of `torch.multiprocessing.spawn` never appeared.
+- One process that held its mmap lock blocked the scan, and with it every rank of the node.
+- Each scan read `maps` of every process that shared a rank's variables.
+
+## Decision
+
+`identify_jobs` is a pure function of per-process evidence and of its previous result, in three steps: `tasks.cpp`
+finds where each claim enters the process tree, `role.cpp` descends through wrappers, and `job.cpp` rejects orphans
+and decides among the rest. A seeded test applies restarts, kills and forks to 4,000 random pairs of jobs, and
+compares each scan with the model's ranks. It found one fault: an orphaned worker that had loaded PyTorch was
+exempt from the comparison with its peers.
+
+## Options and wrong guesses
+
+- **Finding `environ`.** Through `maps` and the mapped files, or through the loader's list (`AT_PHDR`, `DT_DEBUG`,
+  `link_map`). The list was chosen without building the other: `maps` costs 0.5-0.8 ms for a PyTorch process, and the
+  live environment is needed of every process, since a spawned worker may start with no claim. The list also names
+  the libraries. Static programs have neither.
+- **The live environment is not only evidence for a rank.** `srun` sets `SLURM_STEP_ID` and `SLURM_PROCID=0` in its
+  own, which made rank 0 ambiguous in every real Slurm job. It is now in the table of launchers, and a claim that
+  a process only added loses to one that it started with. A shell's `environ` is not read at all.
+- **Pinning alone is wrong.** A wrapper that is scanned before it forks would stay the rank, and a second job with
+  the same variables would be hidden. A pin only breaks ties against other programs.
+- **"Waits for a child" alone is wrong too.** A rank that blocked in `system()` on a hung file system was replaced by
+  its half-started shell. A waiting process now stays the rank if its peers run the same program without waiting, if
+  it was pinned, if it has used CPU time, or if nothing but a shell is below it.
+- **Waiting is not only `wait4`.** `script` and `subprocess.run(capture_output=True)` poll a pipe or terminal. A
+  child whose standard output differs from its polling parent's covers them. A sleep loop, as in
+  `subprocess.run(timeout=...)`, remains indistinguishable from a sleeping rank with a helper.
+- **torchrun's attempt is not part of the name.** Each agent counts its own restarts, so hosts of one job can
+  disagree. It only orders siblings and orphans.
+- **MPICH's spawned groups** have no variable but `PMI_SPAWNED=1`, and MPICH 5 starts them from the first group's
+  proxy. Groups are split where the rank stops ascending.
+- **Two names for one host** cannot be found from the names. Each agent reports its boot ID, PID namespace, user and
+  address, and `tgfs up` starts again without the later name. The boot ID alone would merge containers, and copies of
+  one virtual machine.
+- **A heterogeneous Slurm job** refuses `--jobid` of a later component, and of the first without `--het-group`. Each
+  component gets its own `srun`.
+
+## Cost
+
+Reading `stat` can block too, behind an `exec`, so each process is probed on a pool thread, and publishes its evidence
+after each step. A probe is abandoned after 0.2 s only if its thread sleeps; on a busy node a runnable one gets 3 s.
+
+A warm scan reads no file of an idle process: `clock_gettime` on its CPU clock shows that it has not run, and the last
+field of `/proc/loadavg` shows that no process has started. A running rank costs one `pread` of `statm`, whose code
+size shows an `exec` or an exit. The first version probed each running process again after 0.1 s, at about 200 us
+each on a loaded machine. A settled rank is now probed after a quarter of its age.
