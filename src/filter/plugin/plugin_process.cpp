@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "base/common/child_process.h"
 #include "filter/plugin/plugin_library.h"
 
 namespace tgfs {
@@ -111,9 +112,9 @@ Status PluginProcess::start_process(const std::string& path) {
   auto pipe = create_pipe();
   if (!pipe) return forward_error(pipe);
   auto& [read_end, write_end] = *pipe;
-  pid_ = ::fork();
-  if (pid_ < 0 && errno == EAGAIN) return make_pid_limit_error("process");
-  if (pid_ < 0) return make_system_error("cannot start a process");
+  const Result<pid_t> pid = fork_child({});
+  if (!pid) return pid.error().code == EAGAIN ? make_pid_limit_error("process") : forward_error(pid);
+  pid_ = *pid;
   if (pid_ == 0) run_child(path, child_socket.get(), read_end.get());
   lifetime_pipe_ = std::move(write_end);
   socket_ = std::move(parent_socket);
