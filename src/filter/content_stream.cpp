@@ -43,8 +43,21 @@ Status ContentStream::expect_size(uint64_t size) {
 }
 
 Status ContentStream::extend_line(std::string_view bytes) {
-  if (line_.data.size() + bytes.size() <= kMaxReadBytes) return line_.append_bytes(bytes);
-  return make_error(EFBIG, "a line has more than {} bytes", kMaxReadBytes);
+  std::vector<char>& line = line_.data;
+  const auto shorten_line = [&line](size_t offset) {
+    const auto are_nuls = [](char left, char right) { return left == '\0' && right == '\0'; };
+    line.erase(std::unique(line.begin() + static_cast<ptrdiff_t>(offset), line.end(), are_nuls), line.end());
+  };
+  if (line.size() + bytes.size() > kMaxReadBytes && chain_.may_shorten_lines && !is_line_shortened_) {
+    is_line_shortened_ = true;
+    shorten_line(0);
+  }
+  if (line.size() + bytes.size() > kMaxReadBytes)
+    return make_error(EFBIG, "a line has more than {} bytes", kMaxReadBytes);
+  const size_t old_size = line.size();
+  Status status = line_.append_bytes(bytes);
+  if (is_line_shortened_) shorten_line(std::max<size_t>(old_size, 1) - 1);
+  return status;
 }
 
 Status ContentStream::add_part(std::string_view part) {
@@ -60,6 +73,7 @@ Status ContentStream::add_part(std::string_view part) {
           [&] { return transform_part(part.substr(first_end, last_end - first_end), /*is_last=*/false); })
       .and_then([&] {
         line_.data.clear();
+        is_line_shortened_ = false;
         return extend_line(part.substr(last_end));
       });
 }

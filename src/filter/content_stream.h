@@ -42,6 +42,7 @@ class ContentStream {
   std::vector<TransformProgress> progress_;
   Buffer line_;  // The start of a line whose newline has not arrived.
   std::shared_ptr<Buffer> output_;
+  bool is_line_shortened_ = false;
   bool is_done_ = false;
 };
 

@@ -59,6 +59,7 @@ using Transform = std::function<void(Result<Bytes>& part, TransformProgress& pro
 struct TransformChain {
   std::vector<const Transform*> transforms;
   bool needs_whole_lines = false;  // Every part but the last must end with a newline.
+  bool may_shorten_lines = false;  // In a line above kMaxReadBytes, one NUL may replace each run of them.
 };
 
 // The front end's side of one read. The defaults suit a filter whose states name no content.

@@ -9,49 +9,6 @@
 namespace tgfs {
 namespace {
 
-class TransformingFilter final : public Filter {
- public:
-  TransformingFilter(Transform transform, std::shared_ptr<Filter> filter)
-      : transform_(std::move(transform)), filter_(std::move(filter)) {}
-
-  Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
-                                  std::vector<RetainedContent>& retained) override {
-    for (Result<Bytes>& member : members) {
-      TransformProgress progress;
-      if (member) transform_(member, progress);
-    }
-    return filter_->map_members(node, members, retained);
-  }
-
-  void append_transforms(TransformChain& chain) const override {
-    chain.transforms.push_back(&transform_);
-    chain.needs_whole_lines = true;
-    filter_->append_transforms(chain);
-  }
-
-  Result<std::string> map_transformed(NodeId node, std::span<Result<Bytes>> members,
-                                      std::vector<RetainedContent>& retained) override {
-    return filter_->map_transformed(node, members, retained);
-  }
-
-  Result<std::string> merge_states(std::span<const std::string_view> states) override {
-    return filter_->merge_states(states);
-  }
-
-  std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override {
-    return filter_->create_collector(members, max_bytes);
-  }
-
-  bool supports_format(Format format) const override { return filter_->supports_format(format); }
-  bool may_block() const override { return filter_->may_block(); }
-  Status check_options() override { return filter_->check_options(); }
-  bool has_valid_options() const override { return filter_->has_valid_options(); }
-
- private:
-  Transform transform_;
-  std::shared_ptr<Filter> filter_;
-};
-
 std::optional<Range> find_first_line(LinePattern& pattern, std::string_view content,
                                      const TransformProgress& progress) {
   return progress.is_streaming ? pattern.find_line(content, 0) : pattern.find_first_line(content);
@@ -102,6 +59,51 @@ struct GrepTransform {
     progress.is_last |= selected_count == max_count;
     member = output.empty() ? Bytes{""} : make_bytes(std::move(output));
   }
+};
+
+class TransformingFilter final : public Filter {
+ public:
+  TransformingFilter(Transform transform, std::shared_ptr<Filter> filter)
+      : transform_(std::move(transform)), filter_(std::move(filter)) {}
+
+  Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
+                                  std::vector<RetainedContent>& retained) override {
+    for (Result<Bytes>& member : members) {
+      TransformProgress progress;
+      if (member) transform_(member, progress);
+    }
+    return filter_->map_members(node, members, retained);
+  }
+
+  void append_transforms(TransformChain& chain) const override {
+    // A log that was truncated under its writer starts with a hole, which may be longer than any line.
+    if (chain.transforms.empty()) chain.may_shorten_lines = transform_.target<GrepTransform>() != nullptr;
+    chain.transforms.push_back(&transform_);
+    chain.needs_whole_lines = true;
+    filter_->append_transforms(chain);
+  }
+
+  Result<std::string> map_transformed(NodeId node, std::span<Result<Bytes>> members,
+                                      std::vector<RetainedContent>& retained) override {
+    return filter_->map_transformed(node, members, retained);
+  }
+
+  Result<std::string> merge_states(std::span<const std::string_view> states) override {
+    return filter_->merge_states(states);
+  }
+
+  std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override {
+    return filter_->create_collector(members, max_bytes);
+  }
+
+  bool supports_format(Format format) const override { return filter_->supports_format(format); }
+  bool may_block() const override { return filter_->may_block(); }
+  Status check_options() override { return filter_->check_options(); }
+  bool has_valid_options() const override { return filter_->has_valid_options(); }
+
+ private:
+  Transform transform_;
+  std::shared_ptr<Filter> filter_;
 };
 
 }  // namespace

@@ -294,7 +294,7 @@ def test_idle_plugin_processes_end(start_plugin_cluster):
         return sum(process["name"] == "tgfs-filter" and process["ppid"] in pids for process in processes)
 
     cluster.read_job_file("stack", filter="faulty")
-    assert count_plugin_processes() > 1  # Node servers have one only if the host has enough free PIDs.
+    assert count_plugin_processes() > 1
     wait_until(lambda: count_plugin_processes() == 0, "the end of the plug-in processes")
 
 

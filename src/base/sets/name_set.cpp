@@ -15,8 +15,8 @@ constexpr size_t kMaxDimensionCount = 16;
 
 // The peak memory of an open in which all names are missing. See journal/memory-budgets.md.
 constexpr uint64_t kBytesPerRange = 288;
-constexpr uint64_t kBytesPerSteppedName = 144;
-constexpr uint64_t kBytesPerPattern = 864;  // For each distinct text around the last number.
+constexpr uint64_t kBytesPerSteppedName = 72;
+constexpr uint64_t kBytesPerPattern = 288;  // For each distinct text around the last number.
 constexpr uint64_t kCopiesPerTextByte = 8;
 
 // A range list in brackets, and the text that follows it.

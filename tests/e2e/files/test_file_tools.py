@@ -183,12 +183,14 @@ def test_tail_follows_a_node_through_restarts(cluster, directories):
     assert set(printed.values()) == {"first\nsecond\nthird\n"}
 
 
-def test_grep_names_the_option_for_a_large_file(cluster, directories):
+def test_grep_searches_a_large_file(cluster, directories):
     directories.write_files("log", "error\n")
     with (directories.paths[2] / "log").open("w") as log:
-        log.seek(65 << 20)
+        log.write(f"{'.' * 1023}\n" * 70_000 + "error\n")
+    with (directories.paths[3] / "log").open("w") as log:
+        log.seek(70 << 20)  # A hole that is longer than a line may be.
         log.write("\nerror\n")
-    process = cluster.run("grep", "error", "ro/log")
-    assert (process.returncode, process.stdout) == (3, "sim[0-1,3-7]: error\n")
-    assert "sim2: not searched: more than 64 MiB; `--tail 64M`" in process.stderr
-    assert cluster.run("grep", "--tail", "64M", "error", "ro/log").stdout == "sim[0-7]: error\n"
+    process = cluster.run("grep", "--timeout", "60s", "-n", "error", "ro/log")
+    assert process.returncode == 0, process.stderr
+    assert sorted(process.stdout.splitlines()) == ["sim2: 70001:error", "sim3: 2:error", "sim[0-1,4-7]: 1:error"]
+    assert cluster.run("grep", "--tail", "6", "error", "ro/log").stdout == "sim[0-7]: error\n"

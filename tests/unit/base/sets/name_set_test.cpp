@@ -61,6 +61,18 @@ TEST(NameSetTest, RefusesOversizedSetsWithoutExpandingThem) {
   EXPECT_EQ(NameSet::parse("0-33554431").value().get_runs().size(), 1);
 }
 
+TEST(NameSetTest, RefusesSelectorsWhoseExpansionIsTooLarge) {
+  std::string scattered = "0";
+  for (int count = 0; count < 600'000; ++count) scattered += ",7";
+  for (const std::string& text : {std::string("0-60000000/2"), std::string("r[0-999]n[0-999]x1"),
+                                  std::string(900, 'n') + "[0-49999]x1", scattered}) {
+    ASSERT_TRUE(NameSet::parse(text));
+    EXPECT_EQ(NameSet::parse_selector(text).error().code, E2BIG) << text.substr(0, 20);
+  }
+  for (const char* text : {"0-33554431", "0-2047999/2", "cn[00000-15999]/[0-31]"})
+    EXPECT_TRUE(NameSet::parse_selector(text)) << text;
+}
+
 TEST(FoldNamesTest, PrintsAscendingRanges) {
   EXPECT_EQ(fold_names(expand_set("6-1005,0-4")), "0-4,6-1005");
   EXPECT_EQ(fold_names(expand_set("sim7,sim3,sim[5-6]")), "sim[3,5-7]");

@@ -19,6 +19,7 @@ static int inject_fault(tgfs_filter_call* call, const char* function) {
   if (has_fault(call, function, "library_exit")) exit(8);
   if (has_fault(call, function, "abort")) abort();
   while (has_fault(call, function, "hang")) pause();
+  if (has_fault(call, function, "slow")) usleep(400000);
   for (int count = 0; count < 17 && has_fault(call, function, "oversize"); ++count) {
     call->write_bytes(call, filler, sizeof filler);
   }

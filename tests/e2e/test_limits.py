@@ -1,0 +1,111 @@
+"""Reads stay within the daemons' memory budgets, and slow work delays no other read."""
+
+import concurrent.futures
+import errno
+import os
+
+import psutil
+import pytest
+
+from tgfs_testing import BUILD_DIRECTORY, generate_workload, parse_rank_set, raises_errno, wait_until
+from tgfs_testing.session import is_process_alive
+
+PLUGIN_OPTION = ("--plugin-directory", BUILD_DIRECTORY / "tests/plugins")
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture
+def small_cluster(start_cluster, tmp_path):
+    """One node that exports `tmp_path / "data"`, with a budget of 18 MiB in each daemon."""
+    (tmp_path / "data").mkdir()
+    return start_cluster(generate_workload(1), "--memory-budget", 18, "--export", f"data={tmp_path}/data")
+
+
+def write_files(directory, count, size, is_distinct=True):
+    for index in range(count):
+        line = f"{index if is_distinct else 0:063}\n".encode()
+        (directory / "data" / str(index)).write_bytes(line * (size // len(line)))
+
+
+def read_files(cluster, options=""):
+    return cluster.read_json(f"nodes/sim0/files/data/@all:format=json:timeout=60s{options}")
+
+
+def test_node_streams_more_than_its_budget_through_a_filter(small_cluster, tmp_path):
+    write_files(tmp_path, 8, 20 * MEBIBYTE)
+    assert read_files(small_cluster, ":filter=count")["result"]["byte_count"] == 160 * MEBIBYTE
+    report = read_files(small_cluster, ":filter=grep:pattern=7:max_count=1")
+    assert (report["status"], [entry["members"] for entry in report["result"]]) == ("complete", ["7"])
+
+
+def test_node_holds_equal_contents_once(small_cluster, tmp_path):
+    write_files(tmp_path, 12, 4 * MEBIBYTE, is_distinct=False)
+    report = read_files(small_cluster)
+    assert (report["status"], [entry["members"] for entry in report["result"]]) == ("complete", ["0-11"])
+
+
+def test_node_fails_only_the_members_beyond_its_budget(small_cluster, tmp_path):
+    write_files(tmp_path, 10, 3 * MEBIBYTE)
+    report = read_files(small_cluster, f":max_bytes={7 * MEBIBYTE}")
+    assert len(parse_rank_set(report["members"]["ok"])) == 2
+    assert len(parse_rank_set(report["members"]["failed"])) == 5
+    for error in report["errors"]:
+        assert error["error"] == "EFBIG" or "memory budget of the node server" in error["message"]
+
+
+def test_held_results_count_toward_the_budget_until_the_close(small_cluster, tmp_path):
+    write_files(tmp_path, 1, 6 * MEBIBYTE)
+    path = "nodes/@all:timeout=60s/files/data/0"
+    holder = small_cluster.open_group(path)
+    os.read(holder.fileno(), 1)
+    with raises_errno(errno.ENOMEM):
+        small_cluster.open_group(path).read_bytes()
+    assert "memory budget of the front end" in small_cluster.run("read", path, check=False).stderr
+    small_cluster.model.check_stacks(small_cluster.read_job_file("stack"))
+    holder.close()
+    wait_until(lambda: small_cluster.run("read", path, check=False).returncode == 0, "the release")
+
+
+def test_output_that_outgrows_the_budget_is_refused(small_cluster, tmp_path):
+    (tmp_path / "data/core").write_bytes(bytes(6 * MEBIBYTE))
+    process = small_cluster.run("read", "nodes/@all:timeout=60s/files/data/core", check=False)
+    assert process.returncode == 1
+    assert "format=json" in process.stderr
+    assert len(read_files(small_cluster)["result"][0]["content_base64"]) == 8 * MEBIBYTE
+
+
+def test_readers_of_a_plain_file_share_the_budget(small_cluster, tmp_path):
+    write_files(tmp_path, 1, 40 * MEBIBYTE)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        path = small_cluster.mount / "nodes/sim0/files/data/0"
+        sizes = pool.map(lambda _: len(path.read_bytes()), range(2))
+    assert list(sizes) == [40 * MEBIBYTE] * 2
+
+
+def test_selector_that_would_exhaust_memory_is_refused(start_cluster):
+    cluster = start_cluster(mount=False)
+    process = cluster.run("read", "jobs/sim/@0-60000000%2F2/stack", check=False)
+    assert (process.returncode, "too irregular" in process.stderr) == (1, True)
+    report = cluster.run_json("read", "jobs/sim/@0-200000%2F2:format=json/stack")
+    assert parse_rank_set(report["missing_members"]) == set(range(512, 200001, 2))
+
+
+@pytest.mark.parametrize("fan_out", [4, 32])
+def test_slow_plugin_returns_what_is_merged_and_delays_no_other_read(start_cluster, fan_out):
+    cluster = start_cluster(generate_workload(32, 1), "--fan-out", fan_out, *PLUGIN_OPTION)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        slow_read = pool.submit(cluster.read_job_file, "stack", filter="faulty", merge="slow")
+        while not slow_read.done():
+            cluster.model.check_stacks(cluster.read_job_file("stack"))
+    report = slow_read.result()
+    assert report["result"] == len(cluster.model.check_accounting(report, absent=None)) < 32
+    assert {error["error"] for error in report["errors"]} == {"ETIMEDOUT"}
+
+
+def test_plugin_process_ends_with_its_daemon(start_cluster):
+    cluster = start_cluster(generate_workload(1), *PLUGIN_OPTION)
+    cluster.read_job_file("stack", filter="faulty")
+    (child,) = psutil.Process(cluster.get_topology()["sim0"].pid).children()
+    child.suspend()  # It cannot notice the end of its socket now.
+    cluster.kill_daemons("sim0")
+    wait_until(lambda: not is_process_alive(child.pid), "the end of the plug-in process")

@@ -1,0 +1,37 @@
+// An Environment that records what a state machine asks of it.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/common/environment.h"
+
+namespace tgfs {
+
+struct FakeEnvironment final : Environment {
+  TimePoint get_time() override { return now; }
+  void set_wakeup(TimePoint /*time*/) override {}
+  LinkId open_link(const std::string& /*address*/) override { return ++last_link; }
+  void send_message(LinkId /*link*/, std::string_view message) override { messages.emplace_back(message); }
+  void close_link(LinkId /*link*/) override {}
+  void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
+    jobs.emplace_back(std::move(work), std::move(on_done));
+  }
+  Status reserve_thread() override { return thread_status; }
+  void request_exit(Status /*status*/) override {}
+
+  void finish_job() {
+    const auto [work, on_done] = std::move(jobs.front());
+    jobs.pop_front();
+    work();
+    on_done();
+  }
+
+  TimePoint now{std::chrono::seconds(1)};
+  LinkId last_link = 100;
+  Status thread_status;
+  std::vector<std::string> messages;
+  std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs;
+};
+
+}  // namespace tgfs
