@@ -34,7 +34,7 @@ A throw-away prototype: 8 processes, 400 calls each on 4 KB. CPU time a call, ch
    now has its own long limit, and a node server loads a `memfd` copy of a plug-in of up to 256 KiB. In one
    session, the first read took 0.38 s with the copy, and 6.3 s with the same plug-in padded beyond that size.
 
-## Choice
+## The choice of c328a07
 
 A persistent child process in every daemon, because only that contains memory corruption, and a real cluster
 has one node server a host. While more than half of a host's PIDs are in use, node servers use the fault guard
@@ -54,7 +54,18 @@ Reads through the mount of `examples/filter/deep.c`, alternating with `classes`;
 At 16,000 nodes, a `map` that crashes on every node is reported in 0.5 s and one that hangs in 1.2 s. The next
 `classes` read is complete.
 
-## Remaining cost
+## Only child processes, and off the event loop
 
-The `Filter` interface is synchronous, so a plug-in that hangs stalls its daemon's other operations for up to
-the 1 s limit. That is below the 2 s after which a daemon is suspect.
+The guard had two faults. A real node server on a host with few free PIDs used it too, and a plug-in that called
+`_exit` then ended that server. And every call blocked the event loop: a `merge` of 0.4 s on 32 states held the front
+end for 12 s, past its own deadline and every other client's. The guard is deleted. Members that get no PID fail with
+`EAGAIN`, so a plug-in read on 16,000 simulated nodes needs a higher `kernel.pid_max`.
+
+| way to wait for the child | verdict |
+| --- | --- |
+| The event loop watches the child's socket | Not built. It needs no thread, but a second, asynchronous `Filter` interface beside that of the built-in filters and `tgfs check-filter`. |
+| A worker thread makes the blocking call | Chosen. Large renderings need the same queue, and the simulator already models `run_blocking`. It costs a second PID. |
+
+`PR_SET_PDEATHSIG` fires when the forking thread ends, which an idle worker does after 1 s. The child now holds a pipe
+with `F_SETSIG` set to `SIGKILL`. The front end merges all waiting states in one request, and one at a time after such
+a request fails, so a slow `merge` still yields the states that fit in the timeout.

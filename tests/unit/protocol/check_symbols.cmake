@@ -12,7 +12,7 @@ if(NOT "memcpy" IN_LIST symbols)
 endif()
 
 set(allowed_patterns
-    "^(operator (new|delete)|(vtable|VTT|typeinfo) for (std|__cxxabiv1)::|([a-z ]+ )?(std|absl|re2)::)"
+    "^(operator (new|delete)|typeinfo for void|(vtable|VTT|typeinfo) for (std|__cxxabiv1)::|([a-z ]+ )?(std|absl|re2)::)"
     "^(_GLOBAL_OFFSET_TABLE_|_Unwind_|__(cxa|gxx|cpu|aarch64|asan|tsan|ubsan|gcov|stack_chk)_|__dso_handle)"
     "^(__u?(div|mod|divmod)ti[34]|__popcountdi2|__[a-z]+tf[a-z0-9]*|__errno_location|__libc_single_threaded)$"
     "^(__)?(mem(chr|cmp|cpy|move|set)|str(cmp|ncasecmp|len|to[a-z]+|verscmp|error[a-z_]*)|snprintf)(_chk)?$"

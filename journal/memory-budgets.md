@@ -1,0 +1,74 @@
+# Bounding each daemon's memory
+
+## Problem
+
+On c328a07, a group read of 24 files of 60 MB took 1.4 GB in a node server, whatever the filter, because every member
+was read whole before the filter ran. Each open descriptor kept its rendered result in the front end, without a limit.
+A selector with a step and 30,000,001 names, within the documented limit, ended the front end. Rendering ran on the
+event loop, so one large result delayed every other client.
+
+All figures are single runs on a 32-core AMD EPYC VM that was shared with other builds. Memory is `VmHWM`, reset
+before each step.
+
+## What is counted
+
+A `MemoryBudget` for each daemon, and reservations that live as long as the bytes that they count.
+
+| option | verdict |
+| --- | --- |
+| Wait for memory instead of refusing | Not built. An idle descriptor can hold a result for ever, and a worker that waits behind a hung file system couples unrelated members. |
+| A separate budget for small reads | Replaced by one rule: a reservation leaves twice its size free, up to a ninth of the limit. It needs no threshold between small and large. |
+| Render lazily, as the client reads | Not built. It would serve 64 MiB of binary data as text, which is now refused, but every holder of a result takes its chunks as plain memory. |
+| Keep only a digest of a large file, and read it again for the fetch | Not built. A log changes between the two reads. Equal files share one copy instead. |
+
+A node passes a real file through the filter's transforms in parts of 128 KiB. Counting the lines of a 1 GB file
+takes 0.2 s and 8 MiB. A search of it for `^needle` takes 2.4 to 4.3 s.
+
+Files that are read at the same time compete for memory that each needs only briefly, such as the second of two
+equal contents. Refused members are read again in rounds, as long as some succeed. That needs no thread to wait, and
+so is deterministic in the simulator. Twelve equal files of 64 MB are one complete class at 131 MiB.
+
+## What failed
+
+1. **The budget alone did not bound the resident size.** A node server that never reserved more than 146 MiB reached
+   585 MiB: glibc raises its mmap threshold after each large free, and keeps freed memory in one arena for each
+   worker thread. `tgfsd/allocator.cpp` fixes the thresholds and the arena count, and calls `malloc_trim` when
+   resident and reserved memory together are large. The two were measured only together.
+
+   | load on one node | node server, budget only | with the allocator | front end, budget only | with the allocator |
+   | --- | --- | --- | --- | --- |
+   | `count` with a pattern on 12 lines of 60 MB | 393 | 110 | 12 | 116 (left from the step before) |
+   | 6,000 distinct files of 60 KB | 326 | 167 | 143 | 145 |
+   | 24 clients, each 10 files of 4 MB | 488 | 152 | 230 | 162 |
+   | 40 clients, each one plain file of 64 MB | 585 | 97 | 181 | 207 |
+
+2. **Read-ahead used the whole budget.** Of those 40 readers of a plain file, 24 failed, because each asked for 8 MiB at
+   a time. A refused fetch is now repeated with at most 1 MiB, and all 40 succeed.
+3. **A window of 8 MiB for each read** would put 192 MiB in transit for 24 reads, above the 64 MiB at which a link is
+   closed. The window is now shared, and a read with nothing in it may always send 128 KiB.
+
+## Selectors
+
+A set stays folded until it is compared with the members. Then it takes memory for each range, each name of a range
+with a step, and each distinct text around the last number. Opens in which nearly all names are missing:
+
+| selector | front end, MiB | bytes each |
+| --- | --- | --- |
+| 510,000 ranges in random order | 180 | 350 |
+| 1,045,001 names with a step | 63 | 55 |
+| 125,000 names such as `r7n9x1` | 50 | 350 |
+
+`NameSet::parse_selector` estimates this from the parsed text, and refuses more than 144 MiB. The estimate for ranges
+is a fifth too low, so that every set that a job of a million ranks can print is accepted. Printing the missing names
+with a step would serve any stepped range, but released clients parse the printed sets.
+
+## More stacks than one result holds
+
+20,000 distinct stacks of 4 KB exceed `max_bytes`. Raising it only moves the limit, and the budget allows about twice
+as much. Merging prefix trees in the relays would send a shared prefix once, but would give up the digests and the
+content cache that make the common case fast. `tgfs stacks` reads the omitted ranks again instead, up to 8 reads in all.
+
+## Assertions
+
+A violated invariant fails its operation and is logged. Aborting was rejected: a parent repeats the work of a dead
+relay, so one bad merge would end each relay in turn.
