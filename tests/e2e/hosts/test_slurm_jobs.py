@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tgfs_testing import wait_until
+from tgfs_testing.conda import get_conda_prefix
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -63,9 +64,14 @@ def test_other_job_on_the_node_is_left_out(network, submit_job):
     assert read_stacks(network, other_job_id) == (f"{other_job_id}.0", ["0"])
 
 
-def test_mpich_job_is_listed_once_and_has_the_slurm_job_as_an_alias(network, submit_job):
-    job_id = submit_job(4, "#SBATCH -N2 -n4", "mpiexec.mpich -n 4 /usr/bin/sleep 600")
+@pytest.mark.parametrize("prefix", ["mpich-", "impi-"])
+def test_mpi_job_is_listed_once_and_has_the_slurm_job_as_an_alias(network, submit_job, prefix):
+    launcher = "mpiexec.mpich"
+    if prefix == "impi-":
+        root = get_conda_prefix("impi_rt=2021.17")
+        launcher = f"I_MPI_ROOT={root} PATH={root}/bin:$PATH I_MPI_PIN=0 mpiexec.hydra"
+    job_id = submit_job(4, "#SBATCH -N2 -n4", f"{launcher} -n 4 /usr/bin/sleep 600")
     network.run_command("tgfs", "up", "--slurm-job", job_id)
     [job] = network.run_command("tgfs", "ls", "jobs").stdout.split()
-    assert job.startswith("mpich-")
+    assert job.startswith(prefix)
     assert "4 ranks in 1 class" in network.run_command("tgfs", "stacks", job_id).stdout

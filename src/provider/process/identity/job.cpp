@@ -111,11 +111,15 @@ class RankIdentifier {
     candidates_ = std::move(kept);
   }
 
+  bool is_former_worker(const ProcessEvidence& process) const {
+    const auto worker = previous_.worker_parents.find(process.get_key());
+    return worker != previous_.worker_parents.end() && worker->second != process.stat.parent_pid;
+  }
+
   bool is_orphan(const Candidate& candidate) const {
     const Task& task = *candidate.task;
     const ProcessEvidence& root = *task.root;
-    if (task.parentage == Parentage::kLauncher) return false;
-    if (task.is_adopted() && previous_.worker_keys.contains(root.get_key())) return true;
+    if (is_former_worker(root)) return true;
     // Each torchrun agent counts its own restarts, so only orphans and siblings are compared by attempt.
     if (has_candidate([&](const Candidate& other) {
           return other.task->claim.attempt > task.claim.attempt &&
@@ -289,12 +293,13 @@ class RankIdentifier {
   void remember_processes() {
     for (const Task* task : tasks_) {
       job_.root_keys.insert(task->root->get_key());
-      if (previous_.worker_keys.contains(task->root->get_key()))
-        job_.worker_keys.insert(task->root->get_key());
+      if (is_former_worker(*task->root))
+        job_.worker_parents.insert(*previous_.worker_parents.find(task->root->get_key()));
       const auto rank = job_.rank_pids.find(task->claim.rank);
       if (rank == job_.rank_pids.end() || !task->member_pids.contains(rank->second)) continue;
       for (const ProcessEvidence* worker : tree_.list_descendants(rank->second)) {
-        if (task->member_pids.contains(worker->pid)) job_.worker_keys.insert(worker->get_key());
+        if (task->member_pids.contains(worker->pid))
+          job_.worker_parents[worker->get_key()] = worker->stat.parent_pid;
       }
     }
   }

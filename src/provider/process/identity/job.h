@@ -23,8 +23,8 @@ struct Job {
   bool is_listed = false;
 
   std::map<uint32_t, RankMemory> memory;
-  std::set<uint64_t>
-      worker_keys;               // The processes that were once descendants of a rank, and so are never one.
+  // By process key, the parent that each descendant of a rank had. With another parent, it is an orphan.
+  std::map<uint64_t, pid_t> worker_parents;
   std::set<uint64_t> root_keys;  // Of all tasks.
 };
 

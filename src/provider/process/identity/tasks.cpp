@@ -156,19 +156,21 @@ class TaskFinder {
 
   Parentage find_parentage(const ProcessEvidence& root, const RankClaim& claim,
                            const ProcessEvidence* launcher) const {
-    if (is_started_by(launcher, claim)) return Parentage::kLauncher;
     const ProcessEvidence* parent = tree_.find_parent(root);
-    if (parent == nullptr) return root.stat.parent_pid == 1 ? Parentage::kMaybeAdopted : Parentage::kOriginal;
-    // A child stays in its parent's session unless it starts its own, and has its parent's address space
-    // layout until it calls exec.
-    const bool has_foreign_session =
-        root.stat.session_id != root.pid && root.stat.session_id != parent->stat.session_id;
-    const bool has_foreign_layout = root.stat.is_forked && root.access == Access::kReadable &&
-                                    parent->access != Access::kExiting &&
-                                    root.stat.environment_address != parent->stat.environment_address;
-    if (has_foreign_session || has_foreign_layout) return Parentage::kAdopted;
-    return parent->pid == 1 || parent->stat.command == "systemd" ? Parentage::kMaybeAdopted
-                                                                 : Parentage::kOriginal;
+    // This comes first, because a launcher adopts orphans if it is the init process of a container.
+    if (parent != nullptr && is_adopted_by(root, *parent)) return Parentage::kAdopted;
+    if (is_started_by(launcher, claim)) return Parentage::kLauncher;
+    const bool has_init_parent =
+        root.stat.parent_pid == 1 || (parent != nullptr && parent->stat.command == "systemd");
+    return has_init_parent ? Parentage::kMaybeAdopted : Parentage::kOriginal;
+  }
+
+  // A child stays in its parent's session unless it starts its own, and has its parent's address space layout
+  // until it calls exec.
+  static bool is_adopted_by(const ProcessEvidence& child, const ProcessEvidence& parent) {
+    if (child.stat.session_id != child.pid && child.stat.session_id != parent.stat.session_id) return true;
+    return child.stat.is_forked && child.access == Access::kReadable && parent.access != Access::kExiting &&
+           child.stat.environment_address != parent.stat.environment_address;
   }
 
   const ProcessTree& tree_;

@@ -48,6 +48,7 @@ class RandomJob {
         builder_.get_process(parent_pid_).is_waiting_for_child = true;
       }
       parent_pid_ = builder_.start_program(parent_pid_, format_text(model_.command_line));
+      if (is_torchrun() && draw_number(2) == 0) builder_.make_subreaper(parent_pid_);
     }
     for (size_t count = draw_number(4); count > 0; --count) wrappers_.push_back(draw_number(3));
     start_ranks();
@@ -93,6 +94,7 @@ class RandomJob {
   }
 
  private:
+  bool is_torchrun() const { return std::string_view(model_.job_name).starts_with("torch-a"); }
   size_t draw_number(size_t limit) { return random_() % limit; }
 
   std::string format_text(const char* pattern, uint32_t rank = 0) const {
@@ -105,8 +107,7 @@ class RandomJob {
       const auto start_next = [&](std::string_view command_line) {
         chain.push_back(builder_.start_program(chain.empty() ? parent_pid_ : chain.back(), command_line,
                                                chain.empty() ? format_text(model_.variables, rank) : ""));
-        if (chain.size() == 1 && std::string_view(model_.job_name).starts_with("torch-a"))
-          builder_.start_session(chain[0]);
+        if (chain.size() == 1 && is_torchrun()) builder_.start_session(chain[0]);
         return chain.back();
       };
       for (const size_t wrapper : wrappers_) {

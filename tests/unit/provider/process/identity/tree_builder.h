@@ -72,10 +72,15 @@ class TreeBuilder {
     });
   }
 
+  // Makes `pid` adopt the orphans among its descendants, as the init process of a container does.
+  void make_subreaper(pid_t pid) { subreaper_pids_.insert(pid); }
+
   void end_process(pid_t pid) {
+    pid_t reaper_pid = get_process(pid).stat.parent_pid;
+    while (!subreaper_pids_.contains(reaper_pid)) reaper_pid = get_process(reaper_pid).stat.parent_pid;
     processes_.erase(pid);
     for (auto& [other_pid, other] : processes_) {
-      if (other.evidence.stat.parent_pid == pid) other.evidence.stat.parent_pid = kInitPid;
+      if (other.evidence.stat.parent_pid == pid) other.evidence.stat.parent_pid = reaper_pid;
     }
   }
 
@@ -109,6 +114,7 @@ class TreeBuilder {
   };
 
   std::map<pid_t, ModelProcess> processes_;
+  std::set<pid_t> subreaper_pids_{kInitPid};
   JobTable jobs_;
   pid_t shell_pid_ = 0;
   pid_t next_pid_ = 100;
