@@ -62,12 +62,16 @@ def read_function_ranges(path):
 
 def check_unnamed_frames(pid, frames):
     """Check that each `[FILE+0xOFFSET]` is the start of the function at the address that eu-stack has."""
-    locations = re.findall(r"^#\d+ +0x(\w+) .*- (.+)\n.*@0x(\w+)\+0x(\w+)", run_eu_stack(pid, "-m", "-b"), re.M)
+    locations = re.findall(
+        r"^#\d+ +0x(\w+) .*- (.+)\n.*@0x(\w+)\+0x(\w+)", run_eu_stack(pid, "-m", "-b"), re.M
+    )
     for frame, (address, path, base, offset) in zip(frames, reversed(locations), strict=True):
         if frame.startswith("[") and path.startswith("/"):
             is_relocated = int(base, 16) >= 1 << 32
             link_address = int(offset, 16) + (0 if is_relocated else int(base, 16))
-            start = next(function.start for function in read_function_ranges(path) if link_address in function)
+            start = next(
+                function.start for function in read_function_ranges(path) if link_address in function
+            )
             assert frame == f"[{Path(path).name}+{start:#x}]", address
 
 
@@ -83,7 +87,9 @@ def check_stopped_stack(session, pid, uses_gdb=True):
     check_unnamed_frames(pid, frames)
 
     source = session.run("read", f"{directory}/native_stack_source").stdout
-    expected_lines = re.findall(r"^    \S*?([^/\s]+?:[1-9]\d*)(?::\d+)?$", run_eu_stack(pid, "-s", "-i"), re.M)
+    expected_lines = re.findall(
+        r"^    \S*?([^/\s]+?:[1-9]\d*)(?::\d+)?$", run_eu_stack(pid, "-s", "-i"), re.M
+    )
     assert re.findall(r" at (\S+)$", source, re.M) == expected_lines[::-1]
 
     gdb_names = read_gdb_stack(pid) if uses_gdb else names

@@ -85,7 +85,9 @@ class Unwinder {
     } else {
       frame.address = cursor.get_address() - file->load_bias;
       frame.function_start = rules->function_start;
-      if (step && step->function_start) frame.function_start = *step->function_start - file->load_bias;
+      // A jump to a lower address has left the function that was called.
+      if (step && step->function_start && *step->function_start <= cursor.get_address())
+        frame.function_start = *step->function_start - file->load_bias;
       frame.file = std::move(region->file);
     }
     collector_.add_frame(std::move(frame));

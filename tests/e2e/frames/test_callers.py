@@ -38,7 +38,7 @@ EXPECTED_FRAMES = {
 LIBRARY_SOURCE = """
 #include <unistd.h>
 __attribute__((noinline)) void NAME(void) { char byte; while (read(0, &byte, 1) < 0); }
-void run_library(void) { NAME(); }
+__attribute__((visibility("default"))) void run_library(void) { NAME(); }
 """
 
 
@@ -62,10 +62,16 @@ def wait_for_frames(session, process, last_frames):
     """Return the stack once it ends with `last_frames`, without the suffixes of the compiler's clones."""
 
     def read_if_ready():
-        frames = [re.sub(r"\.(constprop|isra)\.\d+|^__libc_(?=pause)", "", f) for f in read_lines(session, process)]
+        frames = [
+            re.sub(r"\.(constprop|isra)\.\d+|^__libc_(?=pause)", "", f) for f in read_lines(session, process)
+        ]
         return frames if frames[-len(last_frames) :] == last_frames else None
 
     return wait_until(read_if_ready, f"the frames {last_frames}")
+
+
+def wait_until_reading_input(process):
+    wait_until(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith("0 0x0 "), "the read")
 
 
 def get_inner_frames(frames):
@@ -150,9 +156,8 @@ def test_library_that_takes_the_address_of_another_has_its_own_frames(session, t
     with run_target(compile_program(tmp_path), "libraries", *paths) as process:
         for name in names:
             wait_for_frames(session, process, ["load_libraries", "run_library", name, "read"])
-            assert [line for line in read_lines(session, process, "maps") if "read_" in line][0].startswith(
-                f"{tmp_path}/{name}.so "
-            )
+            loaded_paths = {Path(line.split()[0]) for line in read_lines(session, process, "maps")}
+            assert loaded_paths & set(paths) == {tmp_path / f"{name}.so"}
             process.stdin.write(b"\n")
 
 
@@ -166,7 +171,14 @@ def test_deleted_library_is_unwound_and_never_named_from_its_replacement(session
         if change == "replace":
             compile_library(library, "read_grid")
         frames = wait_for_frames(session, process, ["read"])
-    assert get_inner_frames(frames) == ["main", "run_mode", "load_libraries", "run_library", "read_mesh", "read"]
+    assert get_inner_frames(frames) == [
+        "main",
+        "run_mode",
+        "load_libraries",
+        "run_library",
+        "read_mesh",
+        "read",
+    ]
 
 
 @run_in_pid_namespace
@@ -182,7 +194,7 @@ def test_stack_survives_rules_on_a_hung_file_system(session, tmp_path):
     with subprocess.Popen(["bindfs", "-f", storage, remote]) as server:
         wait_until(remote.is_mount, "the mount")
         with run_target(compile_program(tmp_path), "libraries", remote / "library.so") as process:
-            wait_until(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith("0 0x0 "), "the read")
+            wait_until_reading_input(process)
             os.kill(server.pid, signal.SIGSTOP)
             try:
                 frames = read_lines(session, process)
@@ -195,13 +207,43 @@ def test_stack_survives_rules_on_a_hung_file_system(session, tmp_path):
         server.terminate()
 
 
+def test_files_are_found_after_execve_of_the_same_program(session):
+    session.start(mount=False)
+    script = "import os, sys; print(flush=True); input(); os.execv(sys.executable, sys.orig_argv)"
+    with run_target("/usr/bin/python3", "-c", script) as process:
+        contents = []
+        for name in ["maps", "maps", "stack", "stack"]:
+            wait_until_reading_input(process)
+            contents.append(read_lines(session, process, name))
+            process.stdin.write(b"\n")
+            process.stdout.readline()
+    assert contents[0] == contents[1]
+    assert "<module>" in contents[2] and "<module>" in contents[3]
+
+
+def test_library_is_found_under_a_chroot(session, tmp_path):
+    session.start(mount=False)
+    program = compile_program(tmp_path)
+    compile_library(tmp_path / "library.so", "read_mesh", "-fvisibility=hidden", "-Wl,--build-id=none")
+    for path in re.findall(r"/\S+", subprocess.check_output(["ldd", program], text=True)):
+        (tmp_path / path[1:]).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(path, tmp_path / path[1:])
+    with run_target(
+        "unshare", "-Ur", f"--root={tmp_path}", "/program", "libraries", "/library.so"
+    ) as process:
+        frames = wait_for_frames(session, process, ["read"])
+    assert get_inner_frames(frames)[-3:] == ["run_library", "read_mesh", "read"]
+
+
 def test_maps_differs_only_for_another_library_version(session, tmp_path):
     session.start(mount=False)
     program, library = compile_program(tmp_path), tmp_path / "library.so"
     with contextlib.ExitStack() as processes:
         contents = []
         for build_id in ["0xaa11", "0xaa11", "0xbb22"]:
-            shutil.move(compile_library(tmp_path / "new.so", "read_mesh", f"-Wl,--build-id={build_id}"), library)
+            shutil.move(
+                compile_library(tmp_path / "new.so", "read_mesh", f"-Wl,--build-id={build_id}"), library
+            )
             process = processes.enter_context(run_target(program, "libraries", library))
             wait_for_frames(session, process, ["read_mesh", "read"])
             contents.append(read_lines(session, process, "maps"))

@@ -49,7 +49,11 @@ def check_two_classes(session, job, collective_name):
 
     def is_hung():
         calls = [(frames[-1].lower(), count) for frames, count in read_classes()]
-        return [count for _, count in calls] == [1, 2] and "recv" in calls[0][0] and collective_name in calls[1][0]
+        return (
+            [count for _, count in calls] == [1, 2]
+            and "recv" in calls[0][0]
+            and collective_name in calls[1][0]
+        )
 
     session.start(mount=False)
     wait_until(is_hung, "the hang")
@@ -60,7 +64,9 @@ def check_two_classes(session, job, collective_name):
 
 def test_cut_after_tail_call(session, tmp_path):
     program = tmp_path / "solver"
-    subprocess.run(["mpicc.openmpi", "-O2", "-o", program, "-x", "c", "-"], input=C_SOURCE, text=True, check=True)
+    subprocess.run(
+        ["mpicc.openmpi", "-O2", "-o", program, "-x", "c", "-"], input=C_SOURCE, text=True, check=True
+    )
     with run_mpi_job("openmpi", 3, program, [str(program)]) as job:
         assert check_two_classes(session, job, "finalize")[-2] == "main"
 
@@ -76,5 +82,7 @@ def test_cut_in_fortran(session, tmp_path, implementation, module):
 
 
 def test_cut_in_mpi4py(session):
-    with run_mpi_job("openmpi", 3, Path("/usr/bin/python3"), ["/usr/bin/python3", "-c", PYTHON_SOURCE]) as job:
+    with run_mpi_job(
+        "openmpi", 3, Path("/usr/bin/python3"), ["/usr/bin/python3", "-c", PYTHON_SOURCE]
+    ) as job:
         assert check_two_classes(session, job, "barrier")[-1] == "PMPI_Barrier"

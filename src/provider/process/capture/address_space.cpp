@@ -170,13 +170,21 @@ std::vector<unwind::LoadedFilePointer> AddressSpace::list_files(
   for (const Mapping& mapping : get_code_mappings()) {
     if (is_selected(mapping.path)) addresses.push_back(mapping.start);
   }
+  const bool was_layout_fresh = is_layout_fresh_;
   std::vector<unwind::LoadedFilePointer> files;
   for (const uint64_t address : addresses) {
     auto file = find_file(address);
     if (file && (files.empty() || files.back()->base_address != file->base_address))
       files.push_back(std::move(file));
   }
-  return files;
+  // The addresses came from a layout that has turned out to be stale, as after an execve of the same program.
+  return was_layout_fresh == is_layout_fresh_ ? files : list_files(is_selected);
+}
+
+const std::vector<Mapping>& AddressSpace::read_code_mappings() {
+  get_layout();
+  if (!is_layout_fresh_) refresh_layout();
+  return layout_->mappings;
 }
 
 bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
@@ -227,8 +235,9 @@ AddressSpace::FilePointer AddressSpace::load_file(const Mapping& mapping) {
     if (auto file = header ? try_header(*header) : nullptr) return file;
   }
   const auto& mappings = get_all_mappings();
-  for (auto header = mappings.rbegin(); header != mappings.rend(); ++header) {
-    if (auto file = header->start <= mapping.start ? try_header(*header) : nullptr) return file;
+  for (size_t index = mappings.size(); index-- > 0;) {
+    if (auto file = mappings[index].start <= mapping.start ? try_header(mappings[index]) : nullptr)
+      return file;
   }
   return load_remapped_file(mapping);
 }

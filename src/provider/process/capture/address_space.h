@@ -35,6 +35,8 @@ class AddressSpace : public unwind::CodeMap {
   std::vector<unwind::LoadedFilePointer> list_files(const std::function<bool(std::string_view)>& is_selected);
   // Returns the executable mappings. The result is valid until the next call of another method.
   const std::vector<Mapping>& get_code_mappings() { return get_layout().mappings; }
+  // The same, but never from an earlier read.
+  const std::vector<Mapping>& read_code_mappings();
 
  protected:
   size_t get_failed_read_count() override { return memory_.get_failed_read_count(); }
