@@ -88,6 +88,8 @@ void append_wait(std::string& text, const Wait& wait) {
   if (wait.timeout_ms) append_field(text, "timeout_ms", std::to_string(*wait.timeout_ms));
 }
 
+void append_frame(std::string& text, std::string_view frame) { append_field(text, "frame", frame); }
+
 std::string format_evidence(const Evidence& evidence) {
   std::string text = evidence.has_traffic ? "traffic: true\n" : "traffic: false\n";
   for (const Thread& thread : evidence.threads) {
@@ -97,7 +99,7 @@ std::string format_evidence(const Evidence& evidence) {
     append_wait(text, thread.wait);
     append_field(text, "location", thread.location);
     for (const std::string& location : thread.loop_locations) append_field(text, "loop", location);
-    for (const std::string& frame : thread.frames) append_field(text, "frame", frame);
+    for (const std::string& frame : thread.frames) append_frame(text, frame);
   }
   return text;
 }

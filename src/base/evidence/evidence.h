@@ -99,6 +99,8 @@ std::string_view get_activity_name(Activity activity);
 std::string format_thread_name(const Thread& thread);
 // Appends indented `NAME: value` lines.
 void append_wait(std::string& text, const Wait& wait);
+// Adds a frame to the last thread of a text from format_evidence.
+void append_frame(std::string& text, std::string_view frame);
 std::string format_evidence(const Evidence& evidence);
 // Ignores unknown fields. Returns EBADMSG for an unknown value, or without a thread.
 Result<Evidence> parse_evidence(std::string_view text);

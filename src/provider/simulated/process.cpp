@@ -8,6 +8,7 @@
 #include "base/common/communication_frames.h"
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
+#include "base/evidence/calls.h"
 
 namespace tgfs {
 namespace {
@@ -177,20 +178,27 @@ Bytes SimulatedProcess::read_evidence(std::optional<uint64_t> first_step_count) 
   evidence::Evidence evidence;
   evidence::Thread& thread = evidence.threads.emplace_back(evidence::Thread{.wait = get_wait()});
   const Bytes stack = read_stack_source();
-  bool is_in_call = false;
-  for (std::string_view frames = stack.view; !frames.empty() && !is_in_call;) {
-    const std::string_view frame = take_line(frames);
-    is_in_call = is_communication_frame(frame);
-    thread.frames.emplace_back(is_in_call ? frame.substr(0, frame.rfind(" at ")) : frame);
-    if (!is_in_call) thread.location = frame;
+  std::string_view program_frames = stack.view;
+  std::string_view location;
+  std::string_view call;
+  for (std::string_view rest = stack.view; !rest.empty() && call.empty();) {
+    const std::string_view frame = take_line(rest);
+    (is_communication_frame(frame) ? call : location) = frame;
   }
+  const bool is_in_call = !call.empty();
+  if (is_in_call) program_frames = program_frames.substr(0, call.data() - program_frames.data());
+  thread.location = location;
   thread.is_busy = !is_in_call && !is_stopped();
   if (first_step_count == step_count_) {
     thread.activity = thread.is_busy ? evidence::Activity::kRepeats : evidence::Activity::kIdle;
   } else if (first_step_count) {
     thread.activity = evidence::Activity::kAdvances;
   }
-  return make_bytes(format_evidence(evidence));
+  std::string text = format_evidence(evidence);
+  text.reserve(2 * stack.view.size());
+  while (!program_frames.empty()) evidence::append_frame(text, take_line(program_frames));
+  if (is_in_call) evidence::append_frame(text, evidence::get_function_name(call));
+  return make_bytes(std::move(text));
 }
 
 Bytes SimulatedProcess::read_registers() const {

@@ -1,0 +1,39 @@
+# Diagnosis
+
+## Problem
+
+Merged stacks leave three questions to the reader: is the job hung, which ranks cause it, and where. "The smallest class
+is guilty" was right on 4 of 16 programs with a known answer, and wrong on 5. It fails on a manager rank that is alone by
+design, on the neighbors of a blocked rank, and on every slow job, whose stacks look like those of a hang.
+
+## Design
+
+Node servers decide what each thread does, because only they can afford many samples and see values. They write it as
+text without addresses or counters (`evidence`), so the classes filter merges it. The rules see only classes.
+
+We rejected reading `thread_stacks_source`, `wait` and `progress` separately and intersecting their classes in the tool:
+the three reads describe different instants, and a poller is in `MPI_Test` in one and in `usleep` in the next.
+
+The observation belongs to the open file. With one baseline for each process, as `progress` has, two clients would shorten
+each other's window.
+
+## Rules that were considered or tried, and what each got wrong
+
+| rule | counterexample | replacement |
+| --- | --- | --- |
+| CPU time or context switches mean progress | Every rank that spins in MPI; every poller. | Values of the program's own frames. |
+| Any change of state means progress | Newton's method that alternates between two values; a poll loop that counts attempts. | Up to 48 samples a read. A state that recurs from the first half of the window is a cycle. A lone monotonic series is `changes`, which gives `undetermined`. Two series, or one with a varying result, is progress. |
+| Only registers and stacks | A counter of a sleeping C loop can be in a callee-saved register that no frame has saved. | Stop a sleeper whose call resumes exactly; subtract the two context switches that this causes. |
+| The stack words of a rank in `MPI_Allreduce` changed, so it advanced | A heartbeat thread counts in a variable on the main thread's stack. | With another active thread, only registers count. |
+| A rank is in MPI if a sample shows it | `MPI_Test` every 50 us between sleeps: one of four pollers was never sampled in the call, and became a second suspect. With a 5 ms sleep none is. | The MPI library's own variables change while no message moves. |
+| Those variables changed at any time | A rank that had just left a barrier, and then retried `access`, was called a poller: a wrong `hung`. | They got a new content in the last round. |
+| One class for each MPI call | mpi4py builds `allreduce` of objects from `MPI_Recv` and `MPI_Bcast`, so one Python line formed two classes and a false suspect. | One Python line is one call site. |
+| A rank without a process did not answer | A rank that had exited before the session started left its peer as the suspect. | If every node answered, a few missing ranks have exited. Many missing ranks are on other hosts. |
+| A thread that woke from a futex has advanced | An unwinding stop of a thread in `pthread_mutex_lock` made a GIL deadlock `undetermined`. | Without a changed value it repeats; only pipes and sockets carry data. |
+| The innermost named frame is the location | A pybind11 wrapper of 2,000 characters. | The innermost frame that is not in an installed library. |
+
+## What stays undecidable
+
+A loop that only counts cannot be told from slow work, nor a sleep from a hang before it ends. Both are `undetermined`, and
+the tool observes longer where a timer says that it helps. A single rank in `MPI_Reduce` can be a root that waits for a rank
+which skipped the call, or the only rank that made it; the rules name the minority.
