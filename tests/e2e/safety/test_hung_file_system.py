@@ -1,8 +1,10 @@
 """A hung file system costs only what depends on it."""
 
 import contextlib
+import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import psutil
 import pytest
@@ -51,3 +53,34 @@ def test_ranks_with_a_hung_executable_can_be_read_and_controlled(session, tmp_pa
         assert any(";main;" in line for line in stacks)
         assert psutil.STATUS_STOPPED not in (local_rank.status(), remote_rank.status())
         assert session.run("write", "jobs/job/@all/ctl", "kill").returncode == 0
+
+
+@pytest.mark.usefixtures("require_fuse")
+@pytest.mark.parametrize(
+    ("operation", "expected_text"),
+    [("unmap", "PID {pid} (program) may be a rank"), ("exit", "exiting"), ("system", "rank 1 is PID {pid}")],
+)
+@run_in_pid_namespace
+def test_blocked_rank_is_named_and_hides_no_other(session, tmp_path, operation, expected_text):
+    storage, remote, program = tmp_path / "storage", tmp_path / "remote", tmp_path / "program"
+    storage.mkdir()
+    remote.mkdir()
+    (storage / "data").write_bytes(bytes(4096))
+    subprocess.run(["cc", "-o", program, Path(__file__).with_name("blocking_rank.c")], check=True)
+    with (
+        run_target(program, "/dev/null", "exit", job="job", rank=0) as healthy_rank,
+        contextlib.ExitStack() as remote_processes,
+        run_file_server(storage, remote) as server,
+    ):
+        rank = remote_processes.enter_context(
+            run_target(program, remote / "data", operation, job="job", rank=1)
+        )
+        server.suspend()
+        rank.stdin.write(b"\n")
+        wait_until(
+            lambda: not re.search("pipe|^0$", Path(f"/proc/{rank.pid}/wchan").read_text()), "the block"
+        )
+        session.start(mount=False)
+        output = session.run("stacks", "job").stdout
+        assert f"rank 0 is PID {healthy_rank.pid}" in output
+        assert expected_text.format(pid=rank.pid) in output
