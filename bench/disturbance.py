@@ -1,7 +1,7 @@
 """Counts the system calls that return early while the stacks of a socket transfer are read continuously.
 
-Needs the test programs (`make build-tests`). With all signals blocked, the target takes the path of a host that
-refuses perf_event_open.
+Needs the test programs (`make build-tests`). With all signals blocked, the target takes the path of a host
+that refuses perf_event_open.
 """
 
 import argparse
@@ -46,7 +46,7 @@ def main() -> None:
         subprocess.run([arguments.tgfs, "up", "--mount", mount], check=True, stdout=subprocess.DEVNULL)
         try:
             process_list = next((mount / "nodes").iterdir()) / "proc"
-            for options in ([], ["block-signals"]):
+            for options in ((), ("block-signals",)):
                 for compute_us, block_count in [(0, 2000), (1000, 1000), (20000, 50)]:
                     command = [arguments.target, str(block_count), str(compute_us), *options]
                     summary = measure_transfer(command, process_list, arguments.seconds)

@@ -11,7 +11,7 @@ constexpr size_t kMaxRecordCount = 512;  // Each holds a descriptor.
 // A thread in a transfer sleeps more often than this. Elapsed time would prove nothing: a thread that was
 // woken in a call may wait for a CPU for long.
 constexpr Duration kMinCpuTimeWithoutSleep = std::chrono::milliseconds(3);
-constexpr Duration kMaxWaitingTime = std::chrono::milliseconds(250);
+constexpr Duration kMaxCpuTimeDuringRetries = std::chrono::milliseconds(100);
 
 constexpr uint64_t get_signal_bit(int number) { return uint64_t{1} << (number - 1); }
 
@@ -54,22 +54,21 @@ std::shared_ptr<UserModeTimer> StopTriggerCache::find_timer(const Process& proce
 }
 
 std::optional<StopTrigger> StopTriggerCache::choose_trigger(const Process& process, pid_t thread_id,
-                                                            const ThreadStatus& status,
-                                                            Duration waiting_time) {
+                                                            const ThreadStatus& status, bool is_retry) {
   if (const int signal_number = choose_ignored_signal(status)) {
     if (auto timer = find_timer(process, thread_id)) return StopTrigger{std::move(timer), signal_number};
   }
-  const std::chrono::nanoseconds cpu_time(
-      parse_leading_number(process.read_thread_file(thread_id, "schedstat").value_or("")));
+  const Duration cpu_time = read_thread_cpu_time(process, thread_id);
   const std::lock_guard lock(mutex_);
   ThreadRecord& record = find_record(process, thread_id);
   if (std::exchange(record.sleep_count, status.sleep_count) != status.sleep_count ||
       !record.sleep_count_cpu_time)
     record.sleep_count_cpu_time = cpu_time;
-  // Without CONFIG_SCHED_INFO, the CPU time is 0.
-  const Duration time_without_sleep =
-      cpu_time > Duration() ? cpu_time - *record.sleep_count_cpu_time : waiting_time;
-  if (time_without_sleep < kMinCpuTimeWithoutSleep && waiting_time < kMaxWaitingTime) return std::nullopt;
+  if (!is_retry || !record.first_attempt_cpu_time) record.first_attempt_cpu_time = cpu_time;
+  if (cpu_time - *record.sleep_count_cpu_time < kMinCpuTimeWithoutSleep &&
+      cpu_time - *record.first_attempt_cpu_time < kMaxCpuTimeDuringRetries) {
+    return std::nullopt;
+  }
   return StopTrigger{};
 }
 

@@ -22,9 +22,10 @@ struct StopTrigger {
 class StopTriggerCache {
  public:
   // Returns nothing if the thread has no timer and has slept recently, so that it may be in a call that is
-  // about to sleep again. After `waiting_time` of such answers, it is interrupted nevertheless.
+  // about to sleep again. If it keeps computing during the retries of one read, it is interrupted
+  // nevertheless.
   std::optional<StopTrigger> choose_trigger(const Process& process, pid_t thread_id,
-                                            const ThreadStatus& status, Duration waiting_time);
+                                            const ThreadStatus& status, bool is_retry);
   // Records the outcome of a trigger from `choose_trigger`.
   void record_outcome(const Process& process, pid_t thread_id, bool has_stopped);
 
@@ -34,6 +35,7 @@ class StopTriggerCache {
     std::optional<std::shared_ptr<UserModeTimer>> timer;  // Null if the kernel has refused.
     uint64_t sleep_count = 0;
     std::optional<Duration> sleep_count_cpu_time;  // The thread's CPU time when that count was first seen.
+    std::optional<Duration> first_attempt_cpu_time;
   };
 
   ThreadRecord& find_record(const Process& process, pid_t thread_id);  // Requires `mutex_`.

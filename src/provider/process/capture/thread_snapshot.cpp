@@ -91,9 +91,9 @@ class SnapshotRound {
       return context ? copy_sleeping_thread(task, *status, *context, polling_time)
                      : refuse_task(task, {EBUSY, "the process is a tgfs daemon, which is never stopped"});
     }
-    auto trigger = context
-                       ? StopTrigger{.expected_context = context}
-                       : get_trigger_cache().choose_trigger(process, task.thread_id, *status, waiting_time_);
+    auto trigger = context ? StopTrigger{.expected_context = context}
+                           : get_trigger_cache().choose_trigger(process, task.thread_id, *status,
+                                                                std::exchange(task.was_running, true));
     if (!trigger) return retry_task(task);
     targets_.push_back({&process, task.thread_id, std::move(*trigger), task.needs_vector_registers});
     target_tasks_.push_back(&task);

@@ -41,6 +41,7 @@ struct SnapshotTask {
 
   // Of the earlier attempts.
   size_t refusal_count = 0;
+  bool was_running = false;
   std::optional<uint64_t> sleep_count;
 
   // Whether `needs_all_registers` would give more registers than the last snapshot has.

@@ -45,6 +45,15 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
   return status;
 }
 
+std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thread_id) {
+  const uint64_t nanoseconds =
+      parse_leading_number(process.read_thread_file(thread_id, "schedstat").value_or(""));
+  if (nanoseconds != 0) return std::chrono::nanoseconds(nanoseconds);
+  // The kernel may be built without scheduler statistics.
+  const auto stat = process.read_thread_file(thread_id, "stat").and_then(parse_process_stat);
+  return std::chrono::nanoseconds(stat ? stat->cpu_ticks * (1'000'000'000 / sysconf(_SC_CLK_TCK)) : 0);
+}
+
 std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
                                                    Duration polling_time) {
   const auto file = process.open_file(fmt::format("task/{}/syscall", thread_id));

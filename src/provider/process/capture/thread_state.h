@@ -23,6 +23,9 @@ struct ThreadStatus {
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id);
 
+// Advances at each scheduler tick at least. Returns 0 for a thread that has exited.
+std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thread_id);
+
 // From /proc/PID/syscall.
 struct BlockedContext {
   std::optional<uint64_t> system_call;

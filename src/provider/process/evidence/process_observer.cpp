@@ -44,9 +44,7 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
     return parse_leading_number(find_field(text, name).value_or(""));
   };
   const std::string io = read_text("io");
-  const uint64_t cpu_ticks = parse_process_stat(read_text("stat")).value_or(ProcessStat()).cpu_ticks;
-  return {.cpu_time_ns = std::max(parse_leading_number(read_text("schedstat")),
-                                  cpu_ticks * (1'000'000'000 / sysconf(_SC_CLK_TCK))),
+  return {.cpu_time_ns = static_cast<uint64_t>(read_thread_cpu_time(process, thread_id).count()),
           .wake_count = get_number(read_text("status"), "voluntary_ctxt_switches"),
           .io_byte_count = get_number(io, "rchar") + get_number(io, "wchar")};
 }
