@@ -76,6 +76,7 @@ def run_mpi_job(implementation: str, rank_count: int, program: Path, command: li
         for process in launcher.children(recursive=True):
             with contextlib.suppress(psutil.Error):
                 process.kill()
+        launcher.kill()  # Open MPI's mpirun can hang after its ranks die in MPI_Finalize.
         launcher.wait()
         directory.cleanup()
 
