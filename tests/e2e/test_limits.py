@@ -2,7 +2,9 @@
 
 import concurrent.futures
 import errno
+import json
 import os
+import re
 
 import psutil
 import pytest
@@ -109,3 +111,15 @@ def test_plugin_process_ends_with_its_daemon(start_cluster):
     child.suspend()  # It cannot notice the end of its socket now.
     cluster.kill_daemons("sim0")
     wait_until(lambda: not is_process_alive(child.pid), "the end of the plug-in process")
+
+
+def test_stacks_shows_more_distinct_stacks_than_one_result_holds(session, tmp_path):
+    frames = [f"level_{index}<{'double, ' * 100}>" for index in range(40)] + ["tile_{rank}"]
+    stacks = [{"ranks": "0-2999", "frames": frames}]
+    job = {"name": "job", "rank_count": 3000, "placement": "cyclic", "stacks": stacks}
+    (tmp_path / "workload.json").write_text(json.dumps({"node_count": 4, "jobs": [job]}))
+    session.start("--workload", tmp_path / "workload.json", mount=False)
+    process = session.run("stacks", "job", "--timeout", "60s", "--format", "folded")
+    assert process.returncode == 0, process.stderr
+    innermost_frames = re.findall(r";(tile_\d+) 1$", process.stdout, re.MULTILINE)
+    assert sorted(innermost_frames) == sorted(f"tile_{rank}" for rank in range(3000))

@@ -192,5 +192,9 @@ def test_grep_searches_a_large_file(cluster, directories):
         log.write("\nerror\n")
     process = cluster.run("grep", "--timeout", "60s", "-n", "error", "ro/log")
     assert process.returncode == 0, process.stderr
-    assert sorted(process.stdout.splitlines()) == ["sim2: 70001:error", "sim3: 2:error", "sim[0-1,4-7]: 1:error"]
+    assert sorted(process.stdout.splitlines()) == [
+        "sim2: 70001:error",
+        "sim3: 2:error",
+        "sim[0-1,4-7]: 1:error",
+    ]
     assert cluster.run("grep", "--tail", "6", "error", "ro/log").stdout == "sim[0-7]: error\n"
