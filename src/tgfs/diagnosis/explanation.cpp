@@ -103,7 +103,8 @@ std::string Explainer::describe_group(const RankGroup& group) const {
   const auto start_clause = [&](std::string_view singular, std::string_view plural) {
     return format_subject(group.ranks, singular, plural);
   };
-  if (group.has_exited()) return start_clause("has exited", "have exited") + " or never started on these nodes";
+  if (group.has_exited())
+    return start_clause("has exited", "have exited") + " or never started on these nodes";
   const Finding& finding = group.finding;
   const Thread& thread = finding.get_last_thread();
   const std::string location = describe_location(thread);

@@ -22,8 +22,8 @@ RangeSet parse_parent_ranks(const std::string& members) {
 // Puts each rank into one class, which is that of its main thread if `report` has all threads.
 std::vector<StackClass> select_parent_classes(const Report& report) {
   std::vector<StackClass> classes = report.classes;
-  std::ranges::stable_partition(classes,
-                                [](const StackClass& item) { return item.frames.front() == "_start"; });
+  std::stable_partition(classes.begin(), classes.end(),
+                        [](const StackClass& item) { return item.frames.front() == "_start"; });
   RangeSet assigned_ranks;
   for (StackClass& stack_class : classes) {
     stack_class.ranks -= assigned_ranks;

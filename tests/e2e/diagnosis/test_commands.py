@@ -70,7 +70,12 @@ def test_report_of_the_first_release_opens_whole(session):
 
 @pytest.mark.parametrize(
     ("content", "message"),
-    [("", "not a report"), ("[1]", "not a report"), ('{"job": "a"}', "'samples'"), ('{"version": 9}', "version 9")],
+    [
+        ("", "not a report"),
+        ("[1]", "not a report"),
+        ('{"job": "a"}', "'samples'"),
+        ('{"version": 9}', "version 9"),
+    ],
 )
 def test_bad_report_is_refused_with_the_cause(session, tmp_path, content, message):
     (tmp_path / "bad.json").write_text(content)
@@ -111,7 +116,9 @@ def test_watch_reports_a_job_only_once_it_hangs(session, tmp_path):
         rank.stdin.write(b"\n")
         assert watch.communicate()[0].startswith("hung")
         assert watch.returncode == EXIT_HUNG
-    assert "<module> at <string>:6" in session.run("stacks", "--load", report_path).stdout.split("complete:")[0]
+    assert (
+        "<module> at <string>:6" in session.run("stacks", "--load", report_path).stdout.split("complete:")[0]
+    )
 
 
 @run_in_pid_namespace
@@ -158,11 +165,15 @@ def test_progress_tells_a_changed_state_from_a_spin(session):
     ):
 
         def read_classes():
-            classes = session.run_json("read", "jobs/job/@all:field=state_changed:format=json/progress")["result"]
+            classes = session.run_json("read", "jobs/job/@all:field=state_changed:format=json/progress")[
+                "result"
+            ]
             return {item["members"]: item["content"].strip() for item in classes}
 
         assert read_classes() == {"0-1": "unknown"}
-        wait_until(lambda: read_classes() == {"0": "false", "1": "true"}, "a change of only the counting rank")
+        wait_until(
+            lambda: read_classes() == {"0": "false", "1": "true"}, "a change of only the counting rank"
+        )
 
 
 @run_in_pid_namespace
@@ -177,8 +188,8 @@ def test_children_appear_below_their_rank(session):
         def has_nested_stack():
             lines = session.run("stacks", "--children", "--format", "folded").stdout.splitlines()
             nested = [line.split(";[child process];") for line in lines if "[child process]" in line]
-            return [("wait_for_batch" in rank, "load_batch" in child, child[-2:]) for rank, child in nested] == [
-                (True, True, " 2")
-            ]
+            return [
+                ("wait_for_batch" in rank, "load_batch" in child, child[-2:]) for rank, child in nested
+            ] == [(True, True, " 2")]
 
         wait_until(has_nested_stack, "the child's stack below its rank's")

@@ -67,7 +67,8 @@ double StateHistory::compute_recurrence(uint32_t last_round) const {
 
 size_t StateHistory::count_monotonic_series() const {
   std::vector<const Series*> distinct_series;
-  for (const auto& [key, series] : series_) {
+  for (const auto& entry : series_) {
+    const Series& series = entry.second;
     const bool is_monotonic = (series.increase_count == 0) != (series.decrease_count == 0);
     // A sleeping thread has one sample a round, so all of them must count.
     const bool is_significant = series.sample_count >= kMinSampleCount ||

@@ -174,10 +174,11 @@ std::vector<FrameSample> ThreadSampler::convert_frames(const CapturedThread& thr
     }
   }
   size_t value_count = 0;
-  for (auto sample = samples.rbegin(); sample != samples.rend(); ++sample) {
-    if (value_count > kMaxValueCount) sample->variables = {};
+  for (size_t index = samples.size(); index-- > 0;) {
+    FrameSample& sample = samples[index];
+    if (value_count > kMaxValueCount) sample.variables = {};
     // The frames of a library that waits do not count, so that the program's frames keep the same values.
-    if (!sample->is_system && !sample->is_installed) value_count += sample->variables.size();
+    if (!sample.is_system && !sample.is_installed) value_count += sample.variables.size();
   }
   return samples;
 }
