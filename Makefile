@@ -1,6 +1,8 @@
 # Each target installs the Debian packages that it needs (packages/), as root or through sudo.
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+AARCH64_BUILD_DIRECTORY ?= build-aarch64
+AARCH64_TARGETS ?= libtgfs man_pages
 PREFIX ?= /usr/local
 PYTEST_OPTIONS ?=
 PYTHON ?= /usr/bin/python3
@@ -8,7 +10,7 @@ export BUILD_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
-.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist clean
+.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
@@ -54,5 +56,14 @@ dist: all
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
 	rm -rf dist/_CPack_Packages
 
+# Cross-compiles AARCH64_TARGETS (default: the programs and the C library) into $(AARCH64_BUILD_DIRECTORY).
+aarch64:
+	scripts/install-packages build aarch64
+	scripts/create-debian-root arm64 $(AARCH64_BUILD_DIRECTORY)/debian \
+	  $(shell grep -e '-dev$$' packages/build.txt) libgmock-dev librapidcheck-dev
+	cmake -S . -B $(AARCH64_BUILD_DIRECTORY) -G Ninja --log-level=WARNING --toolchain cmake/aarch64_toolchain.cmake \
+	  -DCMAKE_SYSROOT=$(abspath $(AARCH64_BUILD_DIRECTORY))/debian $(CMAKE_OPTIONS)
+	cmake --build $(AARCH64_BUILD_DIRECTORY) --target $(AARCH64_TARGETS)
+
 clean:
-	rm -rf $(BUILD_DIRECTORY) dist
+	rm -rf $(BUILD_DIRECTORY) $(AARCH64_BUILD_DIRECTORY) dist

@@ -35,7 +35,7 @@ foreach(program tgfs tgfsd)
   set(template ${CMAKE_CURRENT_SOURCE_DIR}/man/${program}.1.in)
   add_custom_command(
     OUTPUT ${program}.1
-    COMMAND ${man_page_generator} $<TARGET_FILE:${program}> ${template} > ${program}.1
+    COMMAND ${man_page_generator} $<TARGET_FILE:${program}> ${template} ${CMAKE_CROSSCOMPILING_EMULATOR} > ${program}.1
     DEPENDS ${program} ${template} ${man_page_generator})
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${program}.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 endforeach()
