@@ -15,8 +15,7 @@ constexpr size_t kMaxAttemptQuestionCount = 4096;
 constexpr size_t kMaxAttemptCount = 8;
 // A node without the file reads nothing from the file system, so many may be asked.
 constexpr size_t kMaxNodeCountWithoutFile = 64;
-// Resolution continues for this long after the last question, so that the read after a timeout has the
-// answers.
+// Resolution continues for this long after the last read has given up, so that the next has the answers.
 constexpr Duration kQuestionLifetime = 20s;
 // After this time, nodes that had no answer are asked again.
 constexpr Duration kRetryInterval = 2s;
@@ -37,9 +36,14 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   for (SubjectQuestions& asked : request.subjects) {
     Subject& subject = subjects_[asked.subject];
     subject.name = asked.subject;
+    // The resolver of another topic has the file in its caches, and need not be the first to ask.
+    if (subject.holders.empty()) {
+      for (const NodeId node : list_file_resolvers(subject.name.file)) subject.holders.insert(node);
+    }
     subject.holders |= asked.holders;
     subject.request_time = now;
     subject.timeout = exchange->deadlines.timeout;
+    subject.expiry_time = std::max(subject.expiry_time, exchange->deadlines.end + kQuestionLifetime);
     const bool is_idle = subject.questions.empty() && !subject.is_resolver_chosen;
     if (is_idle && (subject.compared_nodes.empty() || now >= subject.selection_time + kRetryInterval)) {
       begin_selection(subject);
@@ -47,10 +51,10 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
     for (std::string& text : asked.questions) {
       const Digest key = compute_question_key(asked.subject, text);
       if (const auto answer = answers_.find_content(key)) {
-        sender.add_answer(asker, key, answer);
+        sender.add_answer(asker, key, AnswerStatus::kFinal, *answer);
       } else if (const auto provisional =
                      answers_.find_content(compute_provisional_key(key, request.gather))) {
-        sender.add_answer(asker, key, provisional, /*is_cacheable=*/false);
+        sender.add_answer(asker, key, AnswerStatus::kProvisional, *provisional);
       } else if (subject.questions.size() < kMaxQuestionCount || subject.questions.contains(key)) {
         auto& askers = subject.questions.try_emplace(key, Question{std::move(text)}).first->second.askers;
         std::erase_if(askers,
@@ -64,7 +68,7 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
 }
 
 void QueryBroker::advance_subject(Subject& subject) {
-  if (coordinator_.get_time() >= subject.request_time + kQuestionLifetime) subject.questions.clear();
+  if (coordinator_.get_time() >= subject.expiry_time) subject.questions.clear();
   if (subject.questions.empty()) return cancel_attempts(subject);
   schedule_tick();
   if (subject.is_resolver_chosen) {
@@ -73,7 +77,7 @@ void QueryBroker::advance_subject(Subject& subject) {
     if (!is_stalled(subject, attempt->second)) return;
     begin_selection(subject);
   }
-  if (!advance_selection(subject)) return;
+  if (!advance_selection(subject)) return report_timeouts(subject);
   cancel_attempts(subject);
   subject.is_resolver_chosen = subject.quality != AnswerQuality::kNone;
   if (!subject.is_resolver_chosen) {
@@ -120,12 +124,20 @@ bool QueryBroker::advance_selection(Subject& subject) {
   return subject.compared_nodes.size() >= max_compared_count || !are_more_holders_expected(subject);
 }
 
-NodeId QueryBroker::select_holder(const Subject& subject, const RangeSet& candidates) const {
-  // The resolver of another topic has parts of the file in its page cache.
-  for (auto other = subjects_.lower_bound({subject.name.file, 0});
-       other != subjects_.end() && other->first.file == subject.name.file; ++other) {
-    if (candidates.contains(other->second.resolver)) return other->second.resolver;
+std::vector<NodeId> QueryBroker::list_file_resolvers(const Digest& file) const {
+  std::vector<NodeId> nodes;
+  for (auto other = subjects_.lower_bound({file, 0}); other != subjects_.end() && other->first.file == file;
+       ++other) {
+    if (other->second.is_resolver_chosen) nodes.push_back(other->second.resolver);
   }
+  return nodes;
+}
+
+NodeId QueryBroker::select_holder(const Subject& subject, const RangeSet& candidates) const {
+  const std::vector<NodeId> resolvers = list_file_resolvers(subject.name.file);
+  const auto resolver =
+      std::ranges::find_if(resolvers, [&](NodeId node) { return candidates.contains(node); });
+  if (resolver != resolvers.end()) return *resolver;
   // Neighbors share their faults, so successive attempts alternate between the two ends.
   const bool is_even = (subject.compared_nodes.size() + subject.attempts.size()) % 2 == 0;
   return static_cast<NodeId>(is_even ? candidates.front() : candidates.get_ranges().back().end - 1);
@@ -249,6 +261,7 @@ void QueryBroker::cancel_attempts(Subject& subject) {
 
 void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool is_provisional) {
   AnswerSender sender(environment_);
+  const AnswerStatus status = is_provisional ? AnswerStatus::kProvisional : AnswerStatus::kFinal;
   std::map<GatherId, bool> is_in_time;
   for (const auto& [key, answer] : answers) {
     const auto question = subject.questions.extract(key);
@@ -264,8 +277,29 @@ void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool
       }
       if (!position->second) continue;
       if (answer && is_provisional) answers_.add_content(compute_provisional_key(key, asker.second), *answer);
-      sender.add_answer(asker, key, answer, !is_provisional);
+      sender.add_answer(asker, key, answer ? status : AnswerStatus::kUnavailable, answer.value_or(Bytes()));
     }
+  }
+  sender.send_answers();
+}
+
+// A read's timeout counts from the last progress of a resolver, so a hung file delays only the first read by
+// that much. A later read waits only until a new holder, or a new copy of the file, has had time to answer.
+void QueryBroker::report_timeouts(Subject& subject) {
+  const TimePoint now = coordinator_.get_time();
+  if (subject.attempts.empty() || now < subject.request_time + coordinator_.get_timing().hedge_delay) return;
+  TimePoint progress_time;
+  for (const auto& [node, attempt] : subject.attempts)
+    progress_time = std::max(progress_time, attempt.progress_time);
+  if (now < progress_time + subject.timeout) return;
+  AnswerSender sender(environment_);
+  for (auto& [key, question] : subject.questions) {
+    std::erase_if(question.askers, [&, &key = key](const Asker& asker) {
+      const auto exchange = coordinator_.find_exchange(asker.second);
+      if (exchange && now < progress_time + exchange->deadlines.timeout) return false;
+      if (exchange) sender.add_answer(asker, key, AnswerStatus::kTimedOut);
+      return true;
+    });
   }
   sender.send_answers();
 }

@@ -46,6 +46,7 @@ class QueryBroker {
     RangeSet holders;
     std::map<NodeId, Attempt> attempts;
     TimePoint request_time;  // Of the latest question.
+    TimePoint expiry_time;   // Of the questions.
     Duration timeout{};      // Of the operation that asked it.
 
     // The best node so far, with the answers that are held back until it is chosen.
@@ -61,6 +62,7 @@ class QueryBroker {
   void begin_selection(Subject& subject);
   // Asks further holders as needed, and returns whether no better answer is to be expected.
   bool advance_selection(Subject& subject);
+  std::vector<NodeId> list_file_resolvers(const Digest& file) const;
   NodeId select_holder(const Subject& subject, const RangeSet& candidates) const;
   bool are_more_holders_expected(const Subject& subject) const;
   bool is_stalled(const Subject& subject, const Attempt& attempt) const;
@@ -73,6 +75,7 @@ class QueryBroker {
   void cancel_attempts(Subject& subject);
 
   void publish_answers(Subject& subject, const Answers& answers, bool is_provisional = false);
+  void report_timeouts(Subject& subject);
   void schedule_tick();
   void evict_idle_subjects();
 

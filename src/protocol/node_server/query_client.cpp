@@ -158,10 +158,13 @@ void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
     }
     for (const QueryAnswer& received : reply.answers) {
       if (pending->open_questions.erase(received.key) == 0) continue;
-      const std::optional<Bytes> answer = copy_answer(received);
-      if (answer && received.is_cacheable) cache_->add_answer(received.key, *answer);
+      std::optional<Bytes> answer;
+      if (received.status <= AnswerStatus::kProvisional) answer = make_bytes(std::string(received.bytes));
+      if (received.status == AnswerStatus::kFinal) cache_->add_answer(received.key, *answer);
       for (auto& [index, member] : pending->members) {
-        if (!member.is_running) member.queries->set_answer(received.key, answer);
+        if (member.is_running) continue;
+        if (received.status == AnswerStatus::kTimedOut) member.queries->set_timeout(received.key);
+        member.queries->set_answer(received.key, answer);
       }
     }
   }
@@ -170,7 +173,8 @@ void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
 void QueryClient::finish_batch(PendingBatch& pending) {
   CallScheduler::Results& results = *pending.results;
   for (auto& [index, member] : pending.members) {
-    if (!member.is_finished && pending.batch.unanswered_read == UnansweredRead::kTimeoutError) {
+    const bool has_timeout = !member.is_finished || member.queries->has_timeout();
+    if (has_timeout && pending.batch.unanswered_read == UnansweredRead::kTimeoutError) {
       member.content = make_error(ETIMEDOUT, "no node server had read the symbols by the deadline");
     } else if (!member.is_finished && !member.is_running) {
       member.queries->abandon_questions();

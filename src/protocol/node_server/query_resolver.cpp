@@ -7,7 +7,30 @@ namespace {
 
 // A subject holds no open file until this node is chosen as its resolver.
 constexpr size_t kMaxSubjectCount = 512;
-constexpr size_t kMaxAlternativeCount = 32;
+constexpr size_t kMaxUnusedFileCount = 32;
+constexpr size_t kMaxRunningJobCount = 4;
+// After this time without progress, a job no longer delays the copies of its file at other paths.
+constexpr Duration kStallTimeout = std::chrono::milliseconds(200);
+// Most files have no debug file anywhere, and each search costs their file system several lookups.
+constexpr size_t kMaxSearchCount = 2;
+
+bool is_best_possible(const QueryAnswers& answers) {
+  return answers.quality == AnswerQuality::kFull || answers.is_provisional;
+}
+
+ResolveState make_result(QueryAnswers answers) {
+  ResolveState state{
+      .has_result = true, .is_provisional = answers.is_provisional, .quality = answers.quality};
+  size_t byte_count = 0;
+  for (std::string& answer : answers.answers) {
+    if (byte_count >= kMaxAnswerBatchBytes) break;
+    auto& added = state.answers.emplace_back();
+    if (answer.size() > kMaxAnswerBytes) continue;
+    byte_count += answer.size();
+    added = std::move(answer);
+  }
+  return state;
+}
 
 }  // namespace
 
@@ -15,23 +38,41 @@ void QueryResolver::add_file(const QuerySubject& subject, std::shared_ptr<Querya
   if (subjects_.size() >= kMaxSubjectCount && !subjects_.contains(subject)) evict_subject();
   SubjectState& state = subjects_[subject];
   state.last_use = ++use_count_;
-  state.alternative_files.push_front(std::move(file));
-  // The file has never been used, so its destructor does not block.
-  if (state.alternative_files.size() > kMaxAlternativeCount) state.alternative_files.pop_back();
+  state.unused_files.push_front(std::move(file));
+  // The destructor of an unused file does not block.
+  if (state.unused_files.size() > kMaxUnusedFileCount) state.unused_files.pop_back();
+}
+
+void QueryResolver::add_file_of_other_topic(const QuerySubject& subject) {
+  for (auto other = subjects_.lower_bound({subject.file, 0});
+       other != subjects_.end() && other->first.file == subject.file; ++other) {
+    if (other->second.file) return add_file(subject, other->second.file->make_copy());
+  }
 }
 
 void QueryResolver::evict_subject() {
   const auto oldest = std::ranges::min_element(subjects_, {}, [](const auto& entry) {
-    return std::pair(entry.second.is_running, entry.second.last_use);
+    return std::pair(!entry.second.running_paths.empty(), entry.second.last_use);
   });
-  if (oldest->second.is_running) return;
-  // Closing a file waits for its file server.
-  auto file = std::make_shared<FilePointer>(std::move(oldest->second.file));
-  subjects_.erase(oldest);
-  environment_.run_blocking([file] { file->reset(); }, [] {});
+  // A job refers to its subject.
+  if (oldest->second.running_paths.empty()) close_file(std::move(subjects_.extract(oldest).mapped().file));
+}
+
+// Closing a file waits for its file server.
+void QueryResolver::close_file(FilePointer file) {
+  if (file)
+    environment_.run_blocking([owner = std::make_shared<FilePointer>(std::move(file))] { owner->reset(); },
+                              [] {});
 }
 
 void QueryResolver::resolve_questions(ResolveOperation operation, TimePoint deadline, Completion on_done) {
+  // An earlier operation is from an attempt that the front end has given up, and would restart its batch.
+  std::erase_if(waiting_operations_, [&operation](const WaitingOperation& earlier) {
+    if (earlier.operation.subject != operation.subject) return false;
+    earlier.on_done(ResolveState());
+    return true;
+  });
+  if (!subjects_.contains(operation.subject)) add_file_of_other_topic(operation.subject);
   waiting_operations_.push_back({std::move(operation), deadline, std::move(on_done)});
 }
 
@@ -54,64 +95,85 @@ std::optional<Result<ResolveState>> QueryResolver::advance_operation(const Waiti
   if (position == subjects_.end()) return make_error(ESTALE, "the node server no longer knows the file");
   SubjectState& subject = position->second;
   subject.last_use = ++use_count_;
-  const bool is_due = environment_.get_time() >= waiting.deadline;
-  const bool has_result =
-      subject.finished_job && subject.finished_job->questions == waiting.operation.questions;
-  // The process that asked first may have lost a file that the next one has.
-  const bool lacks_file = has_result && subject.finished_job->result.quality <= AnswerQuality::kWithoutFile;
-  ResolveState state;
-  if (has_result && (!lacks_file || is_due || (subject.alternative_files.empty() && !are_files_expected_))) {
-    state = std::move(std::exchange(subject.finished_job, nullptr)->result);
-  } else if (!subject.is_running && (!has_result || !subject.alternative_files.empty())) {
-    start_job(waiting.operation, subject);
+  if (subject.questions != waiting.operation.questions) {
+    subject.questions = waiting.operation.questions;
+    subject.answers.reset();
+    subject.job_count = 0;
+    subject.progress->read_byte_count = 0;
   }
-  if (!state.has_result && !is_due) return std::nullopt;
+  ResolveState state;
+  if (advance_batch(waiting, subject)) {
+    state = make_result(std::move(subject.answers).value_or(QueryAnswers()));
+    subject.questions.clear();
+  } else if (environment_.get_time() < waiting.deadline) {
+    return std::nullopt;
+  }
   state.read_byte_count = subject.progress->read_byte_count;
   state.wait_count = subject.progress->wait_count;
   return state;
 }
 
-void QueryResolver::start_job(const ResolveOperation& operation, SubjectState& subject) {
-  subject.is_running = true;
-  subject.finished_job = nullptr;
-  subject.progress->read_byte_count = 0;
-  // The job owns the files, so that those it rejects are closed on its thread.
-  const auto job = std::make_shared<Job>(
-      Job{operation.questions, std::move(subject.file), std::exchange(subject.alternative_files, {})});
+bool QueryResolver::advance_batch(const WaitingOperation& waiting, SubjectState& subject) {
+  if (subject.answers && is_best_possible(*subject.answers)) return true;
+  const TimePoint now = environment_.get_time();
+  const uint64_t progress_count = subject.progress->read_byte_count + subject.progress->wait_count;
+  if (std::exchange(subject.progress_count, progress_count) < progress_count) subject.progress_time = now;
+  if (!subject.running_paths.empty() && now < subject.progress_time + kStallTimeout) return false;
+
+  const bool has_file = subject.answers && subject.answers->quality == AnswerQuality::kWithoutDebugFile;
+  if (has_file && subject.job_count >= kMaxSearchCount) return true;
+  if (start_job(waiting.operation, subject)) return false;
+  // The process that asked first may have lost a file that the next one has.
+  return has_file || (subject.running_paths.empty() && (!are_files_expected_ || now >= waiting.deadline));
+}
+
+bool QueryResolver::start_job(const ResolveOperation& operation, SubjectState& subject) {
+  if (subject.running_paths.size() == kMaxRunningJobCount) return false;
+  // The job owns its files, so that those it rejects are closed on its thread.
+  const auto job = std::make_shared<Job>(Job{operation.questions});
+  if (subject.file && !subject.answers) job->files.push_back(std::move(subject.file));
+  std::erase_if(subject.unused_files, [&](const FilePointer& file) {
+    const bool is_taken = job->files.empty()
+                              ? std::ranges::count(subject.running_paths, file->get_path()) == 0
+                              : file->get_path() == job->files.front()->get_path();
+    if (is_taken) job->files.push_back(file);
+    return is_taken;
+  });
+  if (job->files.empty()) return false;
+
+  ++subject.job_count;
+  subject.progress_time = environment_.get_time();
+  subject.running_paths.emplace_back(job->files.front()->get_path());
   const QueryParameters parameters{operation.subject.topic, subject.progress, operation.download_timeout};
   environment_.run_blocking([job, parameters] { run_job(*job, parameters); },
                             [this, job, &subject] {
-                              subject.is_running = false;
-                              subject.file = std::move(job->file);
-                              subject.finished_job = job;
+                              finish_job(subject, *job);
                               on_worker_done_();
                             });
+  return true;
 }
 
 void QueryResolver::run_job(Job& job, QueryParameters parameters) {
-  std::deque<FilePointer> files = std::exchange(job.alternative_files, {});
-  if (job.file) files.push_front(job.file);
-  job.file = files.front();
-  QueryAnswers best;
-  for (size_t index = 0; index < files.size() && best.quality != AnswerQuality::kFull && !best.is_provisional;
-       ++index) {
-    // Most files have no debug file anywhere, and each search costs their file system several lookups.
-    if (best.quality == AnswerQuality::kWithoutDebugFile && index > 1) break;
-    parameters.min_quality = static_cast<AnswerQuality>(static_cast<int>(best.quality) + 1);
-    QueryAnswers answers = files[index]->answer_questions(job.questions, parameters);
-    if (answers.quality <= best.quality) continue;
-    best = std::move(answers);
-    job.file = files[index];
+  FilePointer best_file = job.files.front();
+  for (size_t index = 0; index < job.files.size() && !is_best_possible(job.answers); ++index) {
+    if (job.answers.quality == AnswerQuality::kWithoutDebugFile && index >= kMaxSearchCount) break;
+    parameters.min_quality = static_cast<AnswerQuality>(static_cast<int>(job.answers.quality) + 1);
+    QueryAnswers answers = job.files[index]->answer_questions(job.questions, parameters);
+    if (answers.quality <= job.answers.quality) continue;
+    job.answers = std::move(answers);
+    best_file = job.files[index];
   }
-  job.result = {.has_result = true, .is_provisional = best.is_provisional, .quality = best.quality};
-  size_t byte_count = 0;
-  for (std::string& answer : best.answers) {
-    if (byte_count >= kMaxAnswerBatchBytes) break;
-    auto& added = job.result.answers.emplace_back();
-    if (answer.size() > kMaxAnswerBytes) continue;
-    byte_count += answer.size();
-    added = std::move(answer);
-  }
+  job.files = {best_file};
+}
+
+void QueryResolver::finish_job(SubjectState& subject, Job& job) {
+  FilePointer file = std::move(job.files.front());
+  subject.running_paths.erase(std::ranges::find(subject.running_paths, file->get_path()));
+  const bool is_better = job.questions == subject.questions &&
+                         (!subject.answers || job.answers.quality > subject.answers->quality);
+  if (is_better) subject.answers = std::move(job.answers);
+  if (is_better || !subject.file) std::swap(subject.file, file);
+  close_file(std::move(file));
 }
 
 }  // namespace tgfs

@@ -1,7 +1,6 @@
 // Answers the front end's questions about the files that this node has itself asked about.
 #pragma once
 
-#include <deque>
 #include <list>
 #include <map>
 
@@ -10,7 +9,8 @@
 
 namespace tgfs {
 
-// Each subject occupies at most one worker thread, so a hung file delays only the questions about it.
+// A subject occupies one worker thread, and one more for each copy of its file that hangs. So a hung file
+// delays only the questions about it.
 class QueryResolver {
  public:
   using Completion = std::function<void(Result<ResolveState>)>;
@@ -31,23 +31,28 @@ class QueryResolver {
  private:
   using FilePointer = std::shared_ptr<QueryableFile>;
 
-  // Belongs to the worker thread while it runs.
+  // Tries files of one path. Belongs to the worker thread while it runs.
   struct Job {
     std::vector<std::string> questions;
-    FilePointer file;
-    std::deque<FilePointer> alternative_files;
-    ResolveState result;
+    std::vector<FilePointer> files;  // At the end, only the one with the best answers.
+    QueryAnswers answers;
   };
 
   struct SubjectState {
-    FilePointer file;  // Has given the best answers. Null before the first job and during a job.
+    FilePointer file;  // Has given the best answers. Null while a job has it.
     // Unused files of the latest processes that asked, newest first. One replaces `file` if its answers are
     // better: a process may have exited, have lost its file, or be in a container without the debug file.
-    std::deque<FilePointer> alternative_files;
+    std::list<FilePointer> unused_files;
+    std::vector<std::string> running_paths;  // Of the jobs. All but the last have stalled.
     std::shared_ptr<QueryProgress> progress = std::make_shared<QueryProgress>();
-    bool is_running = false;
-    std::shared_ptr<Job> finished_job;  // Until the front end collects its result.
+    uint64_t progress_count = 0;
+    TimePoint progress_time;
     uint64_t last_use = 0;
+
+    // The current batch.
+    std::vector<std::string> questions;
+    std::optional<QueryAnswers> answers;  // The best so far.
+    size_t job_count = 0;
   };
 
   struct WaitingOperation {
@@ -56,11 +61,18 @@ class QueryResolver {
     Completion on_done;
   };
 
-  static void run_job(Job& job, QueryParameters parameters);
-  void start_job(const ResolveOperation& operation, SubjectState& subject);
   // Returns nothing while `waiting` must wait.
   std::optional<Result<ResolveState>> advance_operation(const WaitingOperation& waiting);
+  // Starts a job if one is needed, and returns whether the answers are final.
+  bool advance_batch(const WaitingOperation& waiting, SubjectState& subject);
+  // Returns false if no file is left to try.
+  bool start_job(const ResolveOperation& operation, SubjectState& subject);
+  static void run_job(Job& job, QueryParameters parameters);
+  void finish_job(SubjectState& subject, Job& job);
+  // The front end may choose the resolver of another topic before that node has asked about this one.
+  void add_file_of_other_topic(const QuerySubject& subject);
   void evict_subject();
+  void close_file(FilePointer file);
 
   Environment& environment_;
   std::function<void()> on_worker_done_;

@@ -15,9 +15,7 @@ class AnswerSender {
  public:
   explicit AnswerSender(Environment& environment) : environment_(environment) {}
 
-  // An empty `answer` means that no node has one.
-  void add_answer(const Asker& asker, const Digest& key, const std::optional<Bytes>& answer,
-                  bool is_cacheable = true);
+  void add_answer(const Asker& asker, const Digest& key, AnswerStatus status, const Bytes& answer = {});
   void send_answers();
 
  private:
@@ -32,8 +30,5 @@ class AnswerSender {
   Environment& environment_;
   std::map<Asker, Batch> batches_;
 };
-
-// Copies the bytes of `answer` out of its message.
-std::optional<Bytes> copy_answer(const QueryAnswer& answer);
 
 }  // namespace tgfs

@@ -35,12 +35,19 @@ struct QueryRequest {
   TGFS_FIELDS(gather, subjects)
 };
 
+enum class AnswerStatus : uint8_t {
+  kFinal,        // The only one that is cached.
+  kProvisional,  // See QueryAnswers.
+  kUnavailable,  // No node can answer.
+  kTimedOut      // Every resolver has been stalled for longer than the operation's timeout.
+};
+
 struct QueryAnswer {
   Digest key;
-  std::optional<std::string_view> bytes;  // Empty if no node can answer.
-  bool is_cacheable = false;
+  AnswerStatus status = AnswerStatus::kFinal;
+  std::string_view bytes;
 
-  TGFS_FIELDS(key, bytes, is_cacheable)
+  TGFS_FIELDS(key, status, bytes)
 };
 
 // A parent to a child. Applies only to the reads of `gather`, whose nodes thus all get an answer or all lack

@@ -17,7 +17,7 @@ void QueryRelay::handle_request(LinkId link, QueryRequest& request) {
     for (std::string& question : asked.questions) {
       const Digest key = compute_question_key(asked.subject, question);
       if (const auto answer = answers_.find_content(key)) {
-        sender.add_answer({link, request.gather}, key, answer);
+        sender.add_answer({link, request.gather}, key, AnswerStatus::kFinal, *answer);
         continue;
       }
       is_waiting = true;
@@ -52,14 +52,14 @@ void QueryRelay::send_questions(GatherState& gather) {
 void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
   AnswerSender sender(environment_);
   for (const QueryAnswer& received : reply.answers) {
-    const std::optional<Bytes> answer = copy_answer(received);
+    const Bytes answer = make_bytes(std::string(received.bytes));
     for (auto& [id, gather] : gathers_) {
       if (gather.parent != Asker{link, reply.gather}) continue;
       const auto waiting = gather.waiting_links.extract(received.key);
       if (waiting.empty()) continue;
-      if (answer && received.is_cacheable) answers_.add_content(received.key, *answer);
+      if (received.status == AnswerStatus::kFinal) answers_.add_content(received.key, answer);
       for (const LinkId child : waiting.mapped())
-        sender.add_answer({child, id}, received.key, answer, received.is_cacheable);
+        sender.add_answer({child, id}, received.key, received.status, answer);
     }
   }
   sender.send_answers();

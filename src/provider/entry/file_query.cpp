@@ -53,6 +53,11 @@ void QueryContext::set_answer(const Digest& key, const std::optional<Bytes>& ans
   if (missing_questions_.erase(key) != 0) received_answers_[key] = answer;
 }
 
+void QueryContext::set_timeout(const Digest& key) {
+  has_timeout_ |= missing_questions_.contains(key);
+  set_answer(key, std::nullopt);
+}
+
 Result<Bytes> QueryContext::run_continuation(Blocking blocking) {
   missing_questions_.clear();
   // A copy, because the continuation may replace itself.

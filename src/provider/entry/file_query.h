@@ -71,8 +71,12 @@ class QueryableFile {
  public:
   virtual ~QueryableFile() = default;
 
-  // Runs on a worker thread, and may block forever, as may the destructor. Calls with one topic do not
-  // overlap. An answer must depend only on the question and on the contents of the file and of its debug
+  // Copies of the file at other paths may be on other file systems.
+  virtual std::string_view get_path() const = 0;
+  // Returns the same access, unused, for another topic. Thread-safe.
+  virtual std::shared_ptr<QueryableFile> make_copy() const = 0;
+  // Runs on a worker thread, and may block forever, as may the destructor. All calls have one topic, and do
+  // not overlap. An answer must depend only on the question and on the contents of the file and of its debug
   // files.
   virtual QueryAnswers answer_questions(std::span<const std::string> questions,
                                         const QueryParameters& parameters) = 0;
@@ -125,12 +129,16 @@ class QueryContext {
   std::vector<std::pair<Digest, MissingQuestion>> take_new_questions();
   // Makes `take_new_questions` return the missing questions again.
   void renew_questions() { has_new_questions_ = true; }
-  // Records that no missing answer will arrive.
+  // Records that no missing answer will arrive in time.
   void abandon_questions();
   // Returns each file once.
   std::map<QuerySubject, std::shared_ptr<QueryableFile>> take_files() { return std::exchange(files_, {}); }
   // Does nothing unless `key` is missing. An empty `answer` means that no node has one.
   void set_answer(const Digest& key, const std::optional<Bytes>& answer);
+  // Does nothing unless `key` is missing.
+  void set_timeout(const Digest& key);
+  // Whether an answer that may exist has not arrived in time.
+  bool has_timeout() const { return has_timeout_; }
   Result<Bytes> run_continuation(Blocking blocking);
 
  private:
@@ -141,6 +149,7 @@ class QueryContext {
   std::map<Digest, std::optional<Bytes>> received_answers_;
   bool has_new_questions_ = false;
   bool has_expired_ = false;
+  bool has_timeout_ = false;
   Continuation continuation_;
 };
 

@@ -26,6 +26,9 @@ class TableFile final : public QueryableFile {
  public:
   explicit TableFile(unwind::LoadedFilePointer file) : file_(std::move(file)) {}
 
+  std::string_view get_path() const override { return file_->path; }
+  std::shared_ptr<QueryableFile> make_copy() const override { return std::make_shared<TableFile>(file_); }
+
   QueryAnswers answer_questions(std::span<const std::string> questions,
                                 const QueryParameters& parameters) override {
     QueryAnswers result;

@@ -151,7 +151,18 @@ def test_hung_file_gives_offsets_and_right_classes_until_it_answers(hosts, tmp_p
         assert '"pause"' in hosts.last_process.stdout
         assert "the symbols of 1 file are still being read" in hosts.last_process.stderr
         server.send_signal(signal.SIGCONT)
-        assert hosts.read_classes() == NAMED_CLASSES
+        assert hosts.read_classes("--timeout", "60s") == NAMED_CLASSES
+
+
+@pytest.mark.usefixtures("require_fuse")
+def test_copy_of_a_hung_file_on_the_same_host_gives_the_names(hosts, tmp_path):
+    build_solver_with_remote_debug_file(tmp_path / "0")
+    subprocess.run(["sh", "-ec", "mkdir 1; cp 0/solver 0/storage/solver.debug 1"], cwd=tmp_path, check=True)
+    with mount_paused_directory(tmp_path / "0/storage", tmp_path / "0/.debug"):
+        hosts.start_hosts([f"{tmp_path}/$rank/solver"])
+        assert UNNAMED_FRAME.search(hosts.session.run("read", "jobs/solver/0/stack").stdout)
+        classes = hosts.read_classes("--timeout", "60s")
+        assert classes == {"0": ["main", "wait_in_barrier"], "1": ["main", "wait_for_lock"]}
 
 
 @pytest.mark.usefixtures("require_fuse")

@@ -147,6 +147,22 @@ TEST_F(SymbolTest, SlowResolverIsNotDuplicated) {
   EXPECT_THAT(symbols_.list_resolvers(), SizeIs(1));
 }
 
+TEST_F(SymbolTest, ResolverMayBeSlowForAsLongAsTheTimeout) {
+  change_executables([&](NodeExecutable& executable) {
+    executable = {.stuck_until = scheduler_.get_time() + 50s, .has_progress = true};
+  });
+  EXPECT_EQ(read_frames(":timeout=60s"), repeat_frame("quality_3"));
+}
+
+TEST_F(SymbolTest, FileThatHangsEverywhereSoonDelaysNoRead) {
+  change_executables(
+      [&](NodeExecutable& executable) { executable.stuck_until = scheduler_.get_time() + 1h; });
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(read_frames(), repeat_frame("unnamed"));
+  EXPECT_EQ(member_count_, kRankCount);
+  EXPECT_LT(latency_, 1s);
+  EXPECT_THAT(symbols_.list_resolvers(), SizeIs(8));
+}
+
 TEST_F(SymbolTest, FindsTheOnlyNodeThatHasTheFile) {
   change_executables([](NodeExecutable& executable) { executable.quality = AnswerQuality::kWithoutFile; });
   symbols_.get_executable(37).quality = AnswerQuality::kFull;
@@ -188,11 +204,12 @@ TEST_F(SymbolTest, HungMemberCostsNoOtherItsNames) {
 TEST_F(SymbolTest, WhereIsUndecidedWithoutNames) {
   change_executables(
       [&](NodeExecutable& executable) { executable.stuck_until = scheduler_.get_time() + 1h; });
-  start_read(":where=stack~function");
-  ASSERT_TRUE(scheduler_.run_until([&] { return report_.has_value(); }, 1min));
-  ASSERT_FALSE(report_->has_value());
-  EXPECT_THAT(report_->error().message, HasSubstr("had read the symbols by the deadline"));
-  EXPECT_LE(symbols_.list_resolvers().size(), 8);
+  for (int index = 0; index < 3; ++index) {
+    start_read(":where=stack~function");
+    ASSERT_TRUE(scheduler_.run_until([&] { return report_.has_value(); }, 1min));
+    ASSERT_FALSE(report_->has_value());
+    EXPECT_THAT(report_->error().message, HasSubstr("had read the symbols by the deadline"));
+  }
 }
 
 class SymbolDeadlineTest : public SymbolTest, public testing::WithParamInterface<int> {};

@@ -8,6 +8,11 @@ class SymbolModel::File final : public QueryableFile {
  public:
   File(Scheduler& scheduler, NodeExecutable& executable) : scheduler_(scheduler), executable_(executable) {}
 
+  std::string_view get_path() const override { return "solver"; }
+  std::shared_ptr<QueryableFile> make_copy() const override {
+    return std::make_shared<File>(scheduler_, executable_);
+  }
+
   QueryAnswers answer_questions(std::span<const std::string> questions,
                                 const QueryParameters& parameters) override {
     scheduler_.block_worker_until(executable_.stuck_until);
