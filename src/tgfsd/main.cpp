@@ -44,6 +44,7 @@ Status run_daemon(const DaemonOptions& options) {
     address ? startup.report_ready(*address) : print_error(address.error().message);
   };
   if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
+  request_short_time_slice();
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);
   // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.

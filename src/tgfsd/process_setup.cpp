@@ -1,7 +1,9 @@
 #include "tgfsd/process_setup.h"
 
+#include <sched.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -62,6 +64,22 @@ int read_signal(const FileDescriptor& signal_descriptor) {
     return 0;
   }
   return static_cast<int>(information.ssi_signo);
+}
+
+void request_short_time_slice() {
+  // `struct sched_attr`, which glibc declares only from version 2.41 on.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = 100'000;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Status Startup::detach() {

@@ -45,4 +45,9 @@ class Startup {
   DaemonLog* log_ = nullptr;
 };
 
+// Asks for the shortest time slice, for this thread and those that it starts. From Linux 6.12 on, such a
+// thread runs sooner after a wake-up on a saturated host, without a larger share of the CPU. Needs no
+// privileges.
+void request_short_time_slice();
+
 }  // namespace tgfs

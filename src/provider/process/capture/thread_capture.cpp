@@ -80,16 +80,19 @@ Status add_tasks(const CaptureRequest& request, std::vector<ThreadTask>& tasks) 
 }  // namespace
 
 Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules) {
-  pid_t thread_id = process.get_pid();
-  // A main thread that has exited has no memory, and `exe` is the cheapest file that shows it.
-  std::array<char, 1> link{};
-  if (readlink(process.get_pinned_path("exe").c_str(), link.data(), link.size()) < 0) {
-    const auto thread_ids = process.list_threads();
-    if (thread_ids && thread_ids->size() > 1) thread_id = (*thread_ids)[1];
-  }
-  return AddressSpace::open(process, thread_id, modules).map_error([&](const Error& error) {
-    return explain_trace_error(process, thread_id, error);
-  });
+  const auto open_through_thread = [&](pid_t thread_id) {
+    return AddressSpace::open(process, thread_id, modules).map_error([&](const Error& error) {
+      return explain_trace_error(process, thread_id, error);
+    });
+  };
+  // A main thread that has exited has no memory. Depending on the kernel, the open fails or gives an empty
+  // file.
+  auto address_space = open_through_thread(process.get_pid());
+  if (address_space && !address_space->get_code_memory().get_direct_memory().is_released())
+    return address_space;
+  const auto thread_ids = process.list_threads();
+  if (!thread_ids || thread_ids->size() < 2) return address_space;
+  return open_through_thread((*thread_ids)[1]);
 }
 
 std::vector<CaptureResult> capture_processes(std::span<const CaptureRequest> requests) {
