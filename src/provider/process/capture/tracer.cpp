@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
+#include <deque>
 
 #include "base/common/thread_pool.h"
 #include "provider/process/arch/system_calls.h"
@@ -20,6 +21,8 @@ using namespace std::chrono_literals;
 // How long stopped threads wait for the others, and how often the state of those is checked.
 constexpr Duration kCollectionTime = 150us;
 // Reached only if an inspection blocks, for example on the mmap lock of a process whose file system hangs.
+// The second applies to the thread that is being inspected.
+constexpr Duration kMaxJointPause = 20ms;
 constexpr Duration kMaxPause = 500ms;
 // A thread that has not returned to user mode within this CPU time, and has not slept, is in a long
 // computation of the kernel, such as a copy from the page cache. Only an interrupt stops it at the end of
@@ -100,12 +103,12 @@ class Tracee {
     interrupt();
   }
 
-  void detach() {
+  void detach(bool was_inspected) {
     // Fails if SIGKILL has ended the stop.
     const bool is_detached =
         ptrace(PTRACE_DETACH, target_->thread_id, nullptr, intptr_t{intercepted_signal_}) == 0;
     state_ = is_detached ? State::kDetached : State::kAbandoned;
-    if (!is_detached) target_->was_inspected = false;
+    target_->was_inspected = was_inspected && is_detached;
   }
 
   // The thread has the state R until it has reentered its group stop.
@@ -176,12 +179,12 @@ class TraceRound {
         }
         continue;
       }
-      const std::vector<size_t> indexes = stopped_indexes_;
+      const size_t index = stopped_indexes_.front();
       lock.unlock();
-      std::ranges::for_each(indexes, inspect_thread);
+      inspect_thread(index);
       lock.lock();
-      stopped_indexes_.clear();
-      changed_.notify_all();
+      stopped_indexes_.pop_front();
+      if (stopped_indexes_.empty()) changed_.notify_all();
     }
     if (exiting_thread_id_ != 0)
       wait_until(1s, [this] { return tgkill(getpid(), exiting_thread_id_, 0) != 0; });
@@ -219,14 +222,21 @@ class TraceRound {
     }
     if (indexes.empty()) return true;
     std::unique_lock lock(mutex_);
-    stopped_indexes_ = indexes;
+    stopped_indexes_.assign(indexes.begin(), indexes.end());
     changed_.notify_all();
-    const bool is_inspected = changed_.wait_for(lock, kMaxPause, [this] { return stopped_indexes_.empty(); });
+    const auto is_finished = [this] { return stopped_indexes_.empty(); };
+    changed_.wait_for(lock, kMaxJointPause, is_finished);
+    const size_t inspected_count = indexes.size() - stopped_indexes_.size();
+    stopped_indexes_.resize(std::min<size_t>(stopped_indexes_.size(), 1));
     lock.unlock();
-    for (const size_t index : indexes) {
-      targets_[index].was_inspected = is_inspected;
-      tracees[index].detach();
+    for (size_t position = 0; position < indexes.size(); ++position) {
+      if (position != inspected_count) tracees[indexes[position]].detach(position < inspected_count);
     }
+    if (inspected_count == indexes.size()) return true;
+    lock.lock();
+    const bool is_inspected = changed_.wait_for(lock, kMaxPause, is_finished);
+    lock.unlock();
+    tracees[indexes[inspected_count]].detach(is_inspected);
     return is_inspected;
   }
 
@@ -249,7 +259,7 @@ class TraceRound {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<size_t> stopped_indexes_;  // Awaiting their inspection.
+  std::deque<size_t> stopped_indexes_;  // The first is being inspected, and the others wait for that.
   std::optional<std::vector<Tracee>> finished_tracees_;
   pid_t exiting_thread_id_ = 0;
 };

@@ -1,4 +1,6 @@
 // A read does not change what a process does.
+#include <deque>
+
 #include "fixture.h"
 #include "provider/process/capture/thread_capture.h"
 #include "provider/process/capture/user_mode_timer.h"
@@ -71,20 +73,28 @@ TEST_F(DisturbanceTest, LeavesNoTracerAfterExecveFromOtherThread) {
   }
 }
 
-TEST_F(DisturbanceTest, ResumesThreadWhileItsInspectionBlocks) {
-  const Target target = start_target("spin");
-  const ProcessPointer process = Process::open(target.get_pid()).value();
+TEST_F(DisturbanceTest, ResumesAllThreadsWhileOneInspectionBlocks) {
+  const std::array targets = {start_target("spin"), start_target("spin"), start_target("spin")};
+  const auto is_untraced = [](const Target& target) { return read_main_status(target).tracer_id == 0; };
+  size_t call_count = 0;
+  const SnapshotHook hook = [&](const ThreadSnapshot&) {
+    if (call_count++ == 0) {
+      EXPECT_TRUE(wait_until(kTestTimeout, [&] { return std::ranges::all_of(targets, is_untraced); }));
+    }
+  };
   ModuleCache modules;
-  AddressSpace address_space = open_address_space(*process, modules).value();
-  int call_count = 0;
-  const auto threads =
-      capture_threads(*process, address_space, ThreadSelection::kMain, [&](const ThreadSnapshot&) {
-        if (call_count++ == 0) {
-          EXPECT_TRUE(wait_until(kTestTimeout, [&] { return read_main_status(target).tracer_id == 0; }));
-        }
-      });
-  EXPECT_GE(call_count, 2);  // The overdue snapshot is discarded.
-  EXPECT_TRUE(threads.value().front().stack.is_complete);
+  std::vector<ProcessPointer> processes;
+  std::deque<AddressSpace> address_spaces;
+  std::vector<CaptureRequest> requests;
+  for (const Target& target : targets) {
+    read_until_suffix(target.get_path("stack"), "spin_forever\n");
+    const Process& process = *processes.emplace_back(Process::open(target.get_pid()).value());
+    requests.push_back({&process, &address_spaces.emplace_back(open_address_space(process, modules).value()),
+                        ThreadSelection::kMain, hook});
+  }
+  for (const CaptureResult& threads : capture_processes(requests))
+    EXPECT_TRUE(threads.value().front().stack.is_complete);
+  EXPECT_GT(call_count, targets.size());  // The overdue snapshot is discarded.
 }
 
 TEST_F(DisturbanceTest, ServesConcurrentReadsOfOneThread) {
