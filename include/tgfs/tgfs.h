@@ -26,6 +26,11 @@ extern "C" {
 /* The most that one write to a group takes. A longer write fails with EFBIG and has no effect. */
 #define TGFS_MAX_WRITE_BYTES 524288
 
+/* A flag of tgfs_open, with O_RDONLY: the first read returns what the members held during the open, which
+ * saves it the trip through the tree. Later reads are fresh, and so is one that is called after the path's
+ * `timeout`. */
+#define TGFS_O_READ_AT_OPEN (1 << 29)
+
 typedef struct tgfs_session tgfs_session;
 typedef struct tgfs_file tgfs_file;
 

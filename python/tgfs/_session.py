@@ -13,6 +13,7 @@ from tgfs._results import Entry, Listing, Result, Status
 from tgfs._sets import NameSet
 
 _SELECTOR = re.compile(r"(?:^|/)@(?!@)[^/]*")
+_READ_ONCE_FLAGS = os.O_RDONLY | 1 << 29  # TGFS_O_READ_AT_OPEN
 _REPLACE_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC
 
 
@@ -47,7 +48,7 @@ class Session(Handle):
 
     def read(self, path: str, **options: object) -> Result:
         """Open a group file, read it once and close it."""
-        with self.open(path, os.O_RDONLY, **options) as group:
+        with self.open(path, _READ_ONCE_FLAGS, **options) as group:
             return group.read()
 
     def write(self, path: str, data: str | bytes, **options: object) -> Result:
@@ -61,7 +62,7 @@ class Session(Handle):
         return File(self._call_function("tgfs_open", path, flags), path)
 
     def read_bytes(self, path: str) -> bytes:
-        with self.open_file(path) as file:
+        with self.open_file(path, _READ_ONCE_FLAGS) as file:
             return file.read_bytes()
 
     def write_bytes(self, path: str, data: bytes) -> None:

@@ -7,6 +7,7 @@ using tgfs::Result;
 using tgfs::run_api_call;
 
 static_assert(TGFS_MAX_WRITE_BYTES == tgfs::kMaxWriteBytes);
+static_assert(TGFS_O_READ_AT_OPEN == tgfs::kReadAtOpenFlag);
 
 struct tgfs_file {
   std::shared_ptr<tgfs::Connection> connection;

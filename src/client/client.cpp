@@ -61,7 +61,7 @@ Result<File> Session::open_file(const std::string& path, int flags) {
 }
 
 Result<Content> Session::read_file(const std::string& path) {
-  Result<File> file = open_file(path);
+  Result<File> file = open_file(path, O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!file) return forward_error(file);
   return file->read_all().map([&](std::string_view data) {
     return Content{std::string(data), file->is_complete()};

@@ -32,7 +32,7 @@ Result<ExitStatus> list_path(client::Session& session, const Arguments& argument
 }
 
 Result<ExitStatus> read_path(client::Session& session, const Arguments& arguments) {
-  Result<client::File> file = session.open_file(arguments.path);
+  Result<client::File> file = session.open_file(arguments.path, O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!file) return forward_error(file);
   std::vector<char> buffer(size_t{512} << 10);
   for (uint64_t offset = 0;;) {

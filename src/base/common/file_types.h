@@ -41,12 +41,16 @@ struct ByteRange {
   uint64_t length = UINT64_MAX;
   bool is_tail = false;  // Selects the last `length` bytes; `offset` is 0.
 
+  bool operator==(const ByteRange&) const = default;
   TGFS_FIELDS(offset, length, is_tail)
 };
 
 // A flag of `open` for a single real file: writes at consecutive offsets collect a new content, and an empty
 // write after them installs it atomically. A close before that leaves the file unchanged.
 inline constexpr int kStagedWritesFlag = 1 << 30;
+
+// A flag of `open`: the first read returns what the members held during the open, in the same round trip.
+inline constexpr int kReadAtOpenFlag = 1 << 29;
 
 enum class WriteMode : uint8_t {
   kAtOffset,

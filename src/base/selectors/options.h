@@ -40,6 +40,7 @@ struct GroupOptions {
   std::string where;  // Empty selects every member.
   // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
   Duration lookup_duration{};
+  bool is_read_at_open = false;  // Not an option: the open has kReadAtOpenFlag.
 
   // Always leaves the open a third of `timeout`.
   void add_lookup_duration(Duration duration) {

@@ -58,7 +58,8 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       resources_{FilterJobs(environment),
                  std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes, memory)},
       lookup_(coordinator),
-      queues_(coordinator) {}
+      queues_(coordinator),
+      first_reads_(coordinator, resources_.budget) {}
 
 Status GroupManager::check_capacity() const {
   const size_t pending_count =
@@ -120,11 +121,24 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
-  start_open(coordinator_, path, mode, [this, path, on_done = std::move(on_done)](Result<OpenedGroup> group) {
-    if (!group) return on_done(forward_error(group));
-    on_done(add_handle(
-        {{.group = group->id}, std::make_shared<const Membership>(std::move(group->membership)), path}));
-  });
+  // Relays merge the results of an open on their event loops.
+  const auto filter = filters_.get_filter(path.options.filter);
+  const auto first_read = filter && !(*filter)->may_block() ? first_reads_.begin_read(path, mode) : nullptr;
+  start_open(
+      coordinator_, path, mode, first_read,
+      [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
+        const auto handle = std::move(group).and_then([&](OpenedGroup opened) {
+          return add_handle(
+              {{.group = opened.id}, std::make_shared<const Membership>(std::move(opened.membership)), path});
+        });
+        if (handle) {
+          first_reads_.store_read(*handle, first_read, *handles_.at(*handle).membership,
+                                  path.options.timeout);
+        } else {
+          first_reads_.discard_read(first_read);
+        }
+        on_done(handle);
+      });
 }
 
 Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& path) {
@@ -173,6 +187,7 @@ Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
 }
 
 void GroupManager::close_group(GroupHandle handle) {
+  first_reads_.discard_stored_read(handle);
   const auto entry = handles_.extract(handle);
   if (!entry.empty()) queues_.release_group(entry.mapped().files.group);
 }
@@ -188,8 +203,9 @@ Result<GroupManager::OpenHandle> GroupManager::prepare_operation(GroupHandle han
   return check_capacity().map([position] { return position->second; });
 }
 
-void GroupManager::enqueue_read(const OpenHandle& handle, const std::shared_ptr<Filter>& filter,
-                                bool will_render, ReadHandler on_done) {
+void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle,
+                                const std::shared_ptr<Filter>& filter, bool will_render,
+                                ReadHandler on_done) {
   const GroupOptions& options = handle.path.options;
   // A plug-in renders after the last reply, and needs its share of the timeout for that.
   const Duration render_time =
@@ -201,6 +217,8 @@ void GroupManager::enqueue_read(const OpenHandle& handle, const std::shared_ptr<
                             options.max_bytes,
                             will_render};
   parameters.deadlines.timeout = options.timeout;
+  parameters.first_read = first_reads_.take_read(id, parameters.operation);
+  if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;
   auto start = [this, parameters, on_done = std::move(on_done)](const std::function<void()>& on_end) {
     start_read(coordinator_, resources_, parameters, [on_end, on_done](Result<ReadResult> result) {
       on_end();
@@ -216,7 +234,7 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
   const GroupOptions& options = open_handle->path.options;
   const auto filter = filters_.get_filter(options.filter);
   if (!filter) return on_done(forward_error(filter));
-  enqueue_read(*open_handle, *filter, /*will_render=*/true,
+  enqueue_read(handle, *open_handle, *filter, /*will_render=*/true,
                [this, options, deadline = coordinator_.compute_deadlines(options.timeout).end,
                 on_done = std::move(on_done)](Result<ReadResult> result) {
                  if (!result) return on_done(forward_error(result));
@@ -230,7 +248,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
-  enqueue_read(*open_handle, filters_.get_filter(options.filter).value(), /*will_render=*/false,
+  enqueue_read(handle, *open_handle, filters_.get_filter(options.filter).value(), /*will_render=*/false,
                [on_done = std::move(on_done)](Result<ReadResult> result) {
                  if (!result) return on_done(forward_error(result));
                  const Accounting& accounting = result->accounting;
@@ -252,12 +270,16 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
     return on_done(forward_error(status));
   const GroupOptions& options = open_handle->path.options;
   const Deadlines deadlines = coordinator_.compute_deadlines(options.timeout);
+  // Invariant: a group has one pending operation.
+  first_reads_.discard_stored_read(handle);
+  first_reads_.record_write_start();
   auto start = [this, membership = open_handle->membership,
                 write = WriteOperation{open_handle->files, std::move(request)}, deadlines,
                 format = options.format,
                 on_done = std::move(on_done)](const std::function<void()>& on_end) mutable {
     start_write(coordinator_, membership, std::move(write), deadlines,
-                [on_end, format, on_done](uint64_t operation, const Accounting& accounting) {
+                [this, on_end, format, on_done](uint64_t operation, const Accounting& accounting) {
+                  first_reads_.record_write_end();
                   on_end();
                   on_done(render_report(operation, accounting, format, std::nullopt));
                 });

@@ -53,14 +53,15 @@ class GroupManager final : public GroupService {
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
   Result<GroupHandle> add_handle(OpenHandle handle);
-  void enqueue_read(const OpenHandle& handle, const std::shared_ptr<Filter>& filter, bool will_render,
-                    ReadHandler on_done);
+  void enqueue_read(GroupHandle id, const OpenHandle& handle, const std::shared_ptr<Filter>& filter,
+                    bool will_render, ReadHandler on_done);
 
   Coordinator& coordinator_;
   FilterFactory filters_;
   ReadResources resources_;
   PathLookup lookup_;
   OperationQueues queues_;
+  FirstReads first_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
   GroupHandle next_handle_ = 1;
 };

@@ -16,7 +16,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
         resources_(resources),
         parameters_(std::move(parameters)),
         on_done_(std::move(on_done)),
-        number_(coordinator.begin_operation()),
+        number_(parameters_.first_read ? parameters_.first_read->request.number
+                                       : coordinator.begin_operation()),
         memory_(std::make_shared<MemoryReservation>(resources.budget)),
         collector_(
             parameters_.filter->create_collector(parameters_.membership->table, parameters_.max_bytes)),
@@ -31,11 +32,14 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
           BackgroundMerge::Parameters{parameters_.operation.filter.name, parameters_.filter,
                                       parameters_.deadlines.end, [this] { finish_if_idle(); }});
     }
+    std::vector<PartialResult> known_results;
+    if (parameters_.first_read) known_results = parameters_.first_read->take_results();
     exchange_ = coordinator_.start_exchange({.operation_number = number_,
                                              .body = std::move(parameters_.operation),
                                              .targets = parameters_.membership->nodes,
                                              .arguments = parameters_.membership->selections,
                                              .deadlines = parameters_.deadlines,
+                                             .known_results = std::move(known_results),
                                              .on_covered_state = std::bind_front(&GroupRead::add_state, self),
                                              .on_done = std::bind_front(&GroupRead::set_coverage, self)});
     omission_timer_ = coordinator_.start_timer(coordinator_.get_time() + parameters_.deadlines.timeout / 4,

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "protocol/front_end/accounting.h"
+#include "protocol/front_end/first_read.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/front_end/read_result.h"
@@ -18,6 +19,7 @@ struct ReadParameters {
   Deadlines deadlines;
   uint64_t max_bytes = 0;
   bool will_render = true;
+  std::shared_ptr<FirstRead> first_read;  // If set, this read completes that one.
 };
 
 // An error is ENOMEM beyond the front end's budget, or a violated invariant.

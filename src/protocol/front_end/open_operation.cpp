@@ -86,7 +86,8 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 
 }  // namespace
 
-void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callback<OpenedGroup> on_done) {
+void start_open(Coordinator& coordinator, const Path& path, OpenMode mode,
+                const std::shared_ptr<FirstRead>& first_read, Callback<OpenedGroup> on_done) {
   const auto context =
       std::make_shared<OpenContext>(OpenContext{path, mode, select_targets(coordinator.get_roster(), path)});
   const uint64_t number = coordinator.begin_operation();
@@ -109,6 +110,10 @@ void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callb
       .deadlines = coordinator.compute_deadlines(path.options.timeout - path.options.lookup_duration),
       .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
       .on_done = std::move(report_group)};
+  if (first_read) {
+    std::get<OpenOperation>(open.body).first_read = first_read->request;
+    open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);
+  }
   if (const auto index = find_long_selector(node_path)) {
     start_split_open(coordinator, std::make_shared<SelectorSplitter>(std::move(node_path), *index),
                      std::move(open));

@@ -1,6 +1,7 @@
 // Fixes a group's membership in one trip through the tree, and applies the quorum.
 #pragma once
 
+#include "protocol/front_end/first_read.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/coordinator.h"
@@ -12,6 +13,8 @@ struct OpenedGroup {
   Membership membership;
 };
 
-void start_open(Coordinator& coordinator, const Path& path, OpenMode mode, Callback<OpenedGroup> on_done);
+// Unless `first_read` is null, the open carries it and adds its results.
+void start_open(Coordinator& coordinator, const Path& path, OpenMode mode,
+                const std::shared_ptr<FirstRead>& first_read, Callback<OpenedGroup> on_done);
 
 }  // namespace tgfs

@@ -6,6 +6,16 @@
 namespace tgfs {
 namespace {
 
+// An open's reply waits at most this long for the first read, so a stuck member does not delay the open. It
+// is above the 99.9th percentile of a read of spinning ranks. A slower read costs its node a second request.
+constexpr Duration kMaxOpenHoldTime = std::chrono::milliseconds(25);
+
+PartialResult make_node_result(NodeId node, NodeResult result) {
+  return {.covered = RangeSet::from_value(node),
+          .failures = std::move(result.failures),
+          .state = std::move(result.state)};
+}
+
 // Turns an error of the whole node into a failure of the result.
 NodeResult unwrap_result(NodeId node, Result<NodeResult> result) {
   if (result) return std::move(*result);
@@ -38,17 +48,18 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
       .deadline = get_environment().get_time() + request.budget,
       .argument = request.arguments.empty() ? std::string_view() : request.arguments.front().second};
   if (std::holds_alternative<FetchOperation>(operation.body)) {
-    send_result(link, request.attempt, context.node,
-                unwrap_result(context.node, fetch_contents(id, context.argument)));
-    return;
+    NodeResult parts = unwrap_result(context.node, fetch_contents(id, context.argument));
+    return send_message(get_environment(), link,
+                        Reply{request.attempt, make_node_result(context.node, std::move(parts))});
   }
   // Invariant: an operation starts once. A retry or hedge arrives on another link, before or after the
   // result.
   const auto [position, is_new] = ledger_.try_emplace(id);
   LedgerEntry& entry = position->second;
-  if (entry.result) return send_result(link, request.attempt, entry.node, *entry.result);
   entry.node = context.node;
   entry.waiting_attempts.emplace_back(link, request.attempt);
+  if (entry.hold_deadline) return queries_.repeat_questions(entry.first_read_number);
+  if (entry.result) return reply_to_waiting_attempts(id);
   if (!is_new) return queries_.repeat_questions(operation.number);
   start_operation(id, context, operation.body);
 }
@@ -64,6 +75,8 @@ void NodeServer::start_operation(OperationId id, const OperationContext& context
       return finish_operation(id, NodeResult{.failures = {make_violation_failure(status.error())}});
     }
   }
+  if (auto* open = std::get_if<OpenOperation>(&body); open != nullptr && open->first_read)
+    return start_open(id, context, *open);
   OperationRunner::Completion on_done = std::bind_front(&NodeServer::finish_operation, this, id);
   std::visit(
       [&]<typename Body>(Body& operation) {
@@ -81,21 +94,62 @@ void NodeServer::start_operation(OperationId id, const OperationContext& context
       body);
 }
 
+void NodeServer::start_open(OperationId id, const OperationContext& context, OpenOperation& open) {
+  const TimePoint read_deadline = get_environment().get_time() + open.first_read.value().budget;
+  runner_.run_operation(context, open,
+                        [this, id, open_deadline = context.deadline, read_deadline,
+                         request = std::move(open.first_read.value())](Result<NodeResult> result) mutable {
+                          const auto position = ledger_.find(id);
+                          if (position == ledger_.end() || !result || !runner_.has_members(id.second) ||
+                              !get_session().is_pending(id.first, request.number)) {
+                            return finish_operation(id, std::move(result));
+                          }
+                          position->second.result = std::move(*result);
+                          start_first_read(id, open_deadline, read_deadline, std::move(request));
+                        });
+}
+
+void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, TimePoint read_deadline,
+                                  FirstReadRequest request) {
+  LedgerEntry& open = ledger_.at(open_id);
+  const TimePoint now = get_environment().get_time();
+  open.hold_deadline = now + std::min(kMaxOpenHoldTime, (open_deadline - now) / 4);
+  open.first_read_number = request.number;
+  // Invariant: the read starts once. Its own request follows the open's reply, and so finds this entry.
+  const OperationId id{open_id.first, request.number};
+  ledger_[id] = {.node = open.node, .open_number = open_id.second};
+  runner_.run_operation({open.node, request.number, read_deadline},
+                        ReadOperation{{open_id.second}, request.range, std::move(request.filter)},
+                        std::bind_front(&NodeServer::finish_operation, this, id));
+}
+
 void NodeServer::finish_operation(OperationId id, Result<NodeResult> result) {
   const auto position = ledger_.find(id);
   if (position == ledger_.end()) return;
   LedgerEntry& entry = position->second;
   entry.result = unwrap_result(entry.node, std::move(result));
-  for (const auto& [link, attempt] : entry.waiting_attempts)
-    send_result(link, attempt, entry.node, *entry.result);
+  reply_to_waiting_attempts(id);
+  if (const OperationId open_id{id.first, entry.open_number}; ledger_.contains(open_id))
+    reply_to_waiting_attempts(open_id);
+}
+
+void NodeServer::reply_to_waiting_attempts(OperationId id) {
+  LedgerEntry& entry = ledger_.at(id);
+  entry.hold_deadline.reset();
+  const LedgerEntry* first_read = find_entry({id.first, entry.first_read_number});
+  for (const auto& [link, attempt] : entry.waiting_attempts) {
+    PartialResult result =
+        make_node_result(entry.node, {entry.result.value().failures, entry.result.value().state});
+    if (first_read != nullptr && first_read->result)
+      result.first_read = {result.covered, first_read->result->failures, first_read->result->state};
+    send_message(get_environment(), link, Reply{attempt, std::move(result)});
+  }
   entry.waiting_attempts.clear();
 }
 
-void NodeServer::send_result(LinkId link, AttemptId attempt, NodeId node, const NodeResult& result) {
-  send_message(
-      get_environment(), link,
-      Reply{attempt,
-            {.covered = RangeSet::from_value(node), .failures = result.failures, .state = result.state}});
+const NodeServer::LedgerEntry* NodeServer::find_entry(OperationId id) const {
+  const auto position = ledger_.find(id);
+  return position == ledger_.end() ? nullptr : &position->second;
 }
 
 Result<NodeResult> NodeServer::fetch_contents(OperationId id, std::string_view requests) {
@@ -127,23 +181,29 @@ void NodeServer::handle_heartbeat(LinkId link, const Heartbeat& /*heartbeat*/) {
 
 std::vector<Asker> NodeServer::list_parents(uint64_t operation_number) const {
   std::vector<Asker> parents;
-  if (const auto position = ledger_.find({get_session().epoch, operation_number});
-      position != ledger_.end()) {
-    for (const auto& [link, attempt] : position->second.waiting_attempts)
-      parents.emplace_back(link, attempt.gather);
-  }
+  const LedgerEntry* entry = find_entry({get_session().epoch, operation_number});
+  // Until a first read has a request of its own, its questions take the path of the open.
+  if (entry != nullptr && entry->waiting_attempts.empty())
+    entry = find_entry({get_session().epoch, entry->open_number});
+  if (entry == nullptr) return parents;
+  for (const auto& [link, attempt] : entry->waiting_attempts) parents.emplace_back(link, attempt.gather);
   return parents;
 }
 
 void NodeServer::run_timers() {
   scheduler_.advance_time();
   resolver_.advance_time();
+  for (const auto& [id, entry] : ledger_) {
+    if (entry.hold_deadline.value_or(kNever) <= get_environment().get_time()) reply_to_waiting_attempts(id);
+  }
 }
 
 TimePoint NodeServer::finish_event() {
   runner_.stop_idle_plugins(get_environment().get_time());
   const TimePoint query_deadline = queries_.finish_event();  // It may give the scheduler more calls.
-  return std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup()});
+  TimePoint wakeup = std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup()});
+  for (const auto& [id, entry] : ledger_) wakeup = std::min(wakeup, entry.hold_deadline.value_or(kNever));
+  return wakeup;
 }
 
 void NodeServer::reconcile_session() {

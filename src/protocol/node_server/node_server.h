@@ -26,6 +26,10 @@ class NodeServer final : public ChildDaemon {
     NodeId node = kNoNode;
     std::optional<NodeResult> result;  // Empty while the operation runs.
     absl::InlinedVector<std::pair<LinkId, AttemptId>, 1> waiting_attempts;
+    // These two link an open and its first read, whose epochs are equal.
+    uint64_t first_read_number = 0;
+    uint64_t open_number = 0;
+    std::optional<TimePoint> hold_deadline;  // Set while an open's reply waits for its first read.
   };
 
   void handle_request(LinkId link, Request& request, Operation& operation) override;
@@ -37,9 +41,13 @@ class NodeServer final : public ChildDaemon {
   TimePoint finish_event() override;
 
   void start_operation(OperationId id, const OperationContext& context, OperationBody& body);
+  void start_open(OperationId id, const OperationContext& context, OpenOperation& open);
+  void start_first_read(OperationId open_id, TimePoint open_deadline, TimePoint read_deadline,
+                        FirstReadRequest request);
   void finish_operation(OperationId id, Result<NodeResult> result);
   Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
-  void send_result(LinkId link, AttemptId attempt, NodeId node, const NodeResult& result);
+  void reply_to_waiting_attempts(OperationId id);
+  const LedgerEntry* find_entry(OperationId id) const;
   std::vector<Asker> list_parents(uint64_t operation_number) const;
   void shut_down(bool should_resume);
 

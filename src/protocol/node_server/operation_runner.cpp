@@ -20,7 +20,7 @@ class MemberCalls final : public CallBatch {
         relative_path_(std::move(relative_path)),
         access_(std::move(access)),
         answers_(answers),
- suspended_reads_(std::move(answers)) {}
+        suspended_reads_(std::move(answers)) {}
 
   static std::shared_ptr<SuspendedReads> get_suspended_reads(const std::shared_ptr<MemberCalls>& calls) {
     return {calls, &calls->suspended_reads_};
@@ -37,7 +37,9 @@ class MemberCalls final : public CallBatch {
 
   Result<Bytes> run_call(size_t index, Blocking blocking) override {
     if (relative_path_.empty()) return access_file(index, *(*members_)[index], blocking);
-    return find_file(index, blocking).and_then([&](const EntryPointer& file) { return access_file(index, *file, blocking); });
+    return find_file(index, blocking).and_then([&](const EntryPointer& file) {
+      return access_file(index, *file, blocking);
+    });
   }
 
   bool can_prepare_call(size_t index) const override {
@@ -46,12 +48,14 @@ class MemberCalls final : public CallBatch {
     return file && (*file)->get_batch_sampler() != nullptr;
   }
 
-  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes, const std::stop_token& stop_token) override {
+  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
+                                          const std::stop_token& stop_token) override {
     std::vector<PreparedCall> calls(indexes.size());
     Entries files;
     for (const size_t index : indexes) {
       auto file = find_file(index, Blocking::kForbidden);
-      if (!file || (!files.empty() && (*file)->get_batch_sampler() != files[0]->get_batch_sampler())) return calls;
+      if (!file || (!files.empty() && (*file)->get_batch_sampler() != files[0]->get_batch_sampler()))
+        return calls;
       files.push_back(std::move(*file));
     }
     const Entries samples = files[0]->get_batch_sampler()(files, *answers_, stop_token);
@@ -300,6 +304,11 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
   auto selected = std::make_shared<Members>();
   indexes->for_each([&](uint64_t index) { selected->push_back(members[index]); });
   return selected;
+}
+
+bool OperationRunner::has_members(uint64_t group) const {
+  const auto position = groups_.find(group);
+  return position != groups_.end() && !position->second->empty();
 }
 
 void OperationRunner::retain_groups(const RangeSet& open_groups) {

@@ -42,6 +42,7 @@ class OperationRunner {
   void run_operation(const OperationContext& context, ReadOperation operation, Completion on_done);
   void run_operation(const OperationContext& context, WriteOperation operation, Completion on_done);
 
+  bool has_members(uint64_t group) const;
   // Releases the members of every group that is not in `open_groups`.
   void retain_groups(const RangeSet& open_groups);
   void stop_idle_plugins(TimePoint now) { filters_.stop_idle_plugins(now); }

@@ -168,8 +168,13 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
   // Invariant: a `skipped` node is sent nothing, so a write is certain to have failed there. An expired
   // operation has left its group's queue out of order, and must not overtake the running one.
   const bool has_expired = get_time() >= exchange.deadlines.end;
-  RangeSet skipped = has_expired ? exchange.targets : exchange.targets & roster_.get_failed_daemons();
-  RangeSet targets = exchange.targets - skipped;
+  RangeSet targets = exchange.targets;
+  for (PartialResult& result : std::exchange(exchange.known_results, {})) {
+    targets -= result.covered;
+    results_.push_back({id, std::move(result)});
+  }
+  RangeSet skipped = has_expired ? targets : targets & roster_.get_failed_daemons();
+  targets -= skipped;
   if (targets.empty()) {
     results_.push_back({.id = id, .is_last = true});
   } else {
@@ -208,6 +213,8 @@ void Coordinator::apply_result(ResultEvent event) {
   }
   for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));
   const Exchange& exchange = active->exchange;
+  if (event.result.first_read && exchange.on_first_read)
+    exchange.on_first_read(std::move(*event.result.first_read));
   if (event.result.state && (exchange.on_state || exchange.on_covered_state)) {
     const Status status = exchange.on_state
                               ? exchange.on_state(*event.result.state)

@@ -19,10 +19,8 @@ Result<std::string> merge_states(const OperationBody& operation, std::span<const
   return records;
 }
 
-}  // namespace
-
-PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
-                            const Result<std::shared_ptr<Filter>>& filter) {
+PartialResult merge_own_results(const OperationBody& operation, std::vector<PartialResult> results,
+                                const Result<std::shared_ptr<Filter>>& filter) {
   if (results.size() == 1) return std::move(results.front());
   std::vector<std::pair<uint64_t, PartialResult*>> by_lowest_node;
   by_lowest_node.reserve(results.size());
@@ -48,6 +46,30 @@ PartialResult merge_results(const OperationBody& operation, std::vector<PartialR
   } else {
     add_failure(merged.failures, {.error = state.error(), .nodes = merged.covered});
   }
+  return merged;
+}
+
+}  // namespace
+
+const FilterSpec* find_filter(const OperationBody& operation) {
+  if (const auto* read = std::get_if<ReadOperation>(&operation)) return &read->filter;
+  const auto* open = std::get_if<OpenOperation>(&operation);
+  return open != nullptr && open->first_read ? &open->first_read->filter : nullptr;
+}
+
+PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
+                            const Result<std::shared_ptr<Filter>>& filter) {
+  if (!std::holds_alternative<OpenOperation>(operation))
+    return merge_own_results(operation, std::move(results), filter);
+  std::vector<PartialResult> first_reads;
+  first_reads.reserve(results.size());
+  for (PartialResult& result : results) {
+    if (result.first_read) first_reads.push_back(widen_result(std::move(*result.first_read)));
+  }
+  PartialResult merged = merge_own_results(operation, std::move(results), nullptr);
+  if (first_reads.empty()) return merged;
+  PartialResult read = merge_own_results(operation, std::move(first_reads), filter);
+  merged.first_read = {std::move(read.covered), std::move(read.failures), std::move(read.state)};
   return merged;
 }
 

@@ -57,13 +57,25 @@ struct ListingEntry {
   TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive)
 };
 
+// A read of the members that an open finds. It is an operation of its own, which a node starts without a
+// request. A ReadOperation with its number obtains the result from a node that had none for the open's reply.
+struct FirstReadRequest {
+  uint64_t number = 0;
+  Duration budget{};  // From the receipt of the open.
+  ByteRange range;
+  FilterSpec filter;  // Never one that may block.
+
+  TGFS_FIELDS(number, budget, range, filter)
+};
+
 // State: concatenated OpenRecord values. A node's argument, if any, replaces `path`.
 struct OpenOperation {
   std::string path;
   std::optional<OpenMode> mode;  // Empty matches both files and directories.
   std::string where;
+  std::optional<FirstReadRequest> first_read;
 
-  TGFS_FIELDS(path, mode, where)
+  TGFS_FIELDS(path, mode, where, first_read)
 };
 
 // A directory in which a node evaluated a selector. The front end derives the missing members from these.

@@ -20,14 +20,30 @@ struct Failure {
   TGFS_FIELDS(outcome, error, nodes, members)
 };
 
+// The result of a FirstReadRequest on some of the nodes that the open's result covers.
+struct FirstReadResult {
+  RangeSet covered;
+  std::vector<Failure> failures;
+  std::optional<std::string> state;
+
+  TGFS_FIELDS(covered, failures, state)
+};
+
 struct PartialResult {
   RangeSet covered;      // The nodes whose own replies `failures` and `state` hold.
   RangeSet unreachable;  // Nodes for which the sender no longer waits. They may have run the operation.
   std::vector<Failure> failures;
   std::optional<std::string> state;
+  std::optional<FirstReadResult> first_read;
 
-  TGFS_FIELDS(covered, unreachable, failures, state)
+  TGFS_FIELDS(covered, unreachable, failures, state, first_read)
 };
+
+inline PartialResult widen_result(FirstReadResult result) {
+  return {.covered = std::move(result.covered),
+          .failures = std::move(result.failures),
+          .state = std::move(result.state)};
+}
 
 // Beyond this many distinct failures in one result, further ones keep their errno value but share its
 // message.

@@ -58,6 +58,8 @@ std::optional<Asker> Relay::find_parent(GatherId gather) const {
 void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
   ForwardedRequest& request = requests_.at(gather);
   if (result.state) request.buffered_bytes += result.state->size();
+  if (result.first_read && result.first_read->state)
+    request.buffered_bytes += result.first_read->state->size();
   request.results.push_back(std::move(result));
   if (is_last || request.buffered_bytes >= kMaxBufferedBytes) {
     flush_results(gather, request);
@@ -95,9 +97,10 @@ void Relay::finish_merge(GatherId gather, PartialResult merged) {
 
 // While a plug-in merges, the flushes go on, so the parent sees progress and does not bypass this relay.
 void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
-  const auto* read = std::get_if<ReadOperation>(&request.operation.body);
-  auto filter = read != nullptr ? filters_.get_filter(read->filter) : nullptr;
-  if (request.results.size() > 1 && filter && *filter && (*filter)->may_block()) {
+  const FilterSpec* filter_spec = find_filter(request.operation.body);
+  auto filter = filter_spec != nullptr ? filters_.get_filter(*filter_spec) : nullptr;
+  const bool is_read = std::holds_alternative<ReadOperation>(request.operation.body);
+  if (is_read && request.results.size() > 1 && filter && *filter && (*filter)->may_block()) {
     start_merge(gather, request, std::move(*filter));
   } else {
     PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filter);

@@ -81,7 +81,7 @@ Result<GroupReport> read_group(client::Session& session, const Selection& select
   const Result<std::string> path = is_group_path(file) ? add_options(selection, file, options)
                                                        : build_export_path(selection, "files", file, options);
   if (!path) return forward_error(path);
-  Result<client::File> group = open_group(session, *path, file, O_RDONLY);
+  Result<client::File> group = open_group(session, *path, file, O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!group) return forward_error(group);
   Result<GroupReport> report = read_report(*group);
   if (!report) return report;

@@ -125,6 +125,7 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   if (!route) return on_done(forward_error(route));
   // The nodes keep at least half of the timeout.
   route->path.options.add_lookup_duration(lookup_duration);
+  route->path.options.is_read_at_open = (flags & kReadAtOpenFlag) != 0;
   route->subtree->open_file(route->path, flags, std::move(on_done));
 }
 

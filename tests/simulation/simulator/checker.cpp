@@ -22,6 +22,21 @@ bool has_ended_before(const Operation& first, const Operation& second) {
   return first.return_step < second.issue_step || first.group->epoch < second.group->epoch;
 }
 
+// Returns the step after which the members must have produced the contents of `read`.
+Step get_earliest_sample_step(const History& history, const Operation& read) {
+  const std::vector<OperationIndex>& operations = read.group->membership->operations;
+  const Operation& open = history.operations[operations.front()];
+  if (operations.at(1) != read.index || open.group != read.group) return read.issue_step;
+  const GroupSpec& spec = read.group->spec;
+  const Duration delay = read.issue_time - open.return_time;
+  if (spec.is_read_at_open) return delay <= spec.timeout ? open.issue_step : read.issue_step;
+  const bool has_write = std::ranges::any_of(history.operations, [&](const Operation& other) {
+    return other.kind == OperationKind::kWrite && other.issue_step < read.issue_step &&
+           !has_ended_before(other, open);
+  });
+  return spec.file == "stack" && delay <= 10ms && !has_write ? open.issue_step : read.issue_step;
+}
+
 std::multiset<std::string> get_ok_members(const Operation& operation) {
   std::multiset<std::string> members;
   for (const auto& [member, outcome] : operation.outcomes) {
@@ -190,9 +205,10 @@ void Checker::check_classes(const Operation& read, const nlohmann::json& classes
 
 void Checker::check_content(const Operation& read, const std::string& member, const std::string& content) {
   bool is_fresh = false;
+  const Step earliest_step = get_earliest_sample_step(history_, read);
   auto& candidates = read.group->membership->candidates[member];
   std::erase_if(candidates, [&](const ModelProcess* process) {
-    const auto first = std::ranges::lower_bound(process->reads, read.issue_step, {}, &ProcessRead::step);
+    const auto first = std::ranges::lower_bound(process->reads, earliest_step, {}, &ProcessRead::step);
     return std::none_of(first, process->reads.end(), [&](const ProcessRead& observed) {
       if (*observed.content != content) return false;
       is_fresh = true;

@@ -19,6 +19,7 @@ struct GroupSpec {
   bool selects_nodes = false;  // Adds `nodes/@all/`, so members are named NODE/RANK.
   Duration timeout = 5s;
   std::optional<uint64_t> max_bytes;
+  bool is_read_at_open = false;
 
   bool selects_rank(uint64_t rank) const { return rank >= ranks.begin && rank < ranks.end; }
 };
@@ -50,6 +51,7 @@ struct Operation {
   TimePoint return_time = kNever;
   Step return_step = kNoStep;
   std::map<std::string, std::string> outcomes;  // By member: "ok", "failed", and so on.
+  std::function<void()> on_return;
 
   bool has_returned() const { return return_step != kNoStep; }
 };

@@ -21,7 +21,10 @@ void RandomClient::run_action() {
     GroupSpec spec = draw_spec();
     spec.selects_nodes = scheduler_.draw_percent(15);
     if (scheduler_.draw_percent(25)) spec.file.clear();
-    last_operation_ = &recorder_.open_group(spec);
+    spec.is_read_at_open = scheduler_.draw_percent(30);
+    Operation& open = recorder_.open_group(spec);
+    last_operation_ = &open;
+    if (!spec.file.empty() && scheduler_.draw_percent(60)) read_after_open(open);
     groups_.push_back(last_operation_->group);
     return;
   }
@@ -35,6 +38,15 @@ void RandomClient::run_action() {
   } else {
     last_operation_ = &recorder_.read_group(group);
   }
+}
+
+void RandomClient::read_after_open(Operation& open) {
+  open.on_return = [this, &group = *open.group] {
+    scheduler_.schedule_after(scheduler_.draw_duration(10us, 20ms), [this, &group] {
+      if (recorder_.is_open(group) && cluster_.get_daemon(kFrontEndHost).is_running())
+        last_operation_ = &recorder_.read_group(group);
+    });
+  };
 }
 
 GroupSpec RandomClient::draw_spec() {

@@ -15,6 +15,7 @@ class RandomClient {
 
  private:
   void run_action();
+  void read_after_open(Operation& open);
   GroupSpec draw_spec();
 
   Scheduler& scheduler_;

@@ -33,7 +33,9 @@ Operation& Recorder::open_group(const GroupSpec& spec) {
   Operation& operation = record_issue(OperationKind::kOpen, history_.groups.back());
   const std::string path =
       (spec.selects_nodes ? "nodes/@all/jobs/sim/" : "jobs/sim/") + format_relative_path(spec);
-  get_service().open_group(parse_path(path).value(), get_open_mode(spec),
+  Path parsed_path = parse_path(path).value();
+  parsed_path.options.is_read_at_open = spec.is_read_at_open;
+  get_service().open_group(parsed_path, get_open_mode(spec),
                            [this, &operation](const Result<GroupHandle>& handle) {
                              record_return(operation);
                              checker_.check_open(operation, record_handle(*operation.group, handle));
@@ -92,6 +94,7 @@ void Recorder::record_return(Operation& operation) {
   scheduler_.check(!operation.has_returned(), "promise 1: operation {} returned twice", operation.index);
   operation.return_time = scheduler_.get_time();
   operation.return_step = scheduler_.take_step();
+  if (operation.on_return) operation.on_return();
 }
 
 Callback<Report> Recorder::make_report_callback(Operation& operation) {

@@ -1,0 +1,95 @@
+#include "protocol/front_end/first_read.h"
+
+#include "protocol/overlay/layout.h"
+
+namespace tgfs {
+namespace {
+
+// A stack file is opened in order to be read, and a read that nobody uses changes no later one.
+bool is_stack_file(const Path& path) {
+  if (classify_path(path) != PathKind::kGeneratedFile) return false;
+  const size_t depth = path.components.size();
+  const PathComponent& file = path.components.back();
+  return !file.is_selector && !has_literal_component(path, depth - 2, "globals") &&
+         file.text.find("stack") != std::string::npos;
+}
+
+// The nodes have read all their matches, so each of those must be a member.
+bool matches_membership(const FirstRead& read, const Membership& membership) {
+  return membership.selections.empty() && std::ranges::all_of(read.results, [&](const PartialResult& result) {
+           return membership.nodes.includes(result.covered);
+         });
+}
+
+}  // namespace
+
+void FirstRead::add_result(FirstReadResult result) {
+  is_beyond_budget |= !memory.resize(memory.size() + (result.state ? result.state->size() : 0));
+  if (!is_beyond_budget) results.push_back(widen_result(std::move(result)));
+}
+
+std::vector<PartialResult> FirstRead::take_results() {
+  std::ignore = memory.resize(0);
+  memory.shrink_to_fit();
+  return std::exchange(results, {});
+}
+
+std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mode) {
+  const GroupOptions& options = path.options;
+  // The range of a single real file is not known before its read.
+  const bool is_requested = options.is_read_at_open && (path.get_selector_count() > 0 ||
+                                                        classify_path(path) == PathKind::kGeneratedFile);
+  if (mode != OpenMode::kRead || (!is_requested && (pending_write_count_ > 0 || !is_stack_file(path)))) {
+    return nullptr;
+  }
+  const TimePoint node_deadline = coordinator_.compute_deadlines(options.timeout).node;
+  const Duration budget = node_deadline - coordinator_.get_time();
+  return std::shared_ptr<FirstRead>(
+      new FirstRead{.request = {coordinator_.begin_operation(), budget, options.range, options.filter},
+                    .node_deadline = node_deadline,
+                    .epoch = coordinator_.get_session().epoch,
+                    .write_count = is_requested ? std::nullopt : std::optional(write_count_),
+                    .memory = MemoryReservation(budget_)});
+}
+
+void FirstReads::store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
+                            Duration timeout) {
+  if (!read || read->is_beyond_budget || !matches_membership(*read, membership)) return discard_read(read);
+  const TimePoint expiry = coordinator_.get_time() + (read->write_count ? kMaxFirstReadDelay : timeout);
+  stored_reads_[handle] = {std::move(read),
+                           coordinator_.start_timer(expiry, [this, handle] { discard_stored_read(handle); })};
+}
+
+void FirstReads::discard_read(const std::shared_ptr<FirstRead>& read) {
+  if (read) coordinator_.end_operation(read->request.number);
+}
+
+std::shared_ptr<FirstRead> FirstReads::take_read(GroupHandle handle, const ReadOperation& operation) {
+  const auto position = stored_reads_.find(handle);
+  if (position == stored_reads_.end()) return nullptr;
+  // The timer may be overdue, if this process was paused.
+  const bool has_expired = coordinator_.get_time() > position->second.expiry_timer.first;
+  std::shared_ptr<FirstRead> read = remove_read(handle);
+  // Invariant: a read shows every write that returned before its call. The sample may precede a write that
+  // was pending at the start of the open, or was issued after it.
+  const bool is_valid = !has_expired && read->write_count.value_or(write_count_) == write_count_ &&
+                        read->epoch == coordinator_.get_session().epoch &&
+                        read->request.range == operation.range && read->request.filter == operation.filter;
+  if (is_valid) return read;
+  discard_read(read);
+  return nullptr;
+}
+
+std::shared_ptr<FirstRead> FirstReads::remove_read(GroupHandle handle) {
+  auto entry = stored_reads_.extract(handle);
+  if (entry.empty()) return nullptr;
+  coordinator_.cancel_timer(entry.mapped().expiry_timer);
+  return std::move(entry.mapped().read);
+}
+
+void FirstReads::record_write_start() {
+  ++write_count_;
+  ++pending_write_count_;
+}
+
+}  // namespace tgfs

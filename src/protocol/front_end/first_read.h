@@ -1,0 +1,68 @@
+// The read that travels with an open. Its results wait here for the group's first read call.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/common/memory_budget.h"
+#include "base/selectors/path.h"
+#include "protocol/front_end/group_service.h"
+#include "protocol/front_end/membership.h"
+#include "protocol/overlay/coordinator.h"
+
+namespace tgfs {
+
+// Without `is_read_at_open`, a read call that comes later than this after the open's return reads afresh.
+inline constexpr Duration kMaxFirstReadDelay = std::chrono::milliseconds(10);
+
+// A pending operation, which some of the group's nodes have answered already.
+struct FirstRead {
+  FirstReadRequest request;
+  TimePoint node_deadline;
+  uint64_t epoch = 0;
+  // The count of writes at the start of the open. Empty if the caller has asked for a read at the open.
+  std::optional<uint64_t> write_count;
+  std::vector<PartialResult> results;
+  MemoryReservation memory;  // Counts `results`.
+  bool is_beyond_budget = false;
+
+  void add_result(FirstReadResult result);
+  std::vector<PartialResult> take_results();
+};
+
+class FirstReads {
+ public:
+  FirstReads(Coordinator& coordinator, std::shared_ptr<MemoryBudget> budget)
+      : coordinator_(coordinator), budget_(std::move(budget)) {}
+
+  // Returns null if an open of `path` carries no read. The caller passes any other result to `store_read` or
+  // `discard_read`.
+  std::shared_ptr<FirstRead> begin_read(const Path& path, OpenMode mode);
+  void store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
+                  Duration timeout);
+  void discard_read(const std::shared_ptr<FirstRead>& read);
+  // Returns the stored read of `handle` if it can stand for `operation`. Its receiver ends the operation.
+  std::shared_ptr<FirstRead> take_read(GroupHandle handle, const ReadOperation& operation);
+  void discard_stored_read(GroupHandle handle) { discard_read(remove_read(handle)); }
+
+  void record_write_start();
+  void record_write_end() { --pending_write_count_; }
+
+ private:
+  struct StoredRead {
+    std::shared_ptr<FirstRead> read;
+    Coordinator::TimerId expiry_timer;
+  };
+
+  std::shared_ptr<FirstRead> remove_read(GroupHandle handle);
+
+  Coordinator& coordinator_;
+  std::shared_ptr<MemoryBudget> budget_;
+  std::map<GroupHandle, StoredRead> stored_reads_;
+  uint64_t write_count_ = 0;
+  uint64_t pending_write_count_ = 0;
+};
+
+}  // namespace tgfs
