@@ -5,9 +5,11 @@
 namespace tgfs {
 namespace {
 
-// A stack file is opened in order to be read, and a read that nobody uses changes no later one.
-bool is_stack_file(const Path& path) {
+// A stack file is opened in order to be read, and a read that nobody uses changes no later one. A group
+// below `proc/` may include the caller, which a node recognizes only by the descriptor that it waits on.
+bool is_rank_stack_file(const Path& path) {
   if (classify_path(path) != PathKind::kGeneratedFile) return false;
+  if (!is_merged_path(path) && !has_literal_component(path, 2, kJobsDirectory)) return false;
   const size_t depth = path.components.size();
   const PathComponent& file = path.components.back();
   return !file.is_selector && !has_literal_component(path, depth - 2, "globals") &&
@@ -39,7 +41,7 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
   // The range of a single real file is not known before its read.
   const bool is_requested = options.is_read_at_open && (path.get_selector_count() > 0 ||
                                                         classify_path(path) == PathKind::kGeneratedFile);
-  if (mode != OpenMode::kRead || (!is_requested && (pending_write_count_ > 0 || !is_stack_file(path)))) {
+  if (mode != OpenMode::kRead || (!is_requested && (pending_write_count_ > 0 || !is_rank_stack_file(path)))) {
     return nullptr;
   }
   const TimePoint node_deadline = coordinator_.compute_deadlines(options.timeout).node;
