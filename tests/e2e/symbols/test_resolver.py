@@ -89,7 +89,9 @@ def test_one_node_server_opens_the_executable_and_a_warm_read_asks_nothing(hosts
 
 def test_cut_and_where_see_names_in_a_cold_read(hosts, tmp_path):
     hosts.start_hosts([build_solver(tmp_path)] * 3)
-    result = hosts.session.run_json("read", "jobs/solver/@all:where=stack~for_lock:cut=^main:format=json/stack")
+    result = hosts.session.run_json(
+        "read", "jobs/solver/@all:where=stack~for_lock:cut=^main:format=json/stack"
+    )
     assert result["members"]["ok"] == "1"
     assert result["result"][0]["content"].endswith("\nmain\n")
 
@@ -183,7 +185,9 @@ def test_terminal_shows_progress(hosts, tmp_path):
         hosts.start_hosts([program])
         terminal, device = pty.openpty()
         command = [hosts.session.program, "stacks", "solver", "--timeout", "60s"]
-        with subprocess.Popen(command, env=hosts.session.environment, stdout=subprocess.PIPE, stderr=device) as process:
+        with subprocess.Popen(
+            command, env=hosts.session.environment, stdout=subprocess.PIPE, stderr=device
+        ) as process:
             os.close(device)
             shown_text = b""
             while b"reading the symbols of 1 file: " not in shown_text:
