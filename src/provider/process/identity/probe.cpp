@@ -17,9 +17,9 @@ constexpr auto kWrapperPrograms = std::to_array<std::string_view>(
     {"sh",      "bash", "dash",    "zsh",   "ksh",     "csh",          "tcsh",   "fish",
      "busybox", "time", "timeout", "flock", "xargs",   "strace",       "ltrace", "perf",
      "gdb",     "nsys", "ncu",     "xterm", "starter", "starter-suid", "bwrap",  "uv"});
-constexpr auto kUtilityPrograms =
-    std::to_array<std::string_view>({"tee", "cat", "sed", "awk", "gawk", "mawk", "grep", "tail", "logger",
-                                     "gzip", "sleep", "vmstat", "nvidia-smi"});
+constexpr auto kUtilityPrograms = std::to_array<std::string_view>(
+    {"tee",    "cat",        "sed", "awk", "gawk", "mawk", "grep",  "tail",  "logger", "gzip", "sleep",
+     "vmstat", "nvidia-smi", "cp",  "mv",  "rm",   "ls",   "mkdir", "rsync", "tar",    "sync"});
 
 constexpr auto kInputSystemCalls = std::to_array<int64_t>({
 #ifdef SYS_poll

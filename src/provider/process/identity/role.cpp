@@ -107,9 +107,11 @@ class RoleFinder {
         process.stat.cpu_ticks < kMaxWrapperStartupTicks && process.get_key() != hints_.pinned_key) {
       return true;
     }
-    const bool has_program = has_descendant(
+    if (!is_waiting(tree_, process)) return false;
+    const bool has_only_shells = !has_descendant(
         [](Other other) { return other.kind != ProgramKind::kWrapper && other.access != Access::kBlocked; });
-    return has_program && is_waiting(tree_, process) && !is_rank_in_subcommand(process, children);
+    const bool has_program = has_descendant([](Other other) { return other.kind == ProgramKind::kOther; });
+    return !has_only_shells && !is_rank_in_subcommand(process, *children.back(), has_program);
   }
 
   static bool has_added_torch_claim(const ProcessEvidence& process) {
@@ -117,11 +119,11 @@ class RoleFinder {
   }
 
   // A rank also waits for a child, in system() for example. Unlike a wrapper, it has done work before.
-  bool is_rank_in_subcommand(const ProcessEvidence& process, const Processes& children) const {
-    const bool was_rank =
-        process.get_key() == hints_.pinned_key &&
-        children.back()->stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
-    return was_rank || process.stat.cpu_ticks > kMaxWrapperCpuTicks ||
+  bool is_rank_in_subcommand(const ProcessEvidence& process, const ProcessEvidence& child,
+                             bool has_program) const {
+    const bool is_late = child.stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
+    return (is_late && (!has_program || process.get_key() == hints_.pinned_key)) ||
+           process.stat.cpu_ticks > kMaxWrapperCpuTicks ||
            hints_.working_programs->contains(get_program_key(process));
   }
 

@@ -104,6 +104,14 @@ TEST_F(JobTableTest, RankThatWaitsForASubcommandStaysTheRank) {
   EXPECT_EQ(scan_only_job("7.0").rank_pids.at(1), pids[1]) << "it was the rank before";
 }
 
+TEST_F(JobTableTest, ProgramThatLaterRunsAUtilityIsTheRank) {
+  const pid_t pid = start_slurm_task(0, 1, "solver");
+  advance_time(1000);
+  start_program(start_program(pid, "bash -c"), "tee log");
+  get_process(pid).is_waiting_for_child = true;
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
+}
+
 TEST_F(JobTableTest, TwoProgramsBelowAWrapperAreAmbiguous) {
   const pid_t wrapper = start_slurm_task(0, 1, "bash run.sh");
   const std::array pids{start_program(wrapper, "first"), start_program(wrapper, "second")};
