@@ -10,8 +10,9 @@ namespace tgfs::process {
 namespace {
 
 // `select` and `ppoll` are absent: they restart with a relative timeout, which the stop would lengthen.
-constexpr std::array kResumableSystemCalls = {SYS_clock_nanosleep, SYS_futex, SYS_nanosleep, SYS_pause, SYS_poll,
-    SYS_restart_syscall, SYS_rt_sigsuspend, SYS_wait4, SYS_waitid};
+constexpr std::array kResumableSystemCalls = {SYS_clock_nanosleep, SYS_futex, SYS_nanosleep,
+                                              SYS_pause,           SYS_poll,  SYS_restart_syscall,
+                                              SYS_rt_sigsuspend,   SYS_wait4, SYS_waitid};
 
 // After a stop, these calls fail with EINTR, without any effect, instead of restarting (signal(7)).
 constexpr std::array kInterruptedSystemCalls = {
@@ -54,7 +55,8 @@ std::vector<size_t> get_descriptor_arguments(uint64_t system_call) {
 
 void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
   constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
-  if (static_cast<int64_t>(registers.rax) == -EINTR && contains_call(kInterruptedSystemCalls, registers.orig_rax))
+  if (static_cast<int64_t>(registers.rax) == -EINTR &&
+      contains_call(kInterruptedSystemCalls, registers.orig_rax))
     ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
 }
 

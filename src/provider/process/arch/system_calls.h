@@ -16,8 +16,8 @@ bool is_exactly_resumable(uint64_t system_call);
 // Returns the indexes of the arguments that are descriptors which the call reads or writes.
 std::vector<size_t> get_descriptor_arguments(uint64_t system_call);
 
-// Makes the kernel restart a call that the stop alone has failed with EINTR. The thread is in a ptrace stop of
-// the calling thread.
+// Makes the kernel restart a call that the stop alone has failed with EINTR. The thread is in a ptrace stop
+// of the calling thread.
 void restart_system_call(pid_t thread_id, const UserRegisters& registers);
 
 }  // namespace tgfs::process

@@ -9,12 +9,24 @@
 namespace tgfs::process {
 namespace {
 
-constexpr auto kRegisterNames = std::to_array<std::pair<std::string_view, unwind::RegisterNumber>>(
-    {{"rip", unwind::kRip}, {"rsp", unwind::kRsp}, {"rbp", unwind::kRbp}, {"rax", unwind::kRax},
-     {"rbx", unwind::kRbx}, {"rcx", unwind::kRcx}, {"rdx", unwind::kRdx}, {"rsi", unwind::kRsi},
-     {"rdi", unwind::kRdi}, {"r8", unwind::kR8},   {"r9", unwind::kR9},   {"r10", unwind::kR10},
-     {"r11", unwind::kR11}, {"r12", unwind::kR12}, {"r13", unwind::kR13}, {"r14", unwind::kR14},
-     {"r15", unwind::kR15}});
+constexpr auto kRegisterNames =
+    std::to_array<std::pair<std::string_view, unwind::RegisterNumber>>({{"rip", unwind::kRip},
+                                                                        {"rsp", unwind::kRsp},
+                                                                        {"rbp", unwind::kRbp},
+                                                                        {"rax", unwind::kRax},
+                                                                        {"rbx", unwind::kRbx},
+                                                                        {"rcx", unwind::kRcx},
+                                                                        {"rdx", unwind::kRdx},
+                                                                        {"rsi", unwind::kRsi},
+                                                                        {"rdi", unwind::kRdi},
+                                                                        {"r8", unwind::kR8},
+                                                                        {"r9", unwind::kR9},
+                                                                        {"r10", unwind::kR10},
+                                                                        {"r11", unwind::kR11},
+                                                                        {"r12", unwind::kR12},
+                                                                        {"r13", unwind::kR13},
+                                                                        {"r14", unwind::kR14},
+                                                                        {"r15", unwind::kR15}});
 
 }  // namespace
 
@@ -35,7 +47,8 @@ std::vector<NamedRegister> name_registers(const UserRegisters& registers) {
   return named;
 }
 
-std::vector<NamedRegister> name_registers(const unwind::Registers& registers, std::optional<uint64_t> system_call) {
+std::vector<NamedRegister> name_registers(const unwind::Registers& registers,
+                                          std::optional<uint64_t> system_call) {
   std::vector<NamedRegister> named;
   for (const auto& [name, number] : kRegisterNames) {
     if (const auto value = registers[number]) named.push_back({name, *value});

@@ -23,7 +23,8 @@ uint64_t get_thread_pointer(const UserRegisters& registers);
 
 // Both are in the order of the file `registers`. The second omits the unknown ones.
 std::vector<NamedRegister> name_registers(const UserRegisters& registers);
-std::vector<NamedRegister> name_registers(const unwind::Registers& registers, std::optional<uint64_t> system_call);
+std::vector<NamedRegister> name_registers(const unwind::Registers& registers,
+                                          std::optional<uint64_t> system_call);
 
 // The thread is in a ptrace stop of the calling thread.
 std::optional<UserRegisters> read_user_registers(pid_t thread_id);

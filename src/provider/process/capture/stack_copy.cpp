@@ -9,8 +9,8 @@ namespace {
 // The red zone below the stack pointer may hold saved registers.
 constexpr uint64_t kRedZoneBytes = 128;
 constexpr size_t kRangeBytes = size_t{64} << 10;
-// Twice the usual `ulimit -s`. Pages that hold no frame's registers, such as those of a large array, mostly do not
-// count.
+// Twice the usual `ulimit -s`. Pages that hold no frame's registers, such as those of a large array, mostly
+// do not count.
 constexpr size_t kMaxByteCount = size_t{16} << 20;
 
 }  // namespace
@@ -29,14 +29,16 @@ std::vector<std::byte> StackCopy::read_range(uint64_t address, size_t size) cons
 }
 
 void StackCopy::add_range(uint64_t address, size_t size) {
-  if (const auto next = ranges_.upper_bound(address); next != ranges_.end()) size = std::min(size, next->first - address);
+  if (const auto next = ranges_.upper_bound(address); next != ranges_.end())
+    size = std::min(size, next->first - address);
   if (size == 0) return;
   std::vector<std::byte> bytes = read_range(address, size);
   byte_count_ += bytes.size();
   if (!bytes.empty()) ranges_.emplace(address, std::move(bytes));
 }
 
-// The mapping above a thread's stack is often a file's, and a read of its pages would wait for the file system.
+// The mapping above a thread's stack is often a file's, and a read of its pages would wait for the file
+// system.
 void StackCopy::add_resident_range(uint64_t address) {
   add_range(address, source_->count_resident_bytes(address, kRangeBytes));
 }
@@ -58,8 +60,9 @@ void StackCopy::copy_stack(uint64_t stack_pointer) {
 }
 
 bool StackCopy::is_unchanged() const {
-  return std::ranges::all_of(
-      ranges_, [this](const auto& range) { return read_range(range.first, range.second.size()) == range.second; });
+  return std::ranges::all_of(ranges_, [this](const auto& range) {
+    return read_range(range.first, range.second.size()) == range.second;
+  });
 }
 
 size_t StackCopy::read_bytes(uint64_t address, std::span<std::byte> buffer) {

@@ -7,13 +7,14 @@
 
 namespace tgfs::process {
 
-// A read outside the copy is a miss. It is served from the live process, so that one unwinding finds the pages
-// that the next copy must include.
+// A read outside the copy is a miss. It is served from the live process, so that one unwinding finds the
+// pages that the next copy must include.
 class StackCopy : public unwind::Memory {
  public:
   explicit StackCopy(CodeMemory& source) : source_(&source) {}
 
-  // Copies the top of the stack, and again every range that it held before. The thread must not run meanwhile.
+  // Copies the top of the stack, and again every range that it held before. The thread must not run
+  // meanwhile.
   void copy_stack(uint64_t stack_pointer);
   // Whether the process's memory still equals the copy.
   bool is_unchanged() const;

@@ -1,7 +1,7 @@
 // A timer that signals a thread only while it runs its own code.
 //
-// PTRACE_INTERRUPT ends a system call that is in progress, and /proc does not show whether a running thread is
-// in one. The kernel's CPU clock event with `exclude_kernel` fires only in user mode, and its signal is
+// PTRACE_INTERRUPT ends a system call that is in progress, and /proc does not show whether a running thread
+// is in one. The kernel's CPU clock event with `exclude_kernel` fires only in user mode, and its signal is
 // delivered before the thread's next instruction.
 #pragma once
 
@@ -32,8 +32,8 @@ class UserModeTimer {
   int signal_number_ = 0;
 };
 
-// The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance, on
-// another thread.
+// The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance,
+// on another thread.
 void prepare_user_mode_timers();
 
 }  // namespace tgfs::process

@@ -26,7 +26,7 @@ TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
        {std::pair{"write", 1 << 22}, {"recv", 2}, {"epoll_wait", 1}, {"select", 1}}) {
     SCOPED_TRACE(call);
     Target target = start_program(BLOCKING_PROGRAM, call);
-    ASSERT_TRUE(wait_until(kTestTimeout, [&] {
+    ASSERT_TRUE(wait_until(kTestTimeout, [&, call = call] {
       return target.get_state() == 'S' && read_path(target.get_path("stack")).find(call) != std::string::npos;
     }));
     const uint64_t sleep_count = read_main_status(target).sleep_count;
