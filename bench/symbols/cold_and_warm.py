@@ -70,11 +70,12 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "spin.c").write_text(SOURCE)
         subprocess.run(["gcc", "-O2", "-g", "spin.c", "-o", "spin"], cwd=directory, check=True)
-        for options in ([], ["--lines"]):
+        for has_lines in (False, True):
+            options = ["--lines"] if has_lines else []
             figures = measure_session(
                 arguments.tgfs.resolve(), Path(directory, "spin"), arguments.hosts, options
             )
-            print(json.dumps({"has_lines": bool(options)} | figures), flush=True)
+            print(json.dumps({"has_lines": has_lines} | figures), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,4 @@
-// Rank 1 waits in wait_for_lock, and every other rank in wait_in_barrier. The tests depend on the line
-// numbers.
+// Rank 1 waits in wait_for_lock, and the others in wait_in_barrier. The tests depend on the line numbers.
 
 #include <stdlib.h>
 #include <unistd.h>

@@ -39,7 +39,8 @@ def test_lines_and_inlined_calls(hosts, tmp_path, name):
 
 
 def test_mini_debug_info_gives_names(hosts, tmp_path):
-    script = f"{COMPILE} -g0; {STRIP}; xz solver.debug; objcopy --add-section .gnu_debugdata=solver.debug.xz solver"
+    script = f"{COMPILE} -g0; {STRIP}; xz solver.debug"
+    script += "; objcopy --add-section .gnu_debugdata=solver.debug.xz solver"
     hosts.start_hosts([build_solver(tmp_path, script)])
     assert hosts.read_classes("--lines") == NAMED_CLASSES
 

@@ -29,7 +29,8 @@ class DebugServer(http.server.ThreadingHTTPServer):
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 if build_id not in self.path:
-                    return self.send_error(404)
+                    self.send_error(404)
+                    return
                 server.requesting_hosts.append(int(self.path.split("/")[1]))
                 server.on_request(server.requesting_hosts[-1])
                 with contextlib.suppress(ConnectionError):
