@@ -30,7 +30,7 @@ struct CallScheduler::JointJob {
 
   bool commit() { return leave_preparation(State::kCommitted); }
   bool cancel() {
-    stop_source.request_stop();
+    is_canceled = true;
     return leave_preparation(State::kCanceled);
   }
   bool leave_preparation(State new_state) {
@@ -41,7 +41,7 @@ struct CallScheduler::JointJob {
   std::vector<size_t> indexes;
   std::vector<std::optional<Result<Bytes>>> results;  // Empty for a call that must run alone.
   std::atomic<State> state = State::kPreparing;
-  std::stop_source stop_source;
+  std::atomic<bool> is_canceled = false;
 };
 
 void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
@@ -96,7 +96,7 @@ void CallScheduler::start_joint_job(const std::shared_ptr<PendingBatch>& batch,
                                     const std::shared_ptr<JointJob>& job) {
   environment_.run_blocking(
       [calls = batch->calls, job] {
-        const auto prepared_calls = calls->prepare_calls(job->indexes, job->stop_source.get_token());
+        const auto prepared_calls = calls->prepare_calls(job->indexes, job->is_canceled);
         if (!job->commit()) return;
         for (const CallBatch::PreparedCall& call : prepared_calls)
           job->results.push_back(call ? std::optional(call()) : std::nullopt);

@@ -2,12 +2,12 @@
 // in order for each ordering key, and with a deadline for each batch.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
 #include <memory>
 #include <span>
-#include <stop_token>
 #include <vector>
 
 #include "base/common/environment.h"
@@ -32,9 +32,10 @@ class CallBatch {
   // Completes a call without blocking.
   using PreparedCall = std::function<Result<Bytes>()>;
   virtual bool can_prepare_call(size_t /*index*/) const { return false; }
-  // Does the blocking part of several calls together, with no effect that `run_call` could notice. Returns an empty
-  // function for a call that must run alone.
-  virtual std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes, const std::stop_token& /*stop_token*/) {
+  // Does the blocking part of several calls together, with no effect that `run_call` could notice. Returns an
+  // empty function for a call that must run alone.
+  virtual std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
+                                                  const std::atomic<bool>& /*is_canceled*/) {
     return std::vector<PreparedCall>(indexes.size());
   }
 };
@@ -69,10 +70,12 @@ class CallScheduler {
     std::shared_ptr<PendingBatch> batch;
     size_t index = 0;
     TimePoint start_time;  // kNever once the call is on a worker thread.
-    std::shared_ptr<JointJob> joint_job;  // If set, the call starts alone only if that job is still preparing.
+    std::shared_ptr<JointJob>
+        joint_job;  // If set, the call starts alone only if that job is still preparing.
   };
 
-  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, const std::shared_ptr<JointJob>& joint_job = nullptr);
+  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index,
+                    const std::shared_ptr<JointJob>& joint_job = nullptr);
   void start_joint_job(const std::shared_ptr<PendingBatch>& batch, const std::shared_ptr<JointJob>& job);
   void finish_joint_job(const PendingBatch& batch, JointJob& job);
   void run_queue(uint64_t key);

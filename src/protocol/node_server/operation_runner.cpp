@@ -49,7 +49,7 @@ class MemberCalls final : public CallBatch {
   }
 
   std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
-                                          const std::stop_token& stop_token) override {
+                                          const std::atomic<bool>& is_canceled) override {
     std::vector<PreparedCall> calls(indexes.size());
     Entries files;
     for (const size_t index : indexes) {
@@ -58,7 +58,7 @@ class MemberCalls final : public CallBatch {
         return calls;
       files.push_back(std::move(*file));
     }
-    const Entries samples = files[0]->get_batch_sampler()(files, *answers_, stop_token);
+    const Entries samples = files[0]->get_batch_sampler()(files, *answers_, is_canceled);
     for (size_t position = 0; position < samples.size(); ++position) {
       if (!samples[position]) continue;
       calls[position] = [this, index = indexes[position], sample = samples[position]] {

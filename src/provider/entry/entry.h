@@ -1,12 +1,12 @@
 // The interface between a node server and the providers of its files.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
-#include <stop_token>
 #include <string_view>
 #include <vector>
 
@@ -47,11 +47,11 @@ class Entry;
 class QueryContext;
 using EntryPointer = std::shared_ptr<Entry>;
 
-// Samples `files` together, which is faster than one by one. Returns for each an entry whose read does not block and
-// has the sampled content, or null if the file must be read alone. May block, and has no effect on the files, so it
-// may overlap with their reads. After a stop request its result is not used.
+// Samples `files` together, which is faster than one by one. Returns for each an entry whose read does not
+// block and has the sampled content, or null if the file must be read alone. May block, and has no effect on
+// the files, so it may overlap with their reads. Once `is_canceled` is set, its result is not used.
 using BatchSampler = std::vector<EntryPointer> (*)(std::span<const EntryPointer> files, AnswerCache& answers,
-                                                   const std::stop_token& stop_token);
+                                                   const std::atomic<bool>& is_canceled);
 
 // A file or directory. Holding an entry pins it: it never comes to refer to another process or file.
 // Calls may come from several threads at once, except that reads and writes with one call key never
@@ -87,9 +87,11 @@ class Entry {
 
   // Identifies the process or real file behind this entry.
   virtual uint64_t get_ordering_key() const { return 0; }
-  // The key of the reads and writes of the file at `relative_path` below this entry. Calls with one key run in order,
-  // and fail at once while an earlier one is past its deadline.
-  virtual uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const { return get_ordering_key(); }
+  // The key of the reads and writes of the file at `relative_path` below this entry. Calls with one key run
+  // in order, and fail at once while an earlier one is past its deadline.
+  virtual uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const {
+    return get_ordering_key();
+  }
   // Null unless this file can be sampled together with others.
   virtual BatchSampler get_batch_sampler() const { return nullptr; }
   // How long the node server delays each read and write: a simulated uninterruptible sleep.

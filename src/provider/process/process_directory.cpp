@@ -160,11 +160,11 @@ class ProcessFile : public Entry {
   }
 
   static std::vector<EntryPointer> sample_stacks(std::span<const EntryPointer> files, AnswerCache& answers,
-                                                 const std::stop_token& stop_token) {
+                                                 const std::atomic<bool>& is_canceled) {
     std::vector<StackRead> reads;
     for (const EntryPointer& file : files)
       reads.push_back(static_cast<const ProcessFile&>(*file).make_stack_read({}));
-    const std::vector<ThreadsPointer> threads = capture_stacks_together(reads, answers, stop_token);
+    const std::vector<ThreadsPointer> threads = capture_stacks_together(reads, answers, is_canceled);
     std::vector<EntryPointer> samples(files.size());
     for (size_t index = 0; index < files.size(); ++index) {
       if (threads[index]) samples[index] = std::make_shared<CapturedStackFile>(reads[index], threads[index]);

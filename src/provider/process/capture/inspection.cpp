@@ -111,7 +111,7 @@ Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
 }
 
 std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,
-                                                    const std::stop_token& stop_token) {
+                                                    const std::atomic<bool>& is_canceled) {
   std::vector<ThreadsPointer> results(reads.size());
   std::deque<QueryContext> queries;
   std::deque<StackCapture> captures;
@@ -124,7 +124,7 @@ std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> r
               .make_request());
       indexes.push_back(index);
     }
-    if (stop_token.stop_requested()) return results;
+    if (is_canceled) return results;
   }
   std::vector<CaptureResult> captured = capture_processes(requests);
   for (size_t position = 0; position < indexes.size(); ++position)

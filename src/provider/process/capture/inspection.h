@@ -1,7 +1,7 @@
 // The contents of `stack`, `stack_source`, `thread_stacks` and `registers`.
 #pragma once
 
-#include <stop_token>
+#include <atomic>
 
 #include "provider/process/capture/thread_capture.h"
 #include "provider/symbols/stack_text.h"
@@ -30,7 +30,7 @@ Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries);
 // that has failed, or that lacks call frame information or consistent Python frames.
 using ThreadsPointer = std::shared_ptr<const std::vector<CapturedThread>>;
 std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,
-                                                    const std::stop_token& stop_token);
+                                                    const std::atomic<bool>& is_canceled);
 // Does not block.
 Bytes format_captured_stacks(const StackRead& read, const ThreadsPointer& threads, QueryContext& queries);
 

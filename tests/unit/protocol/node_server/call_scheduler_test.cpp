@@ -51,7 +51,7 @@ class ThreeCalls : public CallBatch {
   }
 
   std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
-                                          const std::stop_token& /*stop_token*/) override {
+                                          const std::atomic<bool>& /*is_canceled*/) override {
     std::vector<PreparedCall> calls;
     for (const size_t index : indexes)
       calls.push_back(index == 1 ? PreparedCall() : [this] { return complete_call("joint"); });
