@@ -15,6 +15,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sec
 include_directories(src include)
 
 include(GNUInstallDirs)
+include(cmake/glibc_sysroot.cmake)
 include(cmake/modules.cmake)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
@@ -32,6 +33,7 @@ endif()
 option(BUILD_TESTING "Build the tests and the benchmark programs" ${has_test_libraries})
 
 tgfs_add_subdirectories(src)
+tgfs_link_against_glibc_sysroot(tgfs tgfsd libtgfs)
 add_subdirectory(packaging)
 if(BUILD_TESTING)
   enable_testing()

@@ -3,14 +3,20 @@ BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 AARCH64_BUILD_DIRECTORY ?= build-aarch64
 AARCH64_TARGETS ?= libtgfs man_pages
+GLIBC_SYSROOT ?=
 PREFIX ?= /usr/local
 PYTEST_OPTIONS ?=
 PYTHON ?= /usr/bin/python3
 export BUILD_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+# Sets the shell variable `sysroot` to the root of glibc 2.28 for the architecture $(1).
+get_sysroot = sysroot=$(or $(GLIBC_SYSROOT),$$(scripts/get-glibc-sysroot $(1)))
+configure_release = $(call get_sysroot,$(shell uname -m)) && $(configure) -DTGFS_GLIBC_SYSROOT="$$sysroot"
+# Writes the packages of the build directory $(1) into dist/.
+build_packages = cpack --config $(1)/CPackConfig.cmake -B dist && rm -rf dist/_CPack_Packages dist/*.json
 
-.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 clean
+.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 dist-aarch64 clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
@@ -23,9 +29,10 @@ all:
 demo: all
 	scripts/demo $(NODES)
 
+# The tests run the programs as they are released.
 configure-tests:
 	scripts/install-packages build dist test
-	$(configure) -DBUILD_TESTING=ON
+	$(configure_release) -DBUILD_TESTING=ON
 
 build-tests: configure-tests
 	cmake --build $(BUILD_DIRECTORY)
@@ -50,20 +57,26 @@ lint: configure-tests
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
 
-# Writes a Debian package and a relocatable tarball into dist/.
-dist: all
-	scripts/install-packages dist
-	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
-	rm -rf dist/_CPack_Packages
+# Writes a Debian package, an RPM, a relocatable tarball and a wheel into dist/. See docs/install.md.
+dist:
+	scripts/install-packages build dist
+	$(configure_release)
+	cmake --build $(BUILD_DIRECTORY) --target libtgfs man_pages
+	$(call build_packages,$(BUILD_DIRECTORY))
 
 # Cross-compiles AARCH64_TARGETS (default: the programs and the C library) into $(AARCH64_BUILD_DIRECTORY).
 aarch64:
 	scripts/install-packages build aarch64
 	scripts/create-debian-root arm64 $(AARCH64_BUILD_DIRECTORY)/debian \
 	  $(shell grep -e '-dev$$' packages/build.txt) libgmock-dev librapidcheck-dev
-	cmake -S . -B $(AARCH64_BUILD_DIRECTORY) -G Ninja --log-level=WARNING --toolchain cmake/aarch64_toolchain.cmake \
+	$(call get_sysroot,aarch64) && cmake -S . -B $(AARCH64_BUILD_DIRECTORY) -G Ninja --log-level=WARNING \
+	  --toolchain cmake/aarch64_toolchain.cmake -DTGFS_GLIBC_SYSROOT="$$sysroot" \
 	  -DCMAKE_SYSROOT=$(abspath $(AARCH64_BUILD_DIRECTORY))/debian $(CMAKE_OPTIONS)
 	cmake --build $(AARCH64_BUILD_DIRECTORY) --target $(AARCH64_TARGETS)
+
+dist-aarch64: aarch64
+	scripts/install-packages dist
+	$(call build_packages,$(AARCH64_BUILD_DIRECTORY))
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) $(AARCH64_BUILD_DIRECTORY) dist

@@ -8,7 +8,8 @@ install(TARGETS libtgfs EXPORT tgfs INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDE
 add_library(filter_plugin INTERFACE)
 install(TARGETS filter_plugin EXPORT tgfs INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ../include/tgfs TYPE INCLUDE)
-install(DIRECTORY ../python/tgfs DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
+set(python_directory lib/python3/dist-packages)
+install(DIRECTORY ../python/tgfs DESTINATION ${python_directory} PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ../docs ../examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
@@ -41,14 +42,53 @@ foreach(program tgfs tgfsd)
 endforeach()
 add_custom_target(man_pages ALL DEPENDS tgfs.1 tgfsd.1)
 
-set(CPACK_GENERATOR DEB TGZ)
-set(CPACK_PACKAGE_CONTACT "tgfs maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Group file system for cluster tools")
 set(CPACK_PACKAGE_DESCRIPTION "Reads and controls thousands of remote processes and files as one file.")
+
+set(module_directory ${CMAKE_INSTALL_DATADIR}/modulefiles/tgfs)
+file(RELATIVE_PATH relative_module_prefix /${module_directory} /)
+configure_file(modulefile.in modulefile @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/modulefile DESTINATION ${module_directory} RENAME ${PROJECT_VERSION})
+
+set(CPACK_GENERATOR DEB RPM TGZ External)
+set(CPACK_PACKAGE_CONTACT "tgfs maintainers")
 set(CPACK_PACKAGE_FILE_NAME tgfs-${PROJECT_VERSION}-linux-${CMAKE_SYSTEM_PROCESSOR})
 set(CPACK_STRIP_FILES ON)
+set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ
+                                                WORLD_EXECUTE)
+set(CPACK_VERBATIM_VARIABLES ON)
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/cpack_options.cmake)
+set(CPACK_TGFS_ARCHITECTURE ${CMAKE_SYSTEM_PROCESSOR})
+set(CPACK_TGFS_BINARIES ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tgfs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tgfsd
+                        ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libtgfs.so)
+
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "aarch64")
+  set(CPACK_DEBIAN_FILE_NAME tgfs_${PROJECT_VERSION}_aarch64.deb)
+  set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)
+endif()
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/triggers)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "fuse3, openssh-client")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, graphviz")
+
+set(CPACK_RPM_FILE_NAME RPM-DEFAULT)
+set(CPACK_RPM_PACKAGE_ARCHITECTURE ${CMAKE_SYSTEM_PROCESSOR})
+set(CPACK_RPM_PACKAGE_AUTOREQ no)
+set(CPACK_RPM_PACKAGE_DESCRIPTION ${CPACK_PACKAGE_DESCRIPTION})
+set(CPACK_RPM_PACKAGE_LICENSE Apache-2.0)
+set(CPACK_RPM_PACKAGE_VENDOR ${CPACK_PACKAGE_CONTACT})
+set(CPACK_RPM_POST_INSTALL_SCRIPT_FILE ${CMAKE_CURRENT_SOURCE_DIR}/rpm_scriptlet.sh)
+set(CPACK_RPM_POST_UNINSTALL_SCRIPT_FILE ${CMAKE_CURRENT_SOURCE_DIR}/rpm_scriptlet.sh)
+# The files are already stripped, and rpmbuild's tools for it handle only this machine's architecture.
+set(CPACK_RPM_SPEC_MORE_DEFINE "%define __os_install_post %{nil}\n%define _build_id_links none")
+# Other packages own these directories.
+set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION lib/cmake lib/pkgconfig share/bash-completion
+    share/bash-completion/completions share/man share/man/man1 share/modulefiles)
+list(TRANSFORM CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION PREPEND /usr/)
+
+# The External generator writes the wheel.
+set(CPACK_EXTERNAL_ENABLE_STAGING ON)
+set(CPACK_EXTERNAL_PACKAGE_SCRIPT ${CMAKE_CURRENT_SOURCE_DIR}/wheel/cpack_generator.cmake)
+set(CPACK_TGFS_WHEEL_METADATA ${CMAKE_CURRENT_BINARY_DIR}/METADATA)
+configure_file(wheel/METADATA.in ${CPACK_TGFS_WHEEL_METADATA} @ONLY)
 include(CPack)

@@ -55,9 +55,11 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
 
 
 def _find_library() -> str:
-    """Return $TGFS_LIBRARY, the library installed with the `tgfs` on PATH, or a name for the loader."""
+    """Return $TGFS_LIBRARY, the library of the wheel or of the `tgfs` on PATH, or a name for the loader."""
     if path := os.environ.get("TGFS_LIBRARY"):
         return path
+    if (wheel_library := Path(__file__).with_name(LIBRARY_NAME)).exists():
+        return str(wheel_library)
     if program := shutil.which("tgfs"):
         prefix = Path(program).resolve().parent.parent
         for pattern in ("lib*", "lib/*-linux-*"):

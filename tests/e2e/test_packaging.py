@@ -8,19 +8,15 @@ import subprocess
 import pytest
 
 from tgfs_testing import BUILD_DIRECTORY, SOURCE_DIRECTORY, SimulatedCluster, generate_workload
+from tgfs_testing.packages import (
+    SYSTEM_ENVIRONMENT,
+    build_package,
+    get_glibc_sysroot,
+    install_tarball,
+    run_command,
+)
 
 CLIENT_DIRECTORY = SOURCE_DIRECTORY / "tests/e2e/installed_client"
-SYSTEM_ENVIRONMENT = {"PATH": "/usr/bin:/bin", "LANG": "C.UTF-8"}
-
-
-def run_command(*command, **variables):
-    return subprocess.check_output(command, env={**SYSTEM_ENVIRONMENT, **variables}, text=True)
-
-
-def build_package(generator, directory):
-    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-G", generator, "-B", directory)
-    [package] = directory.glob("tgfs*")
-    return package
 
 
 def install_with_cmake(directory):
@@ -28,17 +24,17 @@ def install_with_cmake(directory):
     return directory / "prefix"
 
 
-def install_tarball(directory):
-    tarball = build_package("TGZ", directory)
-    run_command("tar", "-xf", tarball, "-C", directory)
-    return directory / tarball.name.removesuffix(".tar.gz")
-
-
 def install_debian_package(directory):
-    package = build_package("DEB", directory)
+    package = build_package("deb", directory)
     assert re.fullmatch(r"libc6 \([^)]*\)\n", run_command("dpkg-deb", "--field", package, "Depends"))
     run_command("dpkg-deb", "--extract", package, directory / "root")
     return directory / "root/usr"
+
+
+def install_wheel(directory):
+    run_command("python3", "-m", "venv", directory / "prefix")
+    run_command(directory / "prefix/bin/pip", "install", "--no-index", build_package("whl", directory))
+    return directory / "prefix"
 
 
 def build_clients(prefix):
@@ -52,25 +48,28 @@ def build_clients(prefix):
         run_command("pkg-config", "--cflags", "--libs", "tgfs", PKG_CONFIG_PATH=config_directory)
     )
     run_command("cc", CLIENT_DIRECTORY / "read_group.c", *flags, f"-Wl,-rpath,{config_directory.parent}")
+    [module_path] = prefix.glob("**/tgfs/__init__.py")
     script = "import sys, tgfs; sys.stdout.buffer.write(tgfs.Session().read_bytes(sys.argv[1]))"
     return [
         ["client/read_group"],
         ["./a.out"],
-        ["env", f"PYTHONPATH={prefix}/lib/python3/dist-packages", "python3", "-c", script],
+        ["env", f"PYTHONPATH={module_path.parents[1]}", "python3", "-c", script],
     ]
 
 
-@pytest.mark.parametrize("install", [install_with_cmake, install_tarball, install_debian_package])
+@pytest.mark.parametrize(
+    "install", [install_with_cmake, install_tarball, install_debian_package, install_wheel]
+)
 def test_installed_copy_runs_the_main_job(install, tmp_path, monkeypatch, register_session, require_fuse):
     monkeypatch.chdir(tmp_path)
     prefix = install(tmp_path).rename(tmp_path / "moved")
-    for path in [*prefix.glob("bin/*"), *prefix.glob("**/libtgfs.so")]:
+    for path in [*prefix.glob("bin/tgfs*"), *prefix.glob("**/libtgfs.so")]:
         dynamic_section = run_command("readelf", "--dynamic", path)
         assert "PATH" not in dynamic_section
         for library in re.findall(r"NEEDED.*\[(.*)\]", dynamic_section):
-            assert library.startswith(("libc.so", "libm.so", "ld-linux")), path
+            assert library.startswith(("libc.so", "libdl.so", "libm.so", "libpthread.so", "ld-linux")), path
         versions = re.findall(r"GLIBC_2\.(\d+)", run_command("readelf", "--version-info", path))
-        assert max(map(int, versions)) <= 34, path
+        assert max(map(int, versions)) <= (28 if get_glibc_sysroot() else 34), path
     cluster = register_session(SimulatedCluster(generate_workload(), prefix / "bin/tgfs"))
     cluster.environment["PATH"] = f"{prefix}/bin:{SYSTEM_ENVIRONMENT['PATH']}"
     cluster.start_workload("--fan-out", 4)
