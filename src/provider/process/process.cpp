@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 
 namespace tgfs::process {
 namespace {
@@ -88,6 +89,17 @@ Status Process::send_signal(int signal_number) const {
     if (kill(pid_, signal_number) == 0) return {};
   }
   return tl::unexpected(translate_error(make_system_error("cannot send the signal").value()));
+}
+
+bool Process::is_in_other_pid_namespace() const {
+  const auto read_link = [](const std::string& path) {
+    std::error_code error;
+    return std::filesystem::read_symlink(path, error);
+  };
+  static const auto own_namespace = read_link("/proc/self/ns/pid");
+  if (!is_in_own_pid_namespace_)
+    is_in_own_pid_namespace_ = read_link(get_pinned_path("ns/pid")) == own_namespace;
+  return !is_in_own_pid_namespace_;
 }
 
 bool Process::is_tgfs_daemon() const {

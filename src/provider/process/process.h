@@ -1,6 +1,7 @@
 // A pinned process.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "provider/entry/basic_entries.h"
@@ -36,6 +37,8 @@ class Process {
   Status send_signal(int signal_number) const;
   // Whether this is the calling process, or a tgfs daemon of any session.
   bool is_tgfs_daemon() const;
+  // Whether the process may see other thread IDs than the calling process does.
+  bool is_in_other_pid_namespace() const;
 
  private:
   static Result<std::shared_ptr<Process>> open_directory(pid_t pid);
@@ -43,6 +46,7 @@ class Process {
   pid_t pid_ = 0;
   uint64_t key_ = 0;
   FileDescriptor directory_;
+  mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.
 };
 
 inline constexpr std::string_view kDaemonCommand = "tgfsd";

@@ -31,6 +31,12 @@ uint32_t read_version_code(unwind::Memory& memory, const unwind::LoadedFile& fil
   return unwind::find_dynamic_symbol(memory, file, "PyCMethod_New") ? 0x03090000 : 0;
 }
 
+void relocate_addresses(Interpreter& interpreter, uint64_t distance) {
+  interpreter.runtime_address += distance;
+  interpreter.code_type_address += distance;
+  interpreter.string_type_address += distance;
+}
+
 std::optional<Installation> examine_file(unwind::Memory& memory, const unwind::LoadedFile& file) {
   auto evaluation_function = unwind::find_dynamic_symbol(memory, file, "_PyEval_EvalFrameDefault");
   // Versions before 3.6, which are recognized only to say that they are too old.
@@ -44,7 +50,13 @@ std::optional<Installation> examine_file(unwind::Memory& memory, const unwind::L
   if (!runtime && version_code != 0) {
     installation.interpreter = make_error(ENOTSUP, "the interpreter does not export _PyRuntime");
   }
-  if (installation.interpreter) installation.interpreter->runtime_address -= file.load_bias;
+  if (auto& interpreter = installation.interpreter) {
+    interpreter->code_type_address =
+        unwind::find_dynamic_symbol(memory, file, "PyCode_Type").value_or(file.load_bias);
+    interpreter->string_type_address =
+        unwind::find_dynamic_symbol(memory, file, "PyUnicode_Type").value_or(file.load_bias);
+    relocate_addresses(*interpreter, -file.load_bias);
+  }
   return installation;
 }
 
@@ -67,7 +79,7 @@ std::optional<Installation> InstallationFinder::find_installation(unwind::Memory
   installation->file = file;
   installation->is_embedded = !is_interpreter_path(file->path);
   if (auto& interpreter = installation->interpreter) {
-    interpreter->runtime_address += file->load_bias;
+    relocate_addresses(*interpreter, file->load_bias);
     interpreter->file_start_address = file->base_address;
     for (const Elf64_Phdr& segment : file->code->get_image().segments) {
       if (segment.p_type == PT_LOAD)

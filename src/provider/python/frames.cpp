@@ -1,7 +1,8 @@
 #include "provider/python/frames.h"
 
 #include <algorithm>
-#include <unordered_set>
+#include <bit>
+#include <map>
 
 #include "provider/python/line_table.h"
 
@@ -21,15 +22,17 @@ class FrameWalker {
   // `cframes` has the _PyCFrame of each native evaluation frame, innermost first, in 3.11 and 3.12.
   std::optional<Stack> walk_frames(uint64_t innermost_frame, std::span<const uint64_t> cframes) {
     Stack stack;
-    std::unordered_set<uint64_t> visited;
+    size_t step_count = 0;
+    uint64_t checkpoint = 0;  // Brent's cycle detection.
     size_t located_count = 0;
     const auto set_native_stack_address = [&](uint64_t address) {
       for (; located_count < stack.frames.size(); ++located_count)
         stack.frames[located_count].native_stack_address = address;
     };
     for (uint64_t address = innermost_frame; address != 0 && !reader_.has_failed();) {
-      if (!visited.insert(address).second) reader_.set_failed();
-      stack.is_complete = stack.frames.size() < kMaxFrameCount && visited.size() <= 3 * kMaxFrameCount;
+      if (address == checkpoint) reader_.set_failed();
+      if (std::has_single_bit(++step_count)) checkpoint = address;
+      stack.is_complete = stack.frames.size() < kMaxFrameCount && step_count <= 3 * kMaxFrameCount;
       if (!stack.is_complete) break;
       const uint64_t previous = reader_.read_word(address + layout_.frame_previous);
       const uint8_t owner =
@@ -66,7 +69,7 @@ class FrameWalker {
   struct CodeDetails {
     std::shared_ptr<const Code> code;
     std::string line_table;
-    std::unordered_map<int64_t, std::optional<int64_t>> lines;  // By instruction offset, for recursion.
+    std::map<int64_t, std::optional<int64_t>> lines;  // By instruction offset, for recursion.
   };
 
   CodeDetails& read_code(uint64_t address) {

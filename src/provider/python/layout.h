@@ -71,6 +71,9 @@ struct Interpreter {
   Version version;
   Layout layout;
   uint64_t runtime_address = 0;  // Of _PyRuntime.
+  // Of PyCode_Type and PyUnicode_Type, which saves reading them. An executable may have its own copies.
+  uint64_t code_type_address = 0;
+  uint64_t string_type_address = 0;
   // The addresses that the interpreter's file backs. Its static strings and code objects are there.
   uint64_t file_start_address = 0;
   uint64_t file_end_address = 0;

@@ -71,7 +71,11 @@ const TypeInfo& ObjectReader::read_type(uint64_t object) {
   const Layout& layout = get_layout();
   const uint64_t type = read_word(object + layout.object_type);
   const auto [entry, is_new] = types_.try_emplace(type);
-  if (is_new) {
+  if (is_new && type != 0 && type == interpreter_.code_type_address) {
+    entry->second = {type, "code"};
+  } else if (is_new && type != 0 && type == interpreter_.string_type_address) {
+    entry->second = {type, "str", kStringSubclassFlag};
+  } else if (is_new) {
     entry->second = {type, read_c_string(read_word(type + layout.type_name)),
                      read_word(type + layout.type_flags)};
   }

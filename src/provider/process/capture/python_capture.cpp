@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <filesystem>
 
 #include "provider/process/polling.h"
 #include "provider/python/interleaving.h"
@@ -28,12 +27,6 @@ class UncachedFileMemory : public unwind::Memory {
  private:
   CodeMemory& source_;
 };
-
-// Returns the target of the link `ns/pid`, which identifies a PID namespace.
-std::filesystem::path read_namespace_link(const std::string& path) {
-  std::error_code error;
-  return std::filesystem::read_symlink(path, error);
-}
 
 // Orders the frames of a thread that has entered several interpreters. The native stack grows down.
 void append_stack(python::Stack& stack, python::Stack&& other) {
@@ -77,10 +70,7 @@ const python::Interpreter* PythonCapture::find_interpreter() const {
 }
 
 pid_t PythonCapture::get_namespace_thread_id(pid_t thread_id) {
-  static const auto own_namespace = read_namespace_link("/proc/self/ns/pid");
-  if (!is_in_other_namespace_)
-    is_in_other_namespace_ = read_namespace_link(process_.get_pinned_path("ns/pid")) != own_namespace;
-  if (!*is_in_other_namespace_) return thread_id;
+  if (!process_.is_in_other_pid_namespace()) return thread_id;
   // `NSpid` has the thread's ID in each namespace, from that of /proc down to its own.
   const std::string status = process_.read_thread_file(thread_id, "status").value_or("");
   const std::string_view ids = find_field(status, "NSpid").value_or("");

@@ -50,7 +50,6 @@ class PythonCapture {
   python::InstallationFinder& finder_;
   std::optional<python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
-  std::optional<bool> is_in_other_namespace_;
   std::unordered_map<pid_t, std::optional<python::Stack>> stacks_;  // Empty for inconsistent frames.
 };
 
