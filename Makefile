@@ -3,16 +3,15 @@ BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 AARCH64_BUILD_DIRECTORY ?= build-aarch64
 AARCH64_TARGETS ?= libtgfs man_pages
-GLIBC_SYSROOT ?=
+# The glibc that `make test` and `make dist` link against, for the architecture $(1). Empty: the system's.
+GLIBC_SYSROOT ?= $$(scripts/get-glibc-sysroot $(1))
 PREFIX ?= /usr/local
 PYTEST_OPTIONS ?=
 PYTHON ?= /usr/bin/python3
 export BUILD_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
-# Sets the shell variable `sysroot` to the root of glibc 2.28 for the architecture $(1).
-get_sysroot = sysroot=$(or $(GLIBC_SYSROOT),$$(scripts/get-glibc-sysroot $(1)))
-configure_release = $(call get_sysroot,$(shell uname -m)) && $(configure) -DTGFS_GLIBC_SYSROOT="$$sysroot"
+configure_release = sysroot=$(call GLIBC_SYSROOT,$(shell uname -m)) && $(configure) -DTGFS_GLIBC_SYSROOT="$$sysroot"
 # Writes the packages of the build directory $(1) into dist/.
 build_packages = cpack --config $(1)/CPackConfig.cmake -B dist && rm -rf dist/_CPack_Packages dist/*.json
 
@@ -69,7 +68,7 @@ aarch64:
 	scripts/install-packages build aarch64
 	scripts/create-debian-root arm64 $(AARCH64_BUILD_DIRECTORY)/debian \
 	  $(shell grep -e '-dev$$' packages/build.txt) libgmock-dev librapidcheck-dev
-	$(call get_sysroot,aarch64) && cmake -S . -B $(AARCH64_BUILD_DIRECTORY) -G Ninja --log-level=WARNING \
+	sysroot=$(call GLIBC_SYSROOT,aarch64) && cmake -S . -B $(AARCH64_BUILD_DIRECTORY) -G Ninja --log-level=WARNING \
 	  --toolchain cmake/aarch64_toolchain.cmake -DTGFS_GLIBC_SYSROOT="$$sysroot" \
 	  -DCMAKE_SYSROOT=$(abspath $(AARCH64_BUILD_DIRECTORY))/debian $(CMAKE_OPTIONS)
 	cmake --build $(AARCH64_BUILD_DIRECTORY) --target $(AARCH64_TARGETS)

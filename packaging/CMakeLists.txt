@@ -18,7 +18,7 @@ install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completi
 # The programs contain their libraries, so the packages carry those libraries' licenses.
 file(STRINGS ../packages/build.txt library_packages REGEX "-dev$")
 foreach(package ${library_packages})
-  file(REAL_PATH /usr/share/doc/${package}/copyright license_file)
+  file(REAL_PATH ${CMAKE_SYSROOT}/usr/share/doc/${package}/copyright license_file)
   install(FILES ${license_file} DESTINATION ${CMAKE_INSTALL_DOCDIR}/third-party RENAME ${package} OPTIONAL)
 endforeach()
 

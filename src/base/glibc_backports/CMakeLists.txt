@@ -1,6 +1,6 @@
 # The functions that glibc gained after 2.28 and that tgfs or its static libraries call. They have hidden visibility,
 # and only programs that are linked for glibc 2.28 contain them: see cmake/glibc_sysroot.cmake.
-add_library(tgfs_glibc_backports OBJECT descriptors.cpp names.cpp threads.cpp)
+add_library(tgfs_glibc_backports OBJECT EXCLUDE_FROM_ALL descriptors.cpp names.cpp threads.cpp)
 target_include_directories(tgfs_glibc_backports PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(tgfs_glibc_backports PUBLIC ${CMAKE_DL_LIBS})
 

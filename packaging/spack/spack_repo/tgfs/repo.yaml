@@ -1,0 +1,3 @@
+repo:
+  namespace: tgfs
+  api: v2.0
