@@ -56,3 +56,18 @@ A warm scan reads no file of an idle process: `clock_gettime` on its CPU clock s
 field of `/proc/loadavg` shows that no process has started. A running rank costs one `pread` of `statm`, whose code
 size shows an `exec` or an exit. The first version probed each running process again after 0.1 s, at about 200 us
 each on a loaded machine. A settled rank is now probed after a quarter of its age.
+
+`bench/rank_identity/run`, three runs each, alternating with c328a07 on a 32-core machine at a load average of 60 to
+125. The figures are ranges of medians in ms, and include other changes to stack reads. They need repeating on an idle
+machine.
+
+| case | c328a07 | this design |
+| --- | --- | --- |
+| Warm `tgfs stacks`, 8 PyTorch ranks | 11.5-13.3 | 16.4-19.7 |
+| The same with 8 workers each | 502-529 | 17.7-20.3 |
+| First `tgfs ls jobs`, without workers | 5.0-13.7 | 11.2-22.5 |
+| The same with workers | 172-204 | 20-29 |
+| Open of `cmdline` of 30 spinning ranks | 1.6-2.1 | 1.1-1.4 |
+| Open of a file that needs no scan | 0.3-0.7 | 0.3-0.5 |
+
+The first scan without workers became slower: it now reads the loader's lists of every process.

@@ -64,8 +64,8 @@ def measure_opens(session: Session) -> dict[str, float]:
         session.start()
         figures = {
             "open_without_scan": measure_open("nodes/@all/system/loadavg", 300, 0.005),
-            "open": measure_open("jobs/bench/@all/stack", 1000, 0.005),
-            "open_after_pause": measure_open("jobs/bench/@all/stack", 7, 1.2),
+            "open": measure_open("jobs/bench/@all/cmdline", 1000, 0.005),
+            "open_after_pause": measure_open("jobs/bench/@all/cmdline", 7, 1.2),
         }
         session.run("down")
     return figures

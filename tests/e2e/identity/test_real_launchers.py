@@ -115,7 +115,7 @@ def test_wrapped_ring_has_its_three_classes(implementation, session, find_rank, 
     if is_fuse_available():
         session.run("down")
         session.start()
-        report = session.read_json(f"jobs/{job}/@all:cut=^P?MPI_:format=json/stack")
+        report = session.read_json(f"jobs/{job}/@all:cut=@communication:format=json/stack")
         assert (report["status"], len(report["result"])) == ("complete", 3)
 
 
