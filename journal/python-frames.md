@@ -8,7 +8,7 @@ No packaged C or C++ library with a fitting license reads CPython's frames.
 ## Offsets
 
 A probe compiled against each version's headers gives the offsets. The first table had a row for each range of
-releases, on the guess that internal structures move within a minor version. The headers of 81 conda-forge builds from
+releases, on the guess that internal structures move within a minor version. The headers of 80 conda-forge builds from
 3.9.0 to 3.14.8 gave one row for each minor version and threading model, so the generator now fails if two releases
 differ. From 3.13 on the process supplies the values that do move, and its sizes of a frame and a code object must equal
 the headers', because `_Py_DebugOffsets` omits some members that the reader needs.
@@ -59,7 +59,7 @@ in one loop by what their other threads do, so those frames are dropped.
 
 Eight py-spy processes at once are faster than tgfs, but show no native frames. In a profile of the first read, the scan
 of the processes took 8 ms, mappings and unwinding 13 ms, the symbol table of `libtorch_cpu.so` 10 ms, and the later reads
-of `status` 8 ms. Python frames took about 2 ms.
+of `status` 8 ms. Python frames took about 3 ms of CPU time. That profile is from a loaded machine.
 
 Between the two commits a node began to copy its ranks on one thread, which probably explains the slower warm reads,
 and the ratio of Python to native rose from 1.3 to 1.6. Taking the addresses of the code and string types from the
