@@ -72,3 +72,11 @@ content cache that make the common case fast. `tgfs stacks` reads the omitted ra
 
 A violated invariant fails its operation and is logged. Aborting was rejected: a parent repeats the work of a dead
 relay, so one bad merge would end each relay in turn.
+
+## Large files of many clients
+
+24 clients that each read 1.8 MB from 32 nodes on three shared cores made another client's read miss its timeout of 1 s in
+every run on a loaded machine. Our first guess was too many runnable workers, but a node had only one. Moving only the
+reads and digests off the event loop did not help. A profile showed page faults as half of the daemons' time: the mmap
+threshold of 1 MiB gave each content fresh pages. With a threshold of 4 MiB, and contents above 256 KiB digested on a worker,
+two of two runs passed at a load average of 115. The two changes were not measured separately on a quiet machine.

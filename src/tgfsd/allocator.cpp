@@ -10,10 +10,10 @@ namespace tgfs {
 
 // By default, glibc keeps up to 64 MiB of freed memory in each of 8 arenas for each core.
 void configure_allocator(Role role) {
-  // The buffers of a read of millions of members stay below the front end's threshold, and so cause no page
-  // faults.
+  // The buffers of a read of millions of members, or of a file of a few megabytes, stay below the threshold,
+  // and so cause no page faults.
   const bool is_front_end = role == Role::kFrontEnd;
-  const int mmap_threshold_bytes = is_front_end ? 8 << 20 : 1 << 20;
+  const int mmap_threshold_bytes = is_front_end ? 8 << 20 : 4 << 20;
   ::mallopt(M_ARENA_MAX, is_front_end ? 2 : 8);
   ::mallopt(M_MMAP_THRESHOLD, mmap_threshold_bytes);
   ::mallopt(M_TRIM_THRESHOLD, 2 * mmap_threshold_bytes);

@@ -13,6 +13,8 @@ namespace {
 
 // A read takes at most this many bytes of real files on the event loop, and maps at most this many there.
 constexpr uint64_t kMaxEventLoopBytes = uint64_t{4} << 20;
+// On a saturated host the loop gets a small share of a core, and every other request waits for it.
+constexpr uint64_t kMaxEventLoopFileBytes = uint64_t{256} << 10;
 // A larger content is shared by the members that have it.
 constexpr uint64_t kMaxSmallContentBytes = uint64_t{16} << 10;
 
@@ -112,15 +114,18 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
       shared_contents_.clear();
     }
     uint64_t byte_count = 0;
+    uint64_t file_byte_count = 0;
     bool has_transformed_member = false;
     for (size_t index = 0; index < contents_.size(); ++index) {
       if (!contents_[index]) continue;
       byte_count += contents_[index]->owner ? contents_[index]->view.size() : 0;
+      if (is_transformed_[index] != 0) file_byte_count += contents_[index]->view.size();
       has_transformed_member |= is_transformed_[index] != 0;
     }
     // A call that is still blocked keeps this object, so it gives up the contents and the callback now.
     auto on_done = std::exchange(parameters_.on_done, nullptr);
-    if (!parameters_.filter->may_block() && byte_count <= kMaxEventLoopBytes) {
+    if (!parameters_.filter->may_block() && byte_count <= kMaxEventLoopBytes &&
+        file_byte_count <= kMaxEventLoopFileBytes) {
       return on_done(apply_filter(/*is_whole=*/!has_transformed_member));
     }
     resources_.filter_jobs.run_job<MappedMembers>(
