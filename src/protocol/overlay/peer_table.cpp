@@ -87,6 +87,29 @@ void PeerTable::send_exit(bool should_resume) {
   }
 }
 
+void PeerTable::probe_peer(Peer& peer) {
+  peer.probe_age = Duration{};
+  send_heartbeat(peer);
+}
+
+// Invariant: a daemon that is itself cut off or starved suspects no peer early. A probe ages only in
+// intervals in which another peer has answered, and a heartbeat to one of them provides those answers.
+void PeerTable::advance_probes(Duration interval) {
+  const Duration increment = std::exchange(has_new_message_, false) ? interval : Duration{};
+  bool has_probe = false;
+  Peer* witness = nullptr;
+  for (auto& [incarnation, peer] : peers_) {
+    if (peer.health != Health::kUp) continue;
+    if (peer.probe_age) {
+      *peer.probe_age += increment;
+      has_probe = true;
+    } else if (peer.has_answered && (witness == nullptr || peer.silence < witness->silence)) {
+      witness = &peer;
+    }
+  }
+  if (has_probe && witness != nullptr) send_heartbeat(*witness);
+}
+
 void PeerTable::set_health(Peer& peer, Health health, std::string reason) {
   if (peer.health == health) return;
   log_event("the {} at {} is {}{}{}", get_role_name(peer.daemon->role), peer.daemon->address,
@@ -108,6 +131,8 @@ bool PeerTable::record_message(LinkId link) {
   }
   peer.silence = {};
   peer.reset_count = 0;
+  peer.probe_age.reset();
+  has_new_message_ = true;
   peer.is_slow = peer.recovery_time_left > Duration{};
   has_new_report_ |= !std::exchange(peer.has_answered, true);
   set_health(peer, Health::kUp, {});

@@ -18,12 +18,13 @@ namespace tgfs {
 
 struct Peer {
   LinkId link = kNoLink;
-  Health health = Health::kUp;  // A new peer is presumed up.
-  bool has_answered = false;    // On the current link.
-  bool is_slow = false;         // A relay that has been silent since an operation was hedged around it.
-  uint8_t reset_count = 0;      // Connections reset since the last message, while the peer was up.
-  Duration silence{};           // Since the last message from the peer.
-  Duration unused_time{};       // Since an operation or the monitored route last needed the peer.
+  Health health = Health::kUp;        // A new peer is presumed up.
+  bool has_answered = false;          // On the current link.
+  bool is_slow = false;               // A relay that has been silent since an operation was hedged around it.
+  uint8_t reset_count = 0;            // Connections reset since the last message, while the peer was up.
+  std::optional<Duration> probe_age;  // Set while a probe is unanswered.
+  Duration silence{};                 // Since the last message from the peer.
+  Duration unused_time{};             // Since an operation or the monitored route last needed the peer.
   Duration time_since_heartbeat{};
   // Positive for a while after a long silence. A relay that was cut off may still suspect healthy children,
   // so its faults are ignored and operations also go around it.
@@ -54,6 +55,13 @@ class PeerTable {
   // Returns how a message on the peer's current link names `route`. A node needs none.
   static std::optional<RouteReference> reference_route(Peer& peer, const Route& route);
   void send_exit(bool should_resume);
+  // A faster failure detection, for a peer that an operation awaits. A probe is a heartbeat. The caller calls
+  // `advance_probes` at each `interval`, and `expire_probe` when the peer's `probe_age` is too high.
+  void probe_peer(Peer& peer);
+  void advance_probes(Duration interval);
+  void expire_probe(Peer& peer) {
+    set_health(peer, Health::kSuspect, "no answer to heartbeats during an operation");
+  }
 
   // Records a message on `link`, and returns whether it is a peer's link.
   bool record_message(LinkId link);
@@ -86,6 +94,7 @@ class PeerTable {
   std::unordered_map<LinkId, Peer*> peers_by_link_;
   TimePoint next_tick_ = kNever;
   uint64_t opened_link_count_ = 0;
+  bool has_new_message_ = false;  // Since the last `advance_probes`.
   bool has_new_failure_ = false;
   bool has_new_report_ = false;
 };

@@ -36,6 +36,8 @@ void Router::start_gather(GatherId id, GatherRequest request) {
   Gather& gather = gathers_[id];
   gather.id = id;
   gather.pending = request.targets;
+  gather.probe_timeout =
+      std::max((request.node_deadline - environment_.get_time()) / 4, timing_.suspect_timeout / 2);
   gather.request = std::move(request);
   gather.attempts.reserve(gather.request.route->children.size());
   dispatch_to_children(gather, *gather.request.route, gather.request.targets);
@@ -158,6 +160,20 @@ void Router::hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_coun
   }
 }
 
+// A peer that is slow but alive answers the probe, and gets the next one after `probe_timeout`.
+void Router::probe_silent_peers(Gather& gather) {
+  for (Attempt& attempt : gather.attempts) {
+    if (attempt.awaited.empty() || attempt.silence < timing_.hedge_delay) continue;
+    Peer& peer = peers_.use_peer(attempt.route);
+    if (peer.probe_age) {
+      if (*peer.probe_age > gather.probe_timeout) peers_.expire_probe(peer);
+    } else if (environment_.get_time() >= attempt.next_probe_time) {
+      attempt.next_probe_time = environment_.get_time() + gather.probe_timeout;
+      peers_.probe_peer(peer);
+    }
+  }
+}
+
 void Router::handle_link_closed(LinkId link, const Error& error) {
   peers_.handle_link_closed(link, error);
   retry_failed_attempts();
@@ -169,8 +185,13 @@ void Router::advance_time() {
   const TimePoint now = environment_.get_time();
   if (now < next_tick_) return;
   next_tick_ = now + get_tick_interval();
+  if (!gathers_.empty()) peers_.advance_probes(get_tick_interval());
   const uint64_t max_opened_link_count = peers_.get_opened_link_count() + kHedgeLinksPerTick;
-  for (auto& [id, gather] : gathers_) hedge_silent_attempts(gather, max_opened_link_count);
+  for (auto& [id, gather] : gathers_) {
+    hedge_silent_attempts(gather, max_opened_link_count);
+    probe_silent_peers(gather);
+  }
+  retry_failed_attempts();
 }
 
 TimePoint Router::get_wakeup() const {

@@ -57,12 +57,14 @@ class Router {
     LinkId link = kNoLink;
     RangeSet awaited;  // Targets on which the peer has not reported.
     Duration silence{};
+    TimePoint next_probe_time;
     bool is_hedged = false;
   };
 
   struct Gather {
     GatherId id = 0;
     GatherRequest request;
+    Duration probe_timeout{};
     RangeSet pending;  // Targets that the handler has not received.
     std::vector<Attempt> attempts;
   };
@@ -76,6 +78,7 @@ class Router {
   void retry_failed_attempts();
   // Starts no hedge once the count of opened links has reached `max_opened_link_count`.
   void hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_count);
+  void probe_silent_peers(Gather& gather);
   Duration get_tick_interval() const { return timing_.hedge_delay / 5; }
 
   Environment& environment_;
