@@ -12,6 +12,7 @@ def test_hung_nodes_are_named_and_count_again_after_recovery(cluster):
     model, hung_nodes = cluster.model, ["sim2", "sim9"]
     hung_ranks = model.get_node_ranks(*hung_nodes)
     stacks = cluster.open_job_file("stack", timeout=LONG_TIMEOUT)
+    model.check_stacks(stacks.read_json())  # It may return the sample of the open.
     cluster.pause_daemons(*hung_nodes)
     for _ in range(3):
         report = stacks.read_json()
@@ -49,6 +50,7 @@ def test_write_to_a_hung_node_applies_at_most_once_and_in_order(cluster):
 
 def test_short_pause_is_not_a_failure(cluster):
     stacks = cluster.open_job_file("stack")
+    stacks.read_json()
     cluster.pause_daemons("sim3")
     timer = threading.Timer(0.6, cluster.resume_daemons)
     timer.start()

@@ -22,19 +22,19 @@ bool has_ended_before(const Operation& first, const Operation& second) {
   return first.return_step < second.issue_step || first.group->epoch < second.group->epoch;
 }
 
-// Returns the step after which the members must have produced the contents of `read`.
-Step get_earliest_sample_step(const History& history, const Operation& read) {
+// Returns the operation after whose issue the members must have been sampled for `read`: itself, or the open.
+const Operation& get_sampling_operation(const History& history, const Operation& read) {
   const std::vector<OperationIndex>& operations = read.group->membership->operations;
   const Operation& open = history.operations[operations.front()];
-  if (operations.at(1) != read.index || open.group != read.group) return read.issue_step;
+  if (operations.at(1) != read.index || open.group != read.group) return read;
   const GroupSpec& spec = read.group->spec;
   const Duration delay = read.issue_time - open.return_time;
-  if (spec.is_read_at_open) return delay <= spec.timeout ? open.issue_step : read.issue_step;
+  if (spec.is_read_at_open) return delay <= spec.timeout ? open : read;
   const bool has_write = std::ranges::any_of(history.operations, [&](const Operation& other) {
     return other.kind == OperationKind::kWrite && other.issue_step < read.issue_step &&
            !has_ended_before(other, open);
   });
-  return spec.file == "stack" && delay <= 10ms && !has_write ? open.issue_step : read.issue_step;
+  return spec.file == "stack" && delay <= 10ms && !has_write ? open : read;
 }
 
 std::multiset<std::string> get_ok_members(const Operation& operation) {
@@ -205,7 +205,7 @@ void Checker::check_classes(const Operation& read, const nlohmann::json& classes
 
 void Checker::check_content(const Operation& read, const std::string& member, const std::string& content) {
   bool is_fresh = false;
-  const Step earliest_step = get_earliest_sample_step(history_, read);
+  const Step earliest_step = get_sampling_operation(history_, read).issue_step;
   auto& candidates = read.group->membership->candidates[member];
   std::erase_if(candidates, [&](const ModelProcess* process) {
     const auto first = std::ranges::lower_bound(process->reads, earliest_step, {}, &ProcessRead::step);
@@ -237,8 +237,9 @@ void Checker::check_sum(const Operation& read, int64_t sum) {
 
 void Checker::check_healthy_members(const Operation& operation) {
   if (!has_time_to_complete(operation)) return;
+  const TimePoint sample_time = get_sampling_operation(history_, operation).issue_time;
   const auto is_healthy = [&](const ModelProcess* process) {
-    return process->exit_step == kNoStep && process->slow_until < operation.issue_time &&
+    return process->exit_step == kNoStep && process->slow_until < sample_time &&
            is_node_healthy(process->node, operation);
   };
   for (const auto& [member, outcome] : operation.outcomes) {
