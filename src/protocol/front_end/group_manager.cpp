@@ -3,7 +3,6 @@
 #include "base/common/control_command.h"
 #include "filter/predicate.h"
 #include "protocol/front_end/filter_call.h"
-#include "protocol/front_end/open_operation.h"
 #include "protocol/front_end/report.h"
 #include "protocol/overlay/layout.h"
 
@@ -43,12 +42,6 @@ Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudge
   return MemoryReservation(budget).reserve(byte_count);
 }
 
-uint64_t count_storage_bytes(const Membership& membership) {
-  return membership.table.names.count_storage_bytes() +
-         membership.table.offsets.capacity() * sizeof(uint32_t) +
-         membership.undecided.missing_members.names.size();
-}
-
 }  // namespace
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
@@ -59,7 +52,8 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
                  std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes, memory)},
       lookup_(coordinator),
       queues_(coordinator),
-      first_reads_(coordinator, resources_.budget) {}
+      first_reads_(coordinator, resources_.budget),
+      rank_locations_(coordinator) {}
 
 Status GroupManager::check_capacity() const {
   const size_t pending_count =
@@ -121,24 +115,59 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
+  if (auto nodes = rank_locations_.find_nodes(path, mode))
+    return open_located_ranks(path, std::move(*nodes), std::move(on_done));
+  open_on_all_nodes(path, mode, std::move(on_done));
+}
+
+void GroupManager::open_on_all_nodes(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
+  const auto first_read = begin_first_read(path, mode);
+  start_open(coordinator_, {path, mode, first_read},
+             [this, path, first_read, plan_count = coordinator_.get_plan_count(),
+              on_done = std::move(on_done)](Result<OpenedGroup> group) {
+               const auto handle = add_opened_group(path, std::move(group), first_read);
+               if (handle) rank_locations_.record_open(path, handles_.at(*handle).membership, plan_count);
+               on_done(handle);
+             });
+}
+
+void GroupManager::open_located_ranks(const Path& path, RangeSet nodes, Callback<GroupHandle> on_done) {
+  const auto first_read = begin_first_read(path, OpenMode::kRead);
+  Path attempt_path = path;
+  attempt_path.options.timeout = (path.options.timeout - path.options.lookup_duration) / 4;
+  attempt_path.options.lookup_duration = {};
+  start_open(coordinator_, {attempt_path, OpenMode::kRead, first_read, std::move(nodes)},
+             [this, path = path, first_read, start_time = coordinator_.get_time(),
+              on_done = std::move(on_done)](Result<OpenedGroup> group) mutable {
+               // Invariant: a rank is missing, or not found, only after every node has been asked.
+               if (group && group->membership.undecided.empty())
+                 return on_done(add_opened_group(path, std::move(group), first_read));
+               if (group) coordinator_.remove_group(group->id);
+               first_reads_.discard_read(first_read);
+               rank_locations_.forget_job(path);
+               path.options.lookup_duration += coordinator_.get_time() - start_time;
+               open_on_all_nodes(path, OpenMode::kRead, std::move(on_done));
+             });
+}
+
+std::shared_ptr<FirstRead> GroupManager::begin_first_read(const Path& path, OpenMode mode) {
   // Relays merge the results of an open on their event loops.
   const auto filter = filters_.get_filter(path.options.filter);
-  const auto first_read = filter && !(*filter)->may_block() ? first_reads_.begin_read(path, mode) : nullptr;
-  start_open(
-      coordinator_, path, mode, first_read,
-      [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
-        const auto handle = std::move(group).and_then([&](OpenedGroup opened) {
-          return add_handle(
-              {{.group = opened.id}, std::make_shared<const Membership>(std::move(opened.membership)), path});
-        });
-        if (handle) {
-          first_reads_.store_read(*handle, first_read, *handles_.at(*handle).membership,
-                                  path.options.timeout);
-        } else {
-          first_reads_.discard_read(first_read);
-        }
-        on_done(handle);
-      });
+  return filter && !(*filter)->may_block() ? first_reads_.begin_read(path, mode) : nullptr;
+}
+
+Result<GroupHandle> GroupManager::add_opened_group(const Path& path, Result<OpenedGroup> group,
+                                                   const std::shared_ptr<FirstRead>& first_read) {
+  auto handle = std::move(group).and_then([&](OpenedGroup opened) {
+    return add_handle(
+        {{.group = opened.id}, std::make_shared<const Membership>(std::move(opened.membership)), path});
+  });
+  if (handle) {
+    first_reads_.store_read(*handle, first_read, *handles_.at(*handle).membership, path.options.timeout);
+  } else {
+    first_reads_.discard_read(first_read);
+  }
+  return handle;
 }
 
 Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& path) {

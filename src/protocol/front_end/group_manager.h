@@ -7,8 +7,10 @@
 #include "filter/factory.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/member_operations.h"
+#include "protocol/front_end/open_operation.h"
 #include "protocol/front_end/operation_queue.h"
 #include "protocol/front_end/path_lookup.h"
+#include "protocol/front_end/rank_locations.h"
 
 namespace tgfs {
 
@@ -51,6 +53,12 @@ class GroupManager final : public GroupService {
   template <typename Value, typename Starter>
   void start_checked(const Path& path, Callback<Value> on_done, Starter start);
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
+  void open_on_all_nodes(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
+  // Opens `path` on `nodes`, and then on all nodes if those lack a rank.
+  void open_located_ranks(const Path& path, RangeSet nodes, Callback<GroupHandle> on_done);
+  std::shared_ptr<FirstRead> begin_first_read(const Path& path, OpenMode mode);
+  Result<GroupHandle> add_opened_group(const Path& path, Result<OpenedGroup> group,
+                                       const std::shared_ptr<FirstRead>& first_read);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
   Result<GroupHandle> add_handle(OpenHandle handle);
   void enqueue_read(GroupHandle id, const OpenHandle& handle, const std::shared_ptr<Filter>& filter,
@@ -62,6 +70,7 @@ class GroupManager final : public GroupService {
   PathLookup lookup_;
   OperationQueues queues_;
   FirstReads first_reads_;
+  RankLocations rank_locations_;
   std::map<GroupHandle, OpenHandle> handles_;
   GroupHandle next_handle_ = 1;
 };

@@ -20,6 +20,12 @@ RangeSet find_match_indexes(const Membership& parent, uint64_t node, const Range
 
 }  // namespace
 
+uint64_t count_storage_bytes(const Membership& membership) {
+  return membership.table.names.count_storage_bytes() +
+         membership.table.offsets.capacity() * sizeof(uint32_t) +
+         membership.undecided.missing_members.names.size();
+}
+
 FoldedSet fold_runs(std::span<const NameRun> runs) {
   if (runs.empty()) return {};
   const NameTable table(NameTable().find_missing(runs));

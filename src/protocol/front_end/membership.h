@@ -26,6 +26,8 @@ struct Membership {
   std::vector<Share> shares;
 };
 
+uint64_t count_storage_bytes(const Membership& membership);
+
 // Counts a repeated name once.
 FoldedSet fold_runs(std::span<const NameRun> runs);
 

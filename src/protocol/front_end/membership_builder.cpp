@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "protocol/overlay/layout.h"
+#include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 namespace {
@@ -16,6 +17,17 @@ uint64_t count_names(std::span<const NameRun> runs) {
 
 void append_runs(std::vector<NameRun>& runs, std::span<const NameRun> more) {
   runs.insert(runs.end(), more.begin(), more.end());
+}
+
+bool extend_run(NameRun& run, const NameRun& next) {
+  if (run.width == 0 || next.first != run.first + uint64_t{run.count} * run.stride ||
+      uint64_t{run.count} + next.count > NameSet::kMaxSize ||
+      std::tie(run.stride, run.width, run.prefix, run.suffix) !=
+          std::tie(next.stride, next.width, next.prefix, next.suffix)) {
+    return false;
+  }
+  run.count += next.count;
+  return true;
 }
 
 bool is_job(const SelectorScope& scope) { return scope.job_size > 0; }
@@ -63,9 +75,12 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
 }  // namespace
 
 Status MembershipBuilder::add_records(std::string_view state) {
-  const size_t previous_node_count = nodes_.size();
-  Status status = for_each_open_record(state, [this](OpenRecord& record) { add_record(record); });
-  if (!status) nodes_.resize(previous_node_count);
+  const size_t previous_size = nodes_.size();
+  Status status = for_each_open_record(state, [&](NodeId node, const OpenRecord& record) {
+    add_members(node, record.members, /*may_extend=*/nodes_.size() > previous_size);
+    add_record(node, record);
+  });
+  if (!status) nodes_.resize(previous_size);
   return status;
 }
 
@@ -77,17 +92,28 @@ void MembershipBuilder::add_cause(Causes& causes, NodeId node, Absence absence) 
   affected.nodes.insert(node);
 }
 
-void MembershipBuilder::add_record(OpenRecord& record) {
-  if (!record.members.empty()) {
-    const auto begin = static_cast<uint32_t>(runs_.size());
-    std::ranges::move(record.members, std::back_inserter(runs_));
-    nodes_.push_back({record.node, begin, static_cast<uint32_t>(runs_.size())});
+void MembershipBuilder::add_members(NodeId node, std::span<const NameRun> members, bool may_extend) {
+  if (members.empty()) return;
+  if (may_extend && members.size() == 1) {
+    NodeRuns& last = nodes_.back();
+    if (node == last.node + last.node_count && members[0].count == last.members_per_node &&
+        extend_run(runs_.back(), members[0])) {
+      ++last.node_count;
+      return;
+    }
   }
+  const auto begin = static_cast<uint32_t>(runs_.size());
+  append_runs(runs_, members);
+  nodes_.push_back(
+      {node, 1, static_cast<uint32_t>(count_names(members)), begin, static_cast<uint32_t>(runs_.size())});
+}
+
+void MembershipBuilder::add_record(NodeId node, const OpenRecord& record) {
   append_runs(excluded_, record.excluded);
-  for (Absence& absence : record.undecided) add_cause(undecided_, record.node, std::move(absence));
-  for (Absence& absence : record.absent_ranks) {
+  for (const Absence& absence : record.undecided) add_cause(undecided_, node, absence);
+  for (const Absence& absence : record.absent_ranks) {
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
-    add_cause(absence.names.empty() ? unidentified_ranks_ : causes, record.node, absence);
+    add_cause(absence.names.empty() ? unidentified_ranks_ : causes, node, absence);
   }
   has_writable_member_ |= record.has_writable_member;
   is_exclusive_ &= record.is_exclusive;
@@ -124,13 +150,14 @@ Result<Membership> MembershipBuilder::build_table(const Roster& roster) {
   runs.reserve(runs_.size());
   std::ranges::sort(nodes_, {}, &NodeRuns::node);
   for (const NodeRuns& entry : nodes_) {
-    if (entry.node >= roster.get_entries().size())
-      return make_error(EBADMSG, "unknown node ID {}", entry.node);
-    const std::span node_runs = std::span(runs_).subspan(entry.begin, entry.end - entry.begin);
+    const uint64_t end_node = uint64_t{entry.node} + entry.node_count;
+    if (end_node > roster.get_entries().size())
+      return make_error(EBADMSG, "unknown node ID {}", end_node - 1);
     offsets.resize(entry.node + 1, offsets.back());
-    offsets.push_back(offsets.back() + static_cast<uint32_t>(count_names(node_runs)));
-    std::ranges::move(node_runs, std::back_inserter(runs));
-    membership.nodes.insert(entry.node);
+    while (offsets.size() <= end_node) offsets.push_back(offsets.back() + entry.members_per_node);
+    std::ranges::move(std::span(runs_).subspan(entry.begin, entry.end - entry.begin),
+                      std::back_inserter(runs));
+    membership.nodes.insert_range(entry.node, end_node);
   }
   membership.table.names = NameTable(std::move(runs));
   return membership;

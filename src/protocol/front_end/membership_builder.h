@@ -25,8 +25,11 @@ class MembershipBuilder {
   bool has_excluded_match() const { return !excluded_.empty(); }
 
  private:
+  // Consecutive nodes that have equally many members.
   struct NodeRuns {
     NodeId node = kNoNode;
+    uint32_t node_count = 1;
+    uint32_t members_per_node = 0;
     uint32_t begin = 0;  // Indexes into `runs_`.
     uint32_t end = 0;
   };
@@ -38,7 +41,8 @@ class MembershipBuilder {
   using Causes = std::map<Error, AffectedNames>;
 
   static void add_cause(Causes& causes, NodeId node, Absence absence);
-  void add_record(OpenRecord& record);
+  void add_members(NodeId node, std::span<const NameRun> members, bool may_extend);
+  void add_record(NodeId node, const OpenRecord& record);
   Result<Membership> build_table(const Roster& roster);
   // Moves each rank that several processes claim from `membership` to `undecided_`.
   void remove_ambiguous_ranks(Membership& membership, const Roster& roster);

@@ -13,8 +13,13 @@ struct OpenedGroup {
   Membership membership;
 };
 
-// Unless `first_read` is null, the open carries it and adds its results.
-void start_open(Coordinator& coordinator, const Path& path, OpenMode mode,
-                const std::shared_ptr<FirstRead>& first_read, Callback<OpenedGroup> on_done);
+struct OpenParameters {
+  const Path& path;
+  OpenMode mode = OpenMode::kRead;
+  std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
+  std::optional<RangeSet> targets;        // Replaces the nodes that `path` can lead to.
+};
+
+void start_open(Coordinator& coordinator, const OpenParameters& parameters, Callback<OpenedGroup> on_done);
 
 }  // namespace tgfs

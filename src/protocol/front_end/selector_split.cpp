@@ -1,6 +1,7 @@
 #include "protocol/front_end/selector_split.h"
 
 #include "protocol/overlay/layout.h"
+#include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 namespace {
@@ -42,10 +43,10 @@ std::string SelectorSplitter::format_candidate_path() const {
 }
 
 Status SelectorSplitter::add_candidates(std::string_view state) {
-  return for_each_open_record(state, [this](const OpenRecord& record) { add_record(record); });
+  return for_each_open_record(state, std::bind_front(&SelectorSplitter::add_record, this));
 }
 
-void SelectorSplitter::add_record(const OpenRecord& record) {
+void SelectorSplitter::add_record(NodeId node, const OpenRecord& record) {
   std::vector<std::string> selected_names;
   for (const NameRun& run : record.members) {
     for (uint32_t index = 0; index < run.count; ++index) {
@@ -54,7 +55,7 @@ void SelectorSplitter::add_record(const OpenRecord& record) {
       if (names_.contains(name)) selected_names.push_back(std::move(name));
     }
   }
-  if (!selected_names.empty()) paths_by_node_[record.node] = format_path(selected_names);
+  if (!selected_names.empty()) paths_by_node_[node] = format_path(selected_names);
 }
 
 std::string SelectorSplitter::format_path(std::span<const std::string> names) const {

@@ -30,7 +30,7 @@ class SelectorSplitter {
   NodeArguments take_node_paths();
 
  private:
-  void add_record(const OpenRecord& record);
+  void add_record(NodeId node, const OpenRecord& record);
   std::string format_path(std::span<const std::string> names) const;
 
   Path path_;  // With `@all` for the selector.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "filter/predicate.h"
+#include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 namespace {
@@ -176,10 +177,10 @@ void apply_predicate(const Predicate& predicate, const CallScheduler::Results& c
   }
 }
 
-NodeResult describe_members(const Entries& members, OpenRecord record) {
+NodeResult describe_members(NodeId node, const Entries& members, OpenRecord record) {
   record.has_writable_member = std::ranges::any_of(
       members, [](const EntryPointer& member) { return member->get_attributes().is_writable; });
-  return {.state = encode_value(record)};
+  return {.state = encode_open_state(node, std::move(record))};
 }
 
 }  // namespace
@@ -226,23 +227,22 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
     if (!expansion) return on_done(forward_error(expansion));
     *members = std::move(expansion->matches);
     OpenRecord record = std::move(expansion->record);
-    record.node = context.node;
-    if (!predicate.matches) return on_done(describe_members(*members, std::move(record)));
+    if (!predicate.matches) return on_done(describe_members(context.node, *members, std::move(record)));
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
     const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
                                                      queries_.get_cache());
     // A stack whose names are missing neither satisfies the predicate nor fails it.
-    queries_.run_batch(
-        {.node = context.node,
-         .operation_number = context.number,
-         .deadline = context.deadline,
-         .calls = calls,
-         .suspended_reads = MemberCalls::get_suspended_reads(calls),
-         .unanswered_read = UnansweredRead::kTimeoutError,
-         .on_done = [members, predicate, record, on_done](const CallScheduler::Results& contents) mutable {
-           apply_predicate(predicate, contents, *members, record);
-           on_done(describe_members(*members, std::move(record)));
-         }});
+    queries_.run_batch({.node = context.node,
+                        .operation_number = context.number,
+                        .deadline = context.deadline,
+                        .calls = calls,
+                        .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                        .unanswered_read = UnansweredRead::kTimeoutError,
+                        .on_done = [node = context.node, members, predicate, record,
+                                    on_done](const CallScheduler::Results& contents) mutable {
+                          apply_predicate(predicate, contents, *members, record);
+                          on_done(describe_members(node, *members, std::move(record)));
+                        }});
   };
   run_walk<Expansion>(scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
                       std::move(on_expansion));

@@ -96,6 +96,8 @@ class Coordinator final : public StateMachine {
   const Timing& get_timing() const { return timing_; }
   const Roster& get_roster() const { return roster_; }
   const SessionState& get_session() const { return session_; }
+  // Changes after each join, removal or failure that changes the tree.
+  uint64_t get_plan_count() const { return plan_count_ + (is_plan_scheduled_ ? 1 : 0); }
   Counters get_counters() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 #include "protocol/overlay/invariant.h"
+#include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 namespace {
@@ -14,6 +15,7 @@ Result<std::string> merge_states(const OperationBody& operation, std::span<const
   if (std::holds_alternative<LookupOperation>(operation)) {
     return merge_listings(states).map(encode_value<std::vector<ListingEntry>>);
   }
+  if (std::holds_alternative<OpenOperation>(operation)) return merge_open_states(states);
   std::string records;
   for (const std::string_view state : states) records += state;
   return records;

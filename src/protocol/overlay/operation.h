@@ -68,7 +68,7 @@ struct FirstReadRequest {
   TGFS_FIELDS(number, budget, range, filter)
 };
 
-// State: concatenated OpenRecord values. A node's argument, if any, replaces `path`.
+// State: see open_state.h. A node's argument, if any, replaces `path`.
 struct OpenOperation {
   std::string path;
   std::optional<OpenMode> mode;  // Empty matches both files and directories.
@@ -99,7 +99,6 @@ struct Absence {
 };
 
 struct OpenRecord {
-  NodeId node = kNoNode;
   bool has_writable_member = false;
   // The path reaches each match through the node's name or a job's rank, so no other node should have it.
   bool is_exclusive = true;
@@ -109,21 +108,8 @@ struct OpenRecord {
   std::vector<Absence> absent_ranks;  // See AbsentRank. One whose rank is unknown has no name.
   std::vector<SelectorScope> scopes;
 
-  TGFS_FIELDS(node, has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes)
+  TGFS_FIELDS(has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes)
 };
-
-// Decodes the state of an OpenOperation, and calls visit(record) for each node.
-template <typename Visitor>
-Status for_each_open_record(std::string_view state, const Visitor& visit) {
-  return catch_decode_error([&]() -> Status {
-    OpenRecord record;
-    for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
-      reader.read(record);
-      visit(record);
-    }
-    return {};
-  });
-}
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.
 struct MemberFiles {
