@@ -36,6 +36,7 @@ def check_history(history: History, tolerance_s: float = 0, expect_complete: boo
         violations += dict.fromkeys(check_absences(history))
     if expect_complete:
         violations += check_completeness(history)
-    if not any(history.signal_counts) and not any(event.new_contents for event in events):
+    has_signals = any(any(counts.values()) for counts in history.signal_counts.values())
+    if not has_signals and not any(event.new_contents for event in events):
         violations.append(Violation("liveness", "the history shows no effect of any write"))
     return violations

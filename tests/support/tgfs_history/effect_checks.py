@@ -7,9 +7,11 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+import numpy as np
+
 from tgfs_history.events import Event, History, Violation
-from tgfs_history.rank_sets import RankMasks
-from tgfs_testing import parse_rank_set
+from tgfs_history.rank_sets import RankMasks, count_occurrences
+from tgfs_testing import expand_ranges
 
 
 def _list_write_outcomes(events: list[Event]) -> list[tuple[Event, str, str]]:
@@ -25,19 +27,21 @@ def _list_write_outcomes(events: list[Event]) -> list[tuple[Event, str, str]]:
 
 
 def check_signal_counts(history: History) -> Iterator[Violation]:
-    ok_counts: collections.Counter[tuple[int, str]] = collections.Counter()
-    unknown_counts = ok_counts.copy()
+    outcomes_by_command = collections.defaultdict(list)
     for write, ok_ranks, unknown_ranks in _list_write_outcomes(history.events):
-        ok_counts.update((rank, write.command) for rank in parse_rank_set(ok_ranks))
-        unknown_counts.update((rank, write.command) for rank in parse_rank_set(unknown_ranks))
-    commands = {command for _, command in ok_counts}
-    for rank, counts in enumerate(history.signal_counts):
-        for command in sorted(commands | counts.keys()):
-            count, minimum = counts.get(command, 0), ok_counts[rank, command]
-            maximum = minimum + unknown_counts[rank, command]
-            if not minimum <= count <= maximum:
-                message = f"rank {rank} received `{command}` {count} times, expected {minimum} to {maximum}"
-                yield Violation("promise 2", message)
+        outcomes_by_command[write.command].append((ok_ranks, unknown_ranks))
+    classes = [(expand_ranges(ranks), counts) for ranks, counts in history.signal_counts.items()]
+    ranks = np.concatenate([class_ranks for class_ranks, _ in classes])
+    for command in sorted(set(outcomes_by_command).union(*history.signal_counts.values())):
+        outcomes = outcomes_by_command[command]
+        minima = count_occurrences(ranks, [ok_ranks for ok_ranks, _ in outcomes])
+        maxima = minima + count_occurrences(ranks, [unknown_ranks for _, unknown_ranks in outcomes])
+        counts = np.concatenate(
+            [np.full(len(members), values.get(command, 0)) for members, values in classes]
+        )
+        for index in np.flatnonzero((counts < minima) | (counts > maxima)):
+            message = f"rank {ranks[index]} received `{command}` {counts[index]} times"
+            yield Violation("promise 2", f"{message}, expected {minima[index]} to {maxima[index]}")
 
 
 def _iterate_bits(mask: int) -> Iterator[int]:

@@ -73,11 +73,11 @@ class Violation:
 
 @dataclass
 class History:
-    """`signal_counts[RANK][COMMAND]` is how many signals of that command a real process received."""
+    """`signal_counts[RANGE_LIST][COMMAND]` is how many signals of that command each of those ranks received."""
 
     events: list[Event]
     faults: list[Fault] = field(default_factory=list)
-    signal_counts: list[dict[str, int]] = field(default_factory=list)
+    signal_counts: dict[str, dict[str, int]] = field(default_factory=dict)
 
 
 def load_history(directory: Path) -> History:

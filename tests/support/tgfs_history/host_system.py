@@ -117,11 +117,12 @@ class HostSystem:
             yield
             self._run_command(name, "nft", "delete table inet cut")
 
-    def collect_signal_counts(self) -> list[dict[str, int]]:
+    def collect_signal_counts(self) -> dict[str, dict[str, int]]:
         """End the real processes, and return the value of History.signal_counts."""
         for rank, pid in enumerate(self._rank_pids):
             self._run_command(f"sim{rank % NODE_COUNT}", "bash", "-c", f"kill -s RTMAX {pid}")
-        return [json.loads(self._wait_for_line(f"rank{rank}", "{")) for rank in range(len(self._rank_pids))]
+        ranks = range(len(self._rank_pids))
+        return {str(rank): json.loads(self._wait_for_line(f"rank{rank}", "{")) for rank in ranks}
 
 
 def _format_cut_rules(kind: str, generator: random.Random) -> str:

@@ -32,6 +32,12 @@ def sum_ranks(text: str) -> int:
     return int(((begins + ends - 1) * (ends - begins) // 2).sum())
 
 
+def count_occurrences(ranks: Integers, texts: list[str]) -> Integers:
+    """Return for each of `ranks` how many of the range lists `texts` have it."""
+    begins, ends = np.sort(np.concatenate([parse_intervals(text) for text in ["", *texts]]), axis=0).T
+    return np.searchsorted(begins, ranks, side="right") - np.searchsorted(ends, ranks, side="right")
+
+
 class RankMasks:
     """Represents each of `texts` as a bit mask. A bit is a run of ranks that none of `texts` divides."""
 

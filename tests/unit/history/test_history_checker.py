@@ -241,9 +241,9 @@ def test_history_without_effects_is_rejected():
 def test_signal_counts_must_agree_with_the_reports(history, rank, legal_counts):
     history.events = history.events[:3]
     history.write_mark("a", 1, ok="0-5", unknown="6", failed="7").command = "signal RTMIN+1"
-    history.signal_counts = [{"signal RTMIN+1": int(index < 6)} for index in range(8)]
+    history.signal_counts = {"0-4": {"signal RTMIN+1": 1}, "5": {"signal RTMIN+1": 1}, "6": {}, "7": {}}
     for count in range(3):
-        history.signal_counts[rank]["signal RTMIN+1"] = count
+        history.signal_counts[str(rank)]["signal RTMIN+1"] = count
         assert (check_history(history) == []) == (count in legal_counts)
 
 

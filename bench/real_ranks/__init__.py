@@ -1,0 +1,1 @@
+"""A benchmark on a hung job of real processes. See docs/benchmarks.md."""
