@@ -4,7 +4,7 @@
 
 #include <unordered_set>
 
-#include "provider/process/arch/pthread_layout.h"
+#include "provider/arch/abi.h"
 
 namespace tgfs::python {
 namespace {
@@ -49,7 +49,7 @@ pid_t read_thread_id(const Interpreter& interpreter, unwind::Memory& memory, uin
   const uint64_t address = has_native_id
                                ? thread_state + interpreter.layout.thread_native_id
                                : read_pointer(memory, thread_state + interpreter.layout.thread_pthread) +
-                                     process::kPthreadThreadIdOffset;
+                                     arch::kPthreadThreadIdOffset;
   return memory.read_value<pid_t>(address).value_or(0);
 }
 

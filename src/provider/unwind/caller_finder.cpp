@@ -10,11 +10,8 @@ namespace {
 constexpr uint64_t kWordBytes = sizeof(uint64_t);
 // A frame that needs its frame pointer may hold automatic arrays.
 constexpr uint64_t kMaxDynamicFrameBytes = 256 << 20;
-constexpr uint64_t kMaxSmallFrameBytes = 4096;
 constexpr uint64_t kMaxUndescribedFrameBytes = 1 << 20;
 constexpr uint64_t kMaxAlignmentBytes = 4096;
-// For one stack.
-constexpr size_t kMaxRejectedCount = 4096;
 constexpr size_t kMaxCheckedFrameCount = 64;
 
 bool uses_register(const FrameRules& rules, int number) {
@@ -43,27 +40,32 @@ std::optional<uint64_t> get_function_start(const LoadedFile* file, const FrameRu
 std::optional<Step> CallerFinder::find_caller(const Cursor& cursor, const LoadedFile* file,
                                               const FrameRules& rules) {
   if (const auto caller = find_exact_caller(cursor, file, rules)) return Step{*caller};
-  // Rules that have their frame address fail only on memory that is unreadable.
-  if (evaluate_value(rules.frame_address, {cursor.registers, stack_})) return std::nullopt;
-  const auto height = rules.is_defined()
-                          ? std::nullopt
-                          : code_map_.find_return_height(cursor.registers[kProgramCounter].value_or(0));
-  if (height >= 0) {
+  if (const auto frame_address = evaluate_value(rules.frame_address, {cursor.registers, stack_})) {
+    // Otherwise, rules that have their frame address fail only on memory that is unreadable.
+    if (!rules.keeps_link_register() || cursor.is_return_address) return std::nullopt;
+    return find_caller_of_leaf(cursor, get_function_start(file, rules), *frame_address);
+  }
+  if (rules.is_defined()) return scan_stack(cursor, file, rules);
+  const auto location = code_map_.find_return_location(cursor.registers[kProgramCounter].value_or(0));
+  if (location && location->slot_offset >= 0) {
     // The slot is still checked: after a call that does not return, the trace enters the next function.
-    if (auto step = try_slot(cursor, file, rules, cursor.get_stack_pointer() + *height, true)) return step;
+    const uint64_t slot = cursor.get_stack_pointer() + *location->slot_offset;
+    if (auto step = try_slot(cursor, file, rules, slot, location)) return step;
+  } else if (kHasLinkRegister && !cursor.is_return_address) {
+    if (auto step = try_link_register(cursor, location)) return step;
   }
   return scan_stack(cursor, file, rules);
 }
 
 std::optional<Step> CallerFinder::find_caller_of_invalid_address(const Cursor& cursor) {
-  const uint64_t slot = cursor.get_stack_pointer();
-  const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
-  const auto call = code_map_.find_call(return_address);
-  if (!call) return scan_stack(cursor, nullptr, {});
+  const uint64_t return_address =
+      kHasLinkRegister ? cursor.get_link_address() : stack_.read_return_address(cursor.get_stack_pointer());
+  if (!code_map_.find_call(return_address)) return scan_stack(cursor, nullptr, {});
   // No instruction has run since the call, so the other registers are the caller's.
   Cursor caller{cursor.registers, true};
+  caller.registers[kReturnAddressColumn].reset();
   caller.registers[kProgramCounter] = return_address;
-  caller.registers[kStackPointer] = slot + kWordBytes;
+  caller.registers[kStackPointer] = cursor.get_stack_pointer() + kCallStackBytes;
   return Step{caller};
 }
 
@@ -79,14 +81,14 @@ std::optional<Cursor> CallerFinder::find_exact_caller(const Cursor& cursor, cons
   const auto function_start = get_function_start(file, rules);
   const auto state =
       function_start ? code_map_.find_path(*function_start, cursor.get_address()).state : std::nullopt;
-  if (!state || state->is_dynamic || !state->frame_pointer_height ||
+  if (!state || state->is_dynamic || !state->frame_pointer_height || !state->return_address_height ||
       static_cast<uint64_t>(state->alignment_slack) > kMaxAlignmentBytes) {
     return std::nullopt;
   }
   std::vector<Cursor> callers;
   for (const uint64_t slot : list_return_slots(cursor, *function_start, *state)) {
     Registers registers = cursor.registers;
-    registers[kFramePointer] = slot - *state->frame_pointer_height;
+    registers[kFramePointer] = slot + *state->return_address_height - *state->frame_pointer_height;
     if (const auto caller = apply_rules(registers, rules)) callers.push_back(*caller);
   }
   // The flag keeps a chain of aligned frames from taking exponential time.
@@ -102,16 +104,15 @@ std::optional<Cursor> CallerFinder::find_exact_caller(const Cursor& cursor, cons
 // One slot within the alignment slack holds the return address. Returns those that fit best.
 std::vector<uint64_t> CallerFinder::list_return_slots(const Cursor& cursor, uint64_t function_start,
                                                       const StackState& state) {
-  const uint64_t lowest_slot = cursor.get_stack_pointer() + state.height;
+  const uint64_t lowest_slot = cursor.get_stack_pointer() + state.height - *state.return_address_height;
   std::vector<uint64_t> slots;
   if (state.alignment_slack == 0) {
-    if (is_return_address(stack_.read_value<uint64_t>(lowest_slot).value_or(0))) slots.push_back(lowest_slot);
+    if (is_return_address(stack_.read_return_address(lowest_slot))) slots.push_back(lowest_slot);
     return slots;
   }
   Fit best_fit = Fit::kPossible;
   for (uint64_t slot = lowest_slot; slot <= lowest_slot + state.alignment_slack; slot += kWordBytes) {
-    std::optional<uint64_t> start = function_start;
-    const Fit fit = judge_call(cursor, slot, start);
+    const Fit fit = judge_call(cursor, slot, function_start).fit;
     if (fit > best_fit) slots.clear();
     best_fit = std::max(best_fit, fit);
     if (fit == best_fit) slots.push_back(slot);
@@ -129,7 +130,7 @@ std::optional<Step> CallerFinder::scan_stack(const Cursor& cursor, const LoadedF
   const uint64_t start = cursor.get_stack_pointer();
   std::optional<Step> step;
   const auto visit_slot = [&](uint64_t slot) {
-    step = try_slot(cursor, file, rules, slot, false);
+    step = try_slot(cursor, file, rules, slot, std::nullopt);
     return step || ++rejected_count_ >= kMaxRejectedCount;
   };
   // A frame pointer is rarely unknown unless the thread sleeps, so its arrays need not be in the snapshot.
@@ -137,81 +138,95 @@ std::optional<Step> CallerFinder::scan_stack(const Cursor& cursor, const LoadedF
   const uint64_t end = start + (may_have_arrays ? kMaxSmallFrameBytes : kMaxUndescribedFrameBytes);
   for (uint64_t slot = start; slot < end; slot += kWordBytes) {
     const auto value = stack_.read_value<uint64_t>(slot);
-    if (!value || (code_map_.is_code(*value - 1) && visit_slot(slot))) return step;
+    if (!value || (code_map_.is_code(strip_signature(*value) - 1) && visit_slot(slot))) return step;
   }
   if (may_have_arrays) code_map_.visit_code_pointers(end, kMaxDynamicFrameBytes, visit_slot);
   return step;
 }
 
 std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFile* file,
-                                           const FrameRules& rules, uint64_t slot, bool is_return_slot) {
+                                           const FrameRules& rules, uint64_t slot,
+                                           const std::optional<ReturnLocation>& location) {
   const auto known_start = get_function_start(file, rules);
-  auto function_start = known_start;
-  const Fit fit = judge_call(cursor, slot, function_start);
+  const auto [fit, function_start, frame_address] = judge_call(cursor, slot, known_start);
   if (fit == Fit::kImpossible) return std::nullopt;
-  const bool is_guess = fit == Fit::kPossible && !is_return_slot;
+  const bool is_guess = fit == Fit::kPossible && !location;
 
-  const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
-  std::optional<Cursor> caller = make_caller_at(cursor, slot, return_address);
+  std::optional<Cursor> caller;
   if (needs_frame_pointer(cursor, rules)) {
     Registers registers = cursor.registers;
     registers[kFramePointer] = slot - kReturnAddressOffset;
     caller = apply_rules(registers, rules);
-    if (!caller || caller->registers[kProgramCounter] != return_address) return std::nullopt;
+  } else {
+    caller = make_caller_at(
+        cursor, slot, location ? cursor.get_stack_pointer() + location->caller_stack_offset : frame_address);
   }
+  if (!caller || caller->registers[kProgramCounter] != stack_.read_return_address(slot)) return std::nullopt;
   const ChainVerdict verdict = judge_chain(*caller, is_guess, known_start);
   if (verdict == ChainVerdict::kInvalid) return std::nullopt;
   if (verdict == ChainVerdict::kUnverified && is_guess) {
     // Generated code that keeps a frame pointer offers a better candidate.
     const uint64_t frame_slot = cursor.registers[kFramePointer].value_or(0) + kReturnAddressOffset;
     if (frame_slot > slot && frame_slot - slot < kMaxUndescribedFrameBytes &&
-        judge_call(cursor, frame_slot, function_start = known_start) != Fit::kImpossible) {
+        judge_call(cursor, frame_slot, known_start).fit != Fit::kImpossible) {
       return std::nullopt;
     }
   }
-  return Step{*caller, fit != Fit::kProven && !is_return_slot,
+  return Step{*caller, fit != Fit::kProven && !location,
               fit == Fit::kPossible ? std::nullopt : function_start};
 }
 
 // The frame may have changed every callee-saved register, so the caller's are unknown.
-Cursor CallerFinder::make_caller_at(const Cursor& cursor, uint64_t slot, uint64_t return_address) {
-  Cursor caller{.is_return_address = true};
-  caller.registers[kProgramCounter] = return_address;
-  caller.registers[kStackPointer] = slot + kWordBytes;
-  if (cursor.registers[kFramePointer] == slot - kReturnAddressOffset) {
-    caller.registers[kFramePointer] = stack_.read_value<uint64_t>(slot - kReturnAddressOffset);
+std::optional<Cursor> CallerFinder::make_caller_at(const Cursor& cursor, uint64_t slot,
+                                                   std::optional<uint64_t> stack_pointer) {
+  const uint64_t return_address = stack_.read_return_address(slot);
+  auto caller = stack_pointer ? Cursor::make_caller(return_address, *stack_pointer)
+                              : search_caller_frame(return_address, slot + kWordBytes);
+  if (caller && cursor.registers[kFramePointer] == slot - kReturnAddressOffset) {
+    caller->registers[kFramePointer] = stack_.read_value<uint64_t>(slot - kReturnAddressOffset);
   }
   return caller;
 }
 
-// Judges the value at `slot` as the return address of `callee`. Sets `function_start` if it is empty and the
-// call shows it.
-CallerFinder::Fit CallerFinder::judge_call(const Cursor& callee, uint64_t slot,
-                                           std::optional<uint64_t>& function_start) {
-  const uint64_t return_address = stack_.read_value<uint64_t>(slot).value_or(0);
-  if (!code_map_.is_code(return_address - 1)) return Fit::kImpossible;
+// Judges the value at `slot` as the return address of `callee`.
+CallerFinder::CallVerdict CallerFinder::judge_call(const Cursor& callee, uint64_t slot,
+                                                   std::optional<uint64_t> function_start) {
+  CallVerdict verdict{.function_start = function_start};
+  if (!kHasLinkRegister) verdict.frame_address = slot + kCallStackBytes;
+  const auto state = judge_call_path(callee, stack_.read_return_address(slot), verdict);
+  if (!state) return verdict;
+  if (!state->return_address_height) return {};
+  const uint64_t entry_stack_pointer = slot + *state->return_address_height;
+  const uint64_t excess = entry_stack_pointer - callee.get_stack_pointer() - state->height;
+  if (!state->is_dynamic && excess > static_cast<uint64_t>(state->alignment_slack)) return {};
+  verdict.frame_address = entry_stack_pointer + kCallStackBytes;
+  return verdict;
+}
+
+// Updates `verdict` with what the code alone shows. Returns the callee's state if the call leads to it.
+std::optional<StackState> CallerFinder::judge_call_path(const Cursor& callee, uint64_t return_address,
+                                                        CallVerdict& verdict) {
+  if (!code_map_.is_code(return_address - 1)) return std::nullopt;
   const auto call = code_map_.find_call(return_address);
-  if (!call)
-    return code_map_.find_rules(return_address - 1)->is_signal_frame ? Fit::kPossible : Fit::kImpossible;
+  if (!call) {
+    if (code_map_.find_rules(return_address - 1)->is_signal_frame) verdict.fit = Fit::kPossible;
+    return std::nullopt;
+  }
   const uint64_t address = callee.get_address();
   // A PLT entry may be the callee itself.
-  auto entry = call->kind == InstructionKind::kCall && address - call->value < kMaxInstructionBytes
-                   ? std::optional<uint64_t>(call->value)
-                   : code_map_.find_call_target(*call);
-  if (!entry) return Fit::kPossible;
-
-  const CodePath path = code_map_.find_path(*entry, address);
-  if (!path.state) {
-    if (entry == function_start) return Fit::kReachable;  // For example, an exception handler.
-    // A function pointer in a variable may have changed since the call.
-    return path.has_unknown_exit || call->kind == InstructionKind::kCallSlot ? Fit::kPossible
-                                                                             : Fit::kImpossible;
+  const auto entry = call->kind == InstructionKind::kCall && address - call->value < kMaxInstructionBytes
+                         ? std::optional<uint64_t>(call->value)
+                         : code_map_.find_call_target(*call);
+  const CodePath path = entry ? code_map_.find_path(*entry, address) : CodePath{.has_unknown_exit = true};
+  if (path.state) {
+    if (!verdict.function_start) verdict.function_start = path.state->function_start;
+    verdict.fit = path.state->is_dynamic || path.state->alignment_slack > 0 ? Fit::kReachable : Fit::kProven;
+  } else if (entry && entry == verdict.function_start) {
+    verdict.fit = Fit::kReachable;  // For example, an exception handler.
+  } else if (path.has_unknown_exit || call->kind == InstructionKind::kCallSlot) {
+    verdict.fit = Fit::kPossible;  // A function pointer in a variable may have changed since the call.
   }
-  const StackState& state = *path.state;
-  const uint64_t excess = slot - callee.get_stack_pointer() - state.height;
-  if (!state.is_dynamic && excess > static_cast<uint64_t>(state.alignment_slack)) return Fit::kImpossible;
-  if (!function_start) function_start = state.function_start;
-  return state.is_dynamic || state.alignment_slack > 0 ? Fit::kReachable : Fit::kProven;
+  return path.state;
 }
 
 // A stale return address may fit its callee, but its own callers have been overwritten further up.

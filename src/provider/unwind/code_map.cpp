@@ -2,9 +2,43 @@
 
 #include <algorithm>
 
+#include "provider/arch/signal_frame.h"
 #include "provider/unwind/frame_entry.h"
 
 namespace tgfs::unwind {
+namespace {
+
+// Returns the call instructions that can end at `return_address`, the most probable first.
+std::vector<Instruction> decode_preceding_calls(Memory& code, uint64_t return_address) {
+  std::vector<Instruction> calls;
+  std::array<uint8_t, kMaxInstructionBytes> bytes{};
+  for (const size_t size : list_call_sizes(return_address)) {
+    const auto buffer = std::span(bytes).first(size);
+    if (code.read_bytes(return_address - size, std::as_writable_bytes(buffer)) != size) continue;
+    const auto call = decode_instruction(buffer, return_address - size);
+    if (call && call->size == size && call->is_call()) calls.push_back(*call);
+  }
+  return calls;
+}
+
+std::optional<uint64_t> find_stub_slot(Memory& code, uint64_t address) {
+  const auto bytes = code.read_value<std::array<uint8_t, kStubBytes>>(address);
+  return bytes ? decode_stub(*bytes, address) : std::nullopt;
+}
+
+// Whether `address` is in a signal trampoline, or just before it, where a handler's return address leads.
+bool is_signal_trampoline(Memory& code, const LoadedFile& file, uint64_t address) {
+  const std::span<const uint8_t> expected = get_signal_trampoline_code();
+  const Elf64_Phdr* segment = file.code->get_image().find_loaded_segment(address);
+  if (segment == nullptr) return false;
+  const uint64_t start = address - std::min<uint64_t>(address - segment->p_vaddr, expected.size() - 1);
+  const uint64_t end = std::min(address + 1 + expected.size(), segment->p_vaddr + segment->p_memsz);
+  std::vector<uint8_t> bytes(end - start);
+  bytes.resize(code.read_bytes(file.load_bias + start, std::as_writable_bytes(std::span(bytes))));
+  return !std::ranges::search(bytes, expected).empty();
+}
+
+}  // namespace
 
 LoadedFilePointer CodeMap::find_file(uint64_t address) {
   auto region = find_region(address);
@@ -23,6 +57,11 @@ std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& f
 
   const size_t failed_read_count = get_failed_read_count();
   auto rules = read_frame_rules(get_code_memory(), file->code->get_image(), file->load_bias, address);
+  // musl's trampoline has no rules. That of aarch64's vDSO has none, or before Linux 5.8 incomplete ones.
+  if ((!rules || (kHasLinkRegister && file->path == "vdso")) &&
+      is_signal_trampoline(get_code_memory(), *file, address)) {
+    rules = make_signal_frame_rules();
+  }
   if (!is_cacheable(*file, failed_read_count)) return no_rules;
   if (!rules) {
     if (file_rule_source_ == nullptr) return no_rules;
@@ -65,7 +104,8 @@ std::optional<Instruction> CodeMap::find_call(uint64_t return_address) {
 std::optional<uint64_t> CodeMap::find_call_target(const Instruction& call) {
   if (call.kind == InstructionKind::kCallIndirect) return std::nullopt;
   const auto address = static_cast<uint64_t>(call.value);
-  const auto slot = call.kind == InstructionKind::kCall ? decode_stub(get_code_memory(), address) : address;
+  const auto slot =
+      call.kind == InstructionKind::kCall ? find_stub_slot(get_code_memory(), address) : address;
   return slot ? get_code_memory().read_value<uint64_t>(*slot) : address;
 }
 
@@ -75,15 +115,36 @@ bool CodeMap::is_entry_trampoline(uint64_t return_address) {
          !find_rules(file, return_address - 1)->is_signal_frame && !find_call(return_address);
 }
 
-std::optional<int64_t> CodeMap::find_return_height(uint64_t address) {
+std::optional<ReturnLocation> CodeMap::find_return_location(uint64_t address) {
   const LoadedFilePointer file = find_file(address);
   if (!file) return trace_to_return(get_code_memory(), address);
-  if (const auto cached = file->code->return_heights.find_value(address - file->load_bias)) return *cached;
+  if (const auto cached = file->code->return_locations.find_value(address - file->load_bias)) return *cached;
   const size_t failed_read_count = get_failed_read_count();
-  const auto height = trace_to_return(get_code_memory(), address);
+  const auto location = trace_to_return(get_code_memory(), address);
   if (is_cacheable(*file, failed_read_count))
-    file->code->return_heights.store_value(address - file->load_bias, height);
-  return height;
+    file->code->return_locations.store_value(address - file->load_bias, location);
+  return location;
+}
+
+std::vector<uint64_t> CodeMap::list_calls(uint64_t entry) {
+  const LoadedFilePointer file = find_file(entry);
+  if (!file) return trace_calls(get_code_memory(), entry, std::nullopt);
+  const uint64_t bias = file->load_bias;
+  auto addresses = file->code->return_addresses.find_value(entry - bias);
+  if (!addresses) {
+    const size_t failed_read_count = get_failed_read_count();
+    addresses = trace_calls(get_code_memory(), entry, find_function_end(file, entry));
+    for (uint64_t& address : *addresses) address -= bias;
+    if (is_cacheable(*file, failed_read_count))
+      file->code->return_addresses.store_value(entry - bias, *addresses);
+  }
+  for (uint64_t& address : *addresses) address += bias;
+  return std::move(*addresses);
+}
+
+std::optional<uint64_t> CodeMap::find_function_end(const LoadedFilePointer& file, uint64_t entry) {
+  const auto end = find_rules(file, entry)->function_end;
+  return end ? std::optional(*end + file->load_bias) : std::nullopt;
 }
 
 CodePath CodeMap::find_path(uint64_t entry, uint64_t goal) {
@@ -95,9 +156,7 @@ CodePath CodeMap::find_path(uint64_t entry, uint64_t goal) {
   auto path = file->code->paths.find_value(key);
   if (!path) {
     const size_t failed_read_count = get_failed_read_count();
-    auto function_end = find_rules(file, entry)->function_end;
-    if (function_end) *function_end += bias;
-    path = trace_code_path(get_code_memory(), entry, function_end, goal);
+    path = trace_code_path(get_code_memory(), entry, find_function_end(file, entry), goal);
     if (path->state) path->state->function_start -= bias;
     if (is_cacheable(*file, failed_read_count)) file->code->paths.store_value(key, *path);
   }

@@ -44,7 +44,9 @@ class CodeMap {
   // See trace_code_path.
   CodePath find_path(uint64_t entry, uint64_t goal);
   // See trace_to_return.
-  std::optional<int64_t> find_return_height(uint64_t address);
+  std::optional<ReturnLocation> find_return_location(uint64_t address);
+  // See trace_calls.
+  std::vector<uint64_t> list_calls(uint64_t entry);
   LoadedFilePointer find_file(uint64_t address);
 
  protected:
@@ -57,6 +59,7 @@ class CodeMap {
 
  private:
   bool is_cacheable(const LoadedFile& file, size_t earlier_failed_read_count);
+  std::optional<uint64_t> find_function_end(const LoadedFilePointer& file, uint64_t entry);
 
   FileRuleSource* file_rule_source_ = nullptr;
 };

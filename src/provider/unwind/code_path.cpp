@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace tgfs::unwind {
 namespace {
@@ -31,12 +32,17 @@ void apply_stack_effect(const Instruction& instruction, StackState& state) {
       state.height = state.frame_pointer_height.value_or(0) - instruction.value;
       state.alignment_slack = 0;
       break;
-    case InstructionKind::kSetProbeLimit:
-      state.probe_limit_height = state.height - instruction.value;
+    case InstructionKind::kSetStackLimit:
+      state.limit_height = state.height - instruction.value;
       break;
-    case InstructionKind::kTestProbeLimit:
-      state.is_dynamic |= state.probe_limit_height == 0;
-      state.height = state.probe_limit_height;
+    case InstructionKind::kTestStackLimit:
+      state.is_dynamic |= state.limit_height == 0;
+      state.height = state.limit_height;
+      break;
+    case InstructionKind::kAlignToStackLimit:
+      state.is_dynamic |= state.limit_height == 0;
+      state.height = std::exchange(state.limit_height, 0);
+      state.alignment_slack += instruction.value;
       break;
     case InstructionKind::kSetStack:
       state.is_dynamic = true;
@@ -44,6 +50,29 @@ void apply_stack_effect(const Instruction& instruction, StackState& state) {
     default:
       break;
   }
+}
+
+// A function that has saved the link register may use it for other values, and spill those too.
+void apply_link_effect(const Instruction& instruction, StackState& state) {
+  if (state.is_dynamic || state.alignment_slack > 0) return;
+  if (instruction.link_store_offset && !state.return_address_height)
+    state.return_address_height = state.height - *instruction.link_store_offset;
+  if (!instruction.link_load_offset) return;
+  const int64_t height = state.height - *instruction.link_load_offset;
+  if (state.return_address_height == height) {
+    state.return_address_height.reset();
+  } else {
+    state.loaded_link_height = height;
+  }
+}
+
+// `state` is that at a return, with heights from the start of the trace.
+std::optional<ReturnLocation> get_return_location(const StackState& state) {
+  if (state.is_dynamic || state.alignment_slack != 0) return std::nullopt;
+  ReturnLocation location{static_cast<int64_t>(kCallStackBytes) - state.height};
+  if (!kHasLinkRegister) location.slot_offset = -state.height;
+  if (state.loaded_link_height) location.slot_offset = -*state.loaded_link_height;
+  return location;
 }
 
 class PathTracer {
@@ -60,14 +89,20 @@ class PathTracer {
     return {visit->state, has_unknown_exit_};
   }
 
-  std::optional<int64_t> find_return_height() {
+  std::optional<ReturnLocation> find_return_location() {
     follow_paths(entry_, {});
-    const auto is_consistent = [&](const StackState& state) {
-      return !state.is_dynamic && state.alignment_slack == 0 && state.height == return_states_[0].height;
-    };
-    if (return_states_.empty() || is_exhausted() || !std::ranges::all_of(return_states_, is_consistent))
-      return std::nullopt;
-    return -return_states_[0].height;
+    const bool is_consistent =
+        std::ranges::adjacent_find(return_locations_, std::not_equal_to()) == return_locations_.end();
+    return return_locations_.empty() || is_exhausted() || !is_consistent ? std::nullopt
+                                                                         : return_locations_[0];
+  }
+
+  std::vector<uint64_t> list_calls() && {
+    follow_paths(entry_, {});
+    if (table_state_ && function_end_) follow_table_targets();
+    std::ranges::sort(return_addresses_);
+    return_addresses_.erase(std::ranges::unique(return_addresses_).begin(), return_addresses_.end());
+    return std::move(return_addresses_);
   }
 
  private:
@@ -128,8 +163,10 @@ class PathTracer {
       visits_[address].end = address + instruction->size;
       address += instruction->size;
       apply_stack_effect(*instruction, state);
+      apply_link_effect(*instruction, state);
+      if (instruction->is_call()) return_addresses_.push_back(address);
       if (!is_probe_loop && !follow_transfer(*instruction, state)) return;
-      is_probe_loop = instruction->kind == InstructionKind::kTestProbeLimit && !state.is_dynamic;
+      is_probe_loop = instruction->kind == InstructionKind::kTestStackLimit && !state.is_dynamic;
       if (address == function_end_) return;  // After a call that does not return.
     }
   }
@@ -151,7 +188,7 @@ class PathTracer {
         has_unknown_exit_ = true;
         return false;
       case InstructionKind::kReturn:
-        return_states_.push_back(state);
+        return_locations_.push_back(get_return_location(state));
         return false;
       default:
         return instruction.kind != InstructionKind::kTrap;
@@ -164,7 +201,8 @@ class PathTracer {
   const size_t max_instruction_count_;
   std::map<uint64_t, Visit> visits_;
   std::vector<std::pair<uint64_t, StackState>> pending_;
-  std::vector<StackState> return_states_;
+  std::vector<std::optional<ReturnLocation>> return_locations_;
+  std::vector<uint64_t> return_addresses_;
   std::optional<StackState> table_state_;
   bool is_guessing_targets_ = false;
   bool has_unknown_exit_ = false;
@@ -176,8 +214,12 @@ CodePath trace_code_path(Memory& code, uint64_t entry, std::optional<uint64_t> f
   return PathTracer(code, entry, function_end, kMaxInstructionCount).find_path(goal);
 }
 
-std::optional<int64_t> trace_to_return(Memory& code, uint64_t address) {
-  return PathTracer(code, address, std::nullopt, kMaxForwardInstructionCount).find_return_height();
+std::optional<ReturnLocation> trace_to_return(Memory& code, uint64_t address) {
+  return PathTracer(code, address, std::nullopt, kMaxForwardInstructionCount).find_return_location();
+}
+
+std::vector<uint64_t> trace_calls(Memory& code, uint64_t entry, std::optional<uint64_t> function_end) {
+  return PathTracer(code, entry, function_end, kMaxInstructionCount).list_calls();
 }
 
 }  // namespace tgfs::unwind

@@ -2,10 +2,29 @@
 
 #include <dwarf.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <memory>
 
+#include "provider/arch/signal_frame.h"
+
 namespace tgfs::unwind {
+
+bool FrameRules::keeps_link_register() const {
+  return kHasLinkRegister && is_defined() && !is_outermost &&
+         std::ranges::count(saved_registers, kReturnAddressColumn, &std::pair<uint8_t, Expression>::first) ==
+             0;
+}
+
+FrameRules make_signal_frame_rules() {
+  const auto get_location = [](RegisterNumber number) {
+    return Dwarf_Op{DW_OP_bregx, kStackPointer, get_signal_frame_offset(number)};
+  };
+  FrameRules rules{.frame_address = {get_location(kStackPointer), {DW_OP_deref}}, .is_signal_frame = true};
+  for (uint8_t number = 0; number < kRegisterCount; ++number)
+    rules.saved_registers.emplace_back(number, Expression{get_location(RegisterNumber{number})});
+  return rules;
+}
 
 std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_t address) {
   Dwarf_Frame* frame = nullptr;
@@ -26,7 +45,8 @@ std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_
     if (operation_count > 0) {
       rules.saved_registers.emplace_back(number, Expression(operations, operations + operation_count));
     } else if (number == kReturnAddressColumn) {
-      rules.is_outermost = true;
+      // libdw returns a null pointer for a register that keeps its value.
+      rules.is_outermost = !kHasLinkRegister || operations != nullptr;
     }
   }
   return rules;
@@ -49,11 +69,16 @@ Registers compute_caller_registers(const FrameRules& rules, const Registers& reg
   for (const RegisterNumber callee_saved : kCalleeSavedRegisters) {
     caller[callee_saved] = registers[callee_saved];
   }
+  if (kHasLinkRegister) caller[kReturnAddressColumn] = registers[kReturnAddressColumn];
   caller[kStackPointer] = context.frame_address;
   for (const auto& [number, location] : rules.saved_registers) {
     caller[number] = evaluate_location(location, context);
   }
-  caller[kProgramCounter] = caller[kReturnAddressColumn];
+  // Only a signal frame has both the program counter and the link register.
+  if (!caller[kProgramCounter] && caller[kReturnAddressColumn]) {
+    caller[kProgramCounter] = strip_signature(*caller[kReturnAddressColumn]);
+    caller[kReturnAddressColumn].reset();
+  }
   return caller;
 }
 

@@ -17,6 +17,8 @@ struct FrameRules {
 
   // False for code without call frame information.
   bool is_defined() const { return !frame_address.empty(); }
+  // Whether the return address is in the link register.
+  bool keeps_link_register() const;
 };
 
 // Returns nothing if `frame_information` is null or does not cover `address`.
@@ -24,6 +26,9 @@ std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_
 
 // Returns the first address above `address` that has other rules, or nothing as find_frame_rules does.
 std::optional<uint64_t> find_row_end(Dwarf_CFI* frame_information, uint64_t address);
+
+// For the code that a signal handler returns to.
+FrameRules make_signal_frame_rules();
 
 Registers compute_caller_registers(const FrameRules& rules, const Registers& registers, Memory& memory);
 

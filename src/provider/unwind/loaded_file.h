@@ -25,8 +25,9 @@ class CodeFile {
   // The keys and the values hold link-time addresses.
   AddressCache<uint64_t, std::shared_ptr<const FrameRules>> rules;
   AddressCache<uint64_t, std::optional<Instruction>> calls;  // By return address.
-  AddressCache<uint64_t, std::optional<int64_t>> return_heights;
-  AddressCache<std::pair<uint64_t, uint64_t>, CodePath> paths;  // By entry and goal.
+  AddressCache<uint64_t, std::optional<ReturnLocation>> return_locations;
+  AddressCache<uint64_t, std::vector<uint64_t>> return_addresses;  // By entry.
+  AddressCache<std::pair<uint64_t, uint64_t>, CodePath> paths;     // By entry and goal.
 
  private:
   const Digest identity_;

@@ -7,12 +7,11 @@
 #include <optional>
 #include <span>
 
-#include "provider/unwind/arch/registers.h"
+#include "provider/arch/abi.h"
 
 namespace tgfs::unwind {
 
-// A register whose value is unknown is empty.
-using Registers = std::array<std::optional<uint64_t>, kRegisterCount>;
+using namespace arch;  // NOLINT(google-build-using-namespace)
 
 class Memory {
  public:
@@ -27,6 +26,11 @@ class Memory {
     if (read_bytes(address, std::as_writable_bytes(std::span(&value, 1))) != sizeof(value))
       return std::nullopt;
     return value;
+  }
+
+  // Returns 0 if `address` is unreadable.
+  uint64_t read_return_address(uint64_t address) {
+    return strip_signature(read_value<uint64_t>(address).value_or(0));
   }
 };
 

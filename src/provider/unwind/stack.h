@@ -26,6 +26,8 @@ struct Frame {
 struct Stack {
   std::vector<Frame> frames;  // Outermost first.
   bool is_complete = false;   // The unwinder reached the thread's entry point.
+  // The innermost frame's return address is in a register that is unknown, and could not be proven.
+  bool has_inferred_link_register = false;
 };
 
 }  // namespace tgfs::unwind

@@ -45,15 +45,21 @@ class Unwinder {
       : code_map_(code_map), options_(options), finder_(memory, code_map) {}
 
   Stack unwind_stack(Cursor cursor) && {
+    bool has_inferred_link_register = false;
     for (size_t index = 0; index < kMaxStepCount && cursor.registers[kProgramCounter]; ++index) {
       const auto step = add_frame(cursor);
       if (!step || !accept_stack_switch(cursor, step->caller)) break;
       if (step->is_inferred && !std::exchange(has_inferred_frames_, true)) {
         collector_.add_frame({.text = std::string(kInferredCallersFrame)});
       }
+      if (step->skips_frame) collector_.add_frame({.text = "[unknown function]"});
+      if (index == 0)
+        has_inferred_link_register = step->is_inferred && !cursor.registers[kReturnAddressColumn];
       cursor = step->caller;
     }
-    return std::move(collector_).build_stack(is_complete_);
+    Stack stack = std::move(collector_).build_stack(is_complete_);
+    stack.has_inferred_link_register = has_inferred_link_register;
+    return stack;
   }
 
  private:
@@ -78,7 +84,7 @@ class Unwinder {
     const auto step = is_complete_ ? std::nullopt : finder_.find_caller(cursor, file.get(), *rules);
 
     Frame frame{.stack_pointer = cursor.get_stack_pointer(),
-                .frame_address = step ? step->caller.get_stack_pointer() : 0};
+                .frame_address = step && !step->skips_frame ? step->caller.get_stack_pointer() : 0};
     if (options_.keeps_registers) frame.registers = std::make_shared<const Registers>(cursor.registers);
     if (!file || rules->is_signal_frame) {
       frame.text = file ? "[signal frame]" : std::move(region->label);
@@ -96,6 +102,11 @@ class Unwinder {
 
   bool accept_stack_switch(const Cursor& cursor, const Cursor& caller) {
     if (caller.get_stack_pointer() > cursor.get_stack_pointer()) return true;
+    // A function that has made no call needs no frame.
+    if (kHasLinkRegister && !cursor.is_return_address && caller.is_return_address &&
+        caller.get_stack_pointer() == cursor.get_stack_pointer()) {
+      return true;
+    }
     const std::pair frame(caller.get_stack_pointer(), caller.get_address());
     if (switches_.size() == kMaxStackSwitchCount || std::ranges::find(switches_, frame) != switches_.end())
       return false;

@@ -115,7 +115,8 @@ void AddressSpace::visit_code_pointers(uint64_t start, uint64_t size,
     const size_t used_size = std::max(memory_.count_resident_bytes(address, chunk_size), sizeof(uint64_t));
     const auto chunk = std::span(words).first(used_size / sizeof(uint64_t));
     if (get_memory().read_bytes(address, std::as_writable_bytes(chunk)) != chunk.size_bytes()) return;
-    for (const uint64_t word : chunk) {
+    for (uint64_t word : chunk) {
+      word = arch::strip_signature(word);
       if (word >= code_start && word >> kAddressBitCount == 0 && is_code(word - 1) && visit(address)) return;
       address += sizeof(word);
     }

@@ -8,7 +8,7 @@
 namespace tgfs::process {
 namespace {
 
-std::string format_registers(const std::vector<NamedRegister>& registers) {
+std::string format_registers(const std::vector<arch::NamedRegister>& registers) {
   std::string text;
   for (const auto& [name, value] : registers) text += fmt::format("{}: {:#018x}\n", name, value);
   return text;

@@ -34,7 +34,7 @@ bool unwind_snapshot(ThreadTask& task, StackCopy& copy, bool is_last_snapshot) {
   if (copy.has_missed()) return false;
   // A stop of a thread that is already stopped costs it nothing, and proves the callers.
   const bool lacks_registers =
-      !task.unwound_stack.is_complete ||
+      !task.unwound_stack.is_complete || task.unwound_stack.has_inferred_link_register ||
       (task.state == 'T' &&
        std::ranges::count(task.unwound_stack.frames, kInferredCallersFrame, &unwind::Frame::text) > 0);
   return !lacks_registers || !task.can_get_all_registers() || std::exchange(task.needs_all_registers, true);
@@ -123,17 +123,17 @@ CaptureResult capture_threads(const Process& process, AddressSpace& address_spac
   return std::move(capture_processes({&request, 1}).front());
 }
 
-Result<std::vector<NamedRegister>> capture_registers(const Process& process, pid_t thread_id) {
+Result<std::vector<arch::NamedRegister>> capture_registers(const Process& process, pid_t thread_id) {
   SnapshotTask task{.process = &process, .thread_id = thread_id, .needs_all_registers = true};
   take_snapshots(std::array{&task});
   if (!task.status) return forward_error(task.status);
-  if (task.user_registers) return name_registers(*task.user_registers);
+  if (task.user_registers) return arch::name_registers(*task.user_registers);
   if (task.state == 'D') {
     return make_error(EBUSY, "the thread cannot be stopped: it is in an uninterruptible sleep in {}",
                       process.read_thread_file(thread_id, "wchan").value_or("the kernel"));
   }
-  return name_registers(task.snapshot.registers,
-                        task.snapshot.blocked_context.value_or(BlockedContext()).system_call);
+  return arch::name_registers(task.snapshot.registers,
+                              task.snapshot.blocked_context.value_or(BlockedContext()).system_call);
 }
 
 }  // namespace tgfs::process

@@ -45,6 +45,6 @@ CaptureResult capture_threads(const Process& process, AddressSpace& address_spac
                               const SnapshotHook& hook = {}, const CaptureOptions& options = {});
 
 // Returns only the registers that /proc shows if a stop would change the thread's system call.
-Result<std::vector<NamedRegister>> capture_registers(const Process& process, pid_t thread_id);
+Result<std::vector<arch::NamedRegister>> capture_registers(const Process& process, pid_t thread_id);
 
 }  // namespace tgfs::process

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "provider/process/arch/system_calls.h"
+#include "provider/arch/system_calls.h"
 #include "provider/process/capture/trace_refusal.h"
 #include "provider/process/capture/tracer.h"
 
@@ -30,7 +30,8 @@ StopTriggerCache& get_trigger_cache() {
 }
 
 bool can_stop_sleeping_thread(char state, const BlockedContext& context) {
-  return state == 'T' || (state == 'S' && context.system_call && is_exactly_resumable(*context.system_call));
+  return state == 'T' || (state == 'S' && context.system_call &&
+                          arch::is_exactly_resumable(*context.system_call, context.registers));
 }
 
 bool is_tgfs_tracer(pid_t thread_id) {
@@ -123,8 +124,8 @@ class SnapshotRound {
       TraceTarget& target = targets_[index];
       SnapshotTask& task = *target_tasks_[index];
       task.user_registers = target.registers;
-      task.snapshot = {task.thread_id, convert_registers(target.registers),
-                       get_thread_pointer(target.registers), target.trigger.expected_context,
+      task.snapshot = {task.thread_id, arch::convert_registers(target.registers),
+                       target.registers.thread_pointer, target.trigger.expected_context,
                        std::move(target.vector_registers)};
       copy_thread_memory(task);
     });

@@ -4,7 +4,7 @@
 #include <functional>
 #include <span>
 
-#include "provider/process/arch/user_registers.h"
+#include "provider/arch/user_registers.h"
 #include "provider/process/capture/stack_copy.h"
 #include "provider/process/capture/thread_state.h"
 
@@ -36,8 +36,8 @@ struct SnapshotTask {
   // The results.
   Status status;
   ThreadSnapshot snapshot;
-  std::optional<UserRegisters> user_registers;  // Empty if the thread was not stopped.
-  char state = 0;                               // The thread's letter in `ps`.
+  std::optional<arch::UserRegisters> user_registers;  // Empty if the thread was not stopped.
+  char state = 0;                                     // The thread's letter in `ps`.
 
   // Of the earlier attempts.
   size_t refusal_count = 0;

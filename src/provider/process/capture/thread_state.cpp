@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "provider/process/arch/system_calls.h"
+#include "provider/arch/system_calls.h"
 
 namespace tgfs::process {
 namespace {
@@ -70,10 +70,10 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
   BlockedContext context;
   context.registers[unwind::kStackPointer] = parse_leading_number(fields[fields.size() - 2], 16);
   context.registers[unwind::kProgramCounter] = parse_leading_number(fields.back(), 16);
-  if (fields.size() == kArgumentRegisters.size() + 3) {
+  if (fields.size() == arch::kArgumentRegisters.size() + 3) {
     context.system_call = parse_leading_number(fields[0]);
-    for (size_t index = 0; index < kArgumentRegisters.size(); ++index) {
-      context.registers[kArgumentRegisters[index]] = parse_leading_number(fields[index + 1], 16);
+    for (size_t index = 0; index < arch::kArgumentRegisters.size(); ++index) {
+      context.registers[arch::kArgumentRegisters[index]] = parse_leading_number(fields[index + 1], 16);
     }
   }
   return context;
@@ -81,8 +81,8 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
 
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context) {
   if (!context || !context->system_call) return {};
-  for (const size_t index : get_descriptor_arguments(*context->system_call)) {
-    if (is_on_tgfs_mount(process, *context->registers[kArgumentRegisters[index]])) {
+  for (const size_t index : arch::get_descriptor_arguments(*context->system_call)) {
+    if (is_on_tgfs_mount(process, *context->registers[arch::kArgumentRegisters[index]])) {
       return make_error(EDEADLK, "the process is waiting for a reply from the tgfs mount");
     }
   }

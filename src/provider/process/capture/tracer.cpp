@@ -10,7 +10,6 @@
 #include <deque>
 
 #include "base/common/thread_pool.h"
-#include "provider/process/arch/system_calls.h"
 #include "provider/process/polling.h"
 
 namespace tgfs::process {
@@ -73,19 +72,20 @@ class Tracee {
         waitid(P_PID, target_->thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0;
     if (!has_failed && info.si_pid == 0) return;
     disarm();
-    const auto registers =
-        !has_failed && info.si_code == CLD_TRAPPED ? read_user_registers(target_->thread_id) : std::nullopt;
+    const auto registers = !has_failed && info.si_code == CLD_TRAPPED
+                               ? arch::read_user_registers(target_->thread_id)
+                               : std::nullopt;
     if (!registers) return abandon();
     state_ = State::kStopped;
     target_->registers = *registers;
     if (target_->needs_vector_registers)
-      target_->vector_registers = read_vector_registers(target_->thread_id);
+      target_->vector_registers = arch::read_vector_registers(target_->thread_id);
     const int event = info.si_status / 256;
     const int signal_number = info.si_status % 256;
     is_group_stop_ = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
     // The thread ignores the timer's signal, so it is passed on like any other.
     intercepted_signal_ = event == 0 ? signal_number : 0;
-    if (!is_group_stop_) restart_system_call(target_->thread_id, *registers);
+    if (!is_group_stop_) arch::restart_system_call(target_->thread_id, *registers);
   }
 
   // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.

@@ -4,7 +4,7 @@
 #include <functional>
 #include <span>
 
-#include "provider/process/arch/user_registers.h"
+#include "provider/arch/user_registers.h"
 #include "provider/process/capture/stop_trigger.h"
 
 namespace tgfs::process {
@@ -19,10 +19,10 @@ struct TraceTarget {
   bool needs_vector_registers = false;
 
   // Set before the thread is inspected.
-  UserRegisters registers{};
+  arch::UserRegisters registers{};
   std::vector<uint64_t> vector_registers;
-  // Whether the thread stayed stopped for a whole inspection. If not, it has slept, exited, or changed in another
-  // way, or the kernel has refused with `error_code`.
+  // Whether the thread stayed stopped for a whole inspection. If not, it has slept, exited, or changed in
+  // another way, or the kernel has refused with `error_code`.
   bool was_inspected = false;
   int error_code = 0;
 };
@@ -31,6 +31,7 @@ struct TraceTarget {
 //
 // Another thread is the tracer, so no target stays stopped if `inspect_thread` blocks. The kernel resumes the
 // targets if this process is killed.
-void run_with_threads_stopped(std::span<TraceTarget> targets, const std::function<void(size_t)>& inspect_thread);
+void run_with_threads_stopped(std::span<TraceTarget> targets,
+                              const std::function<void(size_t)>& inspect_thread);
 
 }  // namespace tgfs::process

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "provider/process/arch/system_calls.h"
+#include "provider/arch/abi.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
 
@@ -90,8 +90,8 @@ void ThreadSampler::describe_wait(const std::optional<BlockedContext>& context, 
   if (!context) return;
   std::optional<SystemCall> call;
   if (context->system_call) call = {*context->system_call, {}};
-  for (size_t index = 0; call && index < kArgumentRegisters.size(); ++index)
-    call->arguments[index] = context->registers[kArgumentRegisters[index]].value_or(0);
+  for (size_t index = 0; call && index < arch::kArgumentRegisters.size(); ++index)
+    call->arguments[index] = context->registers[arch::kArgumentRegisters[index]].value_or(0);
   const auto status = read_thread_status(process_, thread.thread_id);
   // The thread may have woken since, and outside a system call it has then not been waiting.
   thread.sample.wait = waits_.describe_wait(status ? status->state : 'R', call);

@@ -38,7 +38,7 @@ std::optional<int64_t> get_height(const std::optional<FrameRules>& rules) {
   if (!rules || rules->frame_address.size() != 1) return std::nullopt;
   const Dwarf_Op& operation = rules->frame_address[0];
   if (operation.atom != DW_OP_bregx || operation.number != kStackPointer) return std::nullopt;
-  return static_cast<int64_t>(operation.number2 - sizeof(uint64_t));
+  return static_cast<int64_t>(operation.number2 - kCallStackBytes);
 }
 
 // Checks the height at the last call of the function that starts at the link-time address `start`.
@@ -103,7 +103,9 @@ TEST(CodePath, AgreesWithCallFrameInformation) {
 }
 
 TEST(Instruction, RejectsTruncatedCode) {
-  const std::vector<uint8_t> code = {0x48, 0x81, 0xec, 0x00, 0x01, 0x00, 0x00};  // sub $256, %rsp
+  // sub sp, sp, #256 and sub $256, %rsp
+  const auto code = kHasLinkRegister ? std::vector<uint8_t>{0xff, 0x03, 0x04, 0xd1}
+                                     : std::vector<uint8_t>{0x48, 0x81, 0xec, 0x00, 0x01, 0x00, 0x00};
   for (size_t size = 0; size < code.size(); ++size)
     EXPECT_FALSE(decode_instruction(std::span(code).first(size), 0));
   const Instruction instruction = decode_instruction(code, 0).value();

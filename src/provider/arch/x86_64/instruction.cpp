@@ -1,10 +1,10 @@
+#include "provider/arch/instruction.h"
+
 #include <algorithm>
 #include <cstring>
 #include <string_view>
 
-#include "provider/unwind/arch/instruction.h"
-
-namespace tgfs::unwind {
+namespace tgfs::arch {
 namespace {
 
 // The operands that follow each opcode, in rows of 16 as in the opcode maps of Intel's manual:
@@ -173,7 +173,7 @@ using enum InstructionKind;
 // `destination = source + offset`, from MOV or LEA.
 Effect classify_move(int destination, int source, int64_t offset) {
   if (source == kEncodedRsp && destination == kEncodedRbp) return {kSetFramePointer, offset};
-  if (source == kEncodedRsp && destination == kEncodedR11 && offset < 0) return {kSetProbeLimit, offset};
+  if (source == kEncodedRsp && destination == kEncodedR11 && offset < 0) return {kSetStackLimit, offset};
   if (destination != kEncodedRsp) return {};
   if (source == kEncodedRsp) return {kGrowStack, -offset};
   return {source == kEncodedRbp ? kRestoreStack : kSetStack, offset};
@@ -185,7 +185,7 @@ Effect classify_arithmetic(const Encoding& encoding) {
   if (opcode == 0x8b) return classify_move(encoding.reg, encoding.rm, 0);
   if (opcode == 0x8d) return classify_move(encoding.reg, encoding.base, encoding.displacement);
   if (opcode == 0x39 && encoding.rm == kEncodedRsp && encoding.reg == kEncodedR11)
-    return {kTestProbeLimit, 0};
+    return {kTestStackLimit, 0};
   if ((opcode == 0x81 || opcode == 0x83) && encoding.rm == kEncodedRsp) {
     // clang-format off
     switch (encoding.reg & 7) {
@@ -251,27 +251,16 @@ std::optional<Instruction> decode_instruction(std::span<const uint8_t> code, uin
   return Instruction{kind, encoding->size, value};
 }
 
-std::vector<Instruction> decode_preceding_calls(Memory& code, uint64_t return_address) {
-  std::vector<Instruction> calls;
-  std::array<uint8_t, 7> bytes{};
-  for (const size_t size : {5, 6, 2, 3, 4, 7}) {
-    const auto buffer = std::span(bytes).first(size);
-    if (code.read_bytes(return_address - size, std::as_writable_bytes(buffer)) != size) continue;
-    const auto call = decode_instruction(buffer, return_address - size);
-    if (call && call->size == size &&
-        (call->kind == kCall || call->kind == kCallSlot || call->kind == kCallIndirect)) {
-      calls.push_back(*call);
-    }
-  }
-  return calls;
+std::span<const size_t> list_call_sizes(uint64_t /*return_address*/) {
+  static constexpr auto kSizes = std::to_array<size_t>({5, 6, 2, 3, 4, 7});
+  return kSizes;
 }
 
-std::optional<uint64_t> decode_stub(Memory& code, uint64_t address) {
-  constexpr uint32_t kEndBranch = 0xfa1e0ff3;
-  if (code.read_value<uint32_t>(address) == kEndBranch) address += sizeof(kEndBranch);
-  const auto bytes = code.read_value<std::array<uint8_t, 7>>(address);
-  const auto jump = bytes ? decode_instruction(*bytes, address) : std::nullopt;
+std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code, uint64_t address) {
+  constexpr auto kEndBranch = std::to_array<uint8_t>({0xf3, 0x0f, 0x1e, 0xfa});
+  const size_t offset = std::ranges::equal(std::span(code).first<4>(), kEndBranch) ? kEndBranch.size() : 0;
+  const auto jump = decode_instruction(std::span(code).subspan(offset), address + offset);
   return jump && jump->kind == kJumpSlot ? std::optional<uint64_t>(jump->value) : std::nullopt;
 }
 
-}  // namespace tgfs::unwind
+}  // namespace tgfs::arch

@@ -1,16 +1,11 @@
-// The registers of the x86-64 System V ABI, and their roles in unwinding.
+// The x86-64 System V ABI.
 #pragma once
 
-#include <elf.h>
-
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
-#ifndef __x86_64__
-#error "The unwinder supports only x86-64."
-#endif
-
-namespace tgfs::unwind {
+namespace tgfs::arch {
 
 // DWARF's numbers.
 // clang-format off
@@ -20,7 +15,6 @@ enum RegisterNumber : uint8_t {
 };
 // clang-format on
 
-inline constexpr uint16_t kElfMachine = EM_X86_64;
 inline constexpr RegisterNumber kStackPointer = kRsp;
 inline constexpr RegisterNumber kFramePointer = kRbp;
 inline constexpr RegisterNumber kProgramCounter = kRip;
@@ -28,8 +22,17 @@ inline constexpr RegisterNumber kFirstArgumentRegister = kRdi;  // Of a function
 // Where call frame information stores the return address.
 inline constexpr RegisterNumber kReturnAddressColumn = kRip;
 inline constexpr std::array kCalleeSavedRegisters = {kRbx, kRbp, kR12, kR13, kR14, kR15};
+inline constexpr std::array kArgumentRegisters = {kRdi, kRsi, kRdx, kR10, kR8, kR9};  // Of a system call.
+// DWARF's number of the first register that read_vector_registers returns.
+inline constexpr unsigned kFirstVectorRegister = 17;
 
-// A frame pointer points to its caller's frame pointer, and the return address is this far above.
-inline constexpr uint64_t kReturnAddressOffset = 8;
+// The most that decode_instruction reads.
+inline constexpr size_t kMaxInstructionBytes = 15;
 
-}  // namespace tgfs::unwind
+// Of `tid` in glibc's thread descriptor. glibc publishes it to libthread_db as _thread_db_pthread_tid.
+inline constexpr uint64_t kPthreadThreadIdOffset = 720;
+
+// Return addresses have no signature.
+inline uint64_t strip_signature(uint64_t return_address) { return return_address; }
+
+}  // namespace tgfs::arch

@@ -1,0 +1,71 @@
+#include "provider/arch/user_registers.h"
+
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace tgfs::arch {
+namespace {
+
+constexpr std::array<std::string_view, kRegisterCount> kRegisterNames = {
+    "x0",  "x1",  "x2",  "x3",  "x4",  "x5",  "x6",  "x7",  "x8",  "x9",  "x10",
+    "x11", "x12", "x13", "x14", "x15", "x16", "x17", "x18", "x19", "x20", "x21",
+    "x22", "x23", "x24", "x25", "x26", "x27", "x28", "x29", "x30", "sp",  "pc"};
+
+template <typename Value>
+bool read_register_set(pid_t thread_id, uintptr_t type, Value& value) {
+  iovec buffer{&value, sizeof(value)};
+  return ptrace(PTRACE_GETREGSET, thread_id, type, &buffer) == 0;
+}
+
+}  // namespace
+
+Registers convert_registers(const UserRegisters& registers) {
+  Registers converted;
+  std::ranges::copy(registers.general.regs, converted.begin());
+  converted[kSp] = registers.general.sp;
+  converted[kPc] = registers.general.pc;
+  return converted;
+}
+
+std::vector<NamedRegister> name_registers(const UserRegisters& registers) {
+  std::vector<NamedRegister> named = name_registers(convert_registers(registers), std::nullopt);
+  named.insert(named.end(), {{"pstate", registers.general.pstate}, {"tpidr", registers.thread_pointer}});
+  return named;
+}
+
+std::vector<NamedRegister> name_registers(const Registers& registers, std::optional<uint64_t> system_call) {
+  std::vector<NamedRegister> named;
+  const auto add_register = [&](size_t number) {
+    const auto value = number == kX8 && system_call ? system_call : registers[number];
+    if (value) named.push_back({kRegisterNames[number], *value});
+  };
+  add_register(kPc);
+  add_register(kSp);
+  for (size_t number = kX0; number <= kX30; ++number) add_register(number);
+  return named;
+}
+
+std::optional<UserRegisters> read_user_registers(pid_t thread_id) {
+  UserRegisters registers{};
+  if (!read_register_set(thread_id, NT_PRSTATUS, registers.general)) return std::nullopt;
+  read_register_set(thread_id, NT_ARM_TLS, registers.thread_pointer);
+  return registers;
+}
+
+std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
+  user_fpsimd_struct registers{};
+  if (!read_register_set(thread_id, NT_PRFPREG, registers)) return {};
+  std::vector<uint64_t> words(sizeof(registers.vregs) / (sizeof(uint64_t)));
+  std::memcpy(words.data(), registers.vregs, sizeof(registers.vregs));
+  return words;
+}
+
+// Before the stop, the kernel overwrites the call's first argument with its result, and ptrace does not show
+// the kernel's copy.
+void restart_system_call(pid_t /*thread_id*/, const UserRegisters& /*registers*/) {}
+
+}  // namespace tgfs::arch

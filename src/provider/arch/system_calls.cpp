@@ -1,0 +1,50 @@
+#include "provider/arch/system_calls.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+namespace tgfs::arch {
+namespace {
+
+// `select` and `pselect6` are absent: they restart with a relative timeout, which the stop would lengthen.
+constexpr auto kResumableSystemCalls = std::to_array<uint64_t>({
+#ifdef SYS_poll  // On aarch64, glibc uses ppoll for both.
+    SYS_pause, SYS_poll,
+#endif
+    SYS_clock_nanosleep, SYS_futex, SYS_nanosleep, SYS_restart_syscall, SYS_rt_sigsuspend, SYS_wait4,
+    SYS_waitid});
+
+}  // namespace
+
+bool is_exactly_resumable(uint64_t system_call, const Registers& registers) {
+  // The stop would lengthen a timeout, and lift a signal mask until the call has restarted.
+  if (system_call == SYS_ppoll)
+    return registers[kArgumentRegisters[2]] == 0 && registers[kArgumentRegisters[3]] == 0;
+  return std::ranges::count(kResumableSystemCalls, system_call) > 0;
+}
+
+std::vector<size_t> get_descriptor_arguments(uint64_t system_call) {
+  switch (system_call) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+      return {0};
+    case SYS_sendfile:
+      return {0, 1};
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return {0, 2};
+    default:
+      return {};
+  }
+}
+
+}  // namespace tgfs::arch

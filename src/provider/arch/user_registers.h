@@ -1,0 +1,36 @@
+// A thread's registers as ptrace and /proc present them.
+#pragma once
+
+#include <sys/types.h>
+#include <sys/user.h>
+
+#include <string_view>
+#include <vector>
+
+#include "provider/arch/abi.h"
+
+namespace tgfs::arch {
+
+struct UserRegisters {
+  user_regs_struct general;
+  uint64_t thread_pointer;
+};
+
+struct NamedRegister {
+  std::string_view name;
+  uint64_t value = 0;
+};
+
+Registers convert_registers(const UserRegisters& registers);
+
+// Both are in the order of the file `registers`. The second omits the unknown ones.
+std::vector<NamedRegister> name_registers(const UserRegisters& registers);
+std::vector<NamedRegister> name_registers(const Registers& registers, std::optional<uint64_t> system_call);
+
+// The thread is in a ptrace stop of the calling thread.
+std::optional<UserRegisters> read_user_registers(pid_t thread_id);
+std::vector<uint64_t> read_vector_registers(pid_t thread_id);  // Two words for each register.
+// Makes the kernel restart a call that the stop alone has failed with EINTR, if the architecture allows it.
+void restart_system_call(pid_t thread_id, const UserRegisters& registers);
+
+}  // namespace tgfs::arch

@@ -1,0 +1,92 @@
+#include "provider/arch/user_registers.h"
+
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+namespace tgfs::arch {
+namespace {
+
+constexpr auto kRegisterNames = std::to_array<std::pair<std::string_view, RegisterNumber>>({{"rip", kRip},
+                                                                                            {"rsp", kRsp},
+                                                                                            {"rbp", kRbp},
+                                                                                            {"rax", kRax},
+                                                                                            {"rbx", kRbx},
+                                                                                            {"rcx", kRcx},
+                                                                                            {"rdx", kRdx},
+                                                                                            {"rsi", kRsi},
+                                                                                            {"rdi", kRdi},
+                                                                                            {"r8", kR8},
+                                                                                            {"r9", kR9},
+                                                                                            {"r10", kR10},
+                                                                                            {"r11", kR11},
+                                                                                            {"r12", kR12},
+                                                                                            {"r13", kR13},
+                                                                                            {"r14", kR14},
+                                                                                            {"r15", kR15}});
+
+// After a stop, these calls fail with EINTR, without any effect, instead of restarting (signal(7)).
+constexpr std::array kInterruptedSystemCalls = {
+    SYS_epoll_wait, SYS_epoll_pwait,  SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,
+    SYS_semtimedop, SYS_io_getevents, SYS_accept,       SYS_accept4,         SYS_recvfrom,
+    SYS_recvmsg,    SYS_recvmmsg,     SYS_sendto,       SYS_sendmsg,         SYS_sendmmsg,
+    SYS_read,       SYS_readv,        SYS_write,        SYS_writev,          SYS_preadv2,
+    SYS_pwritev2,   SYS_sendfile,     SYS_splice,       SYS_connect,         SYS_io_uring_enter};
+
+}  // namespace
+
+Registers convert_registers(const UserRegisters& user_registers) {
+  const user_regs_struct& registers = user_registers.general;
+  return {registers.rax, registers.rdx, registers.rcx, registers.rbx, registers.rsi, registers.rdi,
+          registers.rbp, registers.rsp, registers.r8,  registers.r9,  registers.r10, registers.r11,
+          registers.r12, registers.r13, registers.r14, registers.r15, registers.rip};
+}
+
+std::vector<NamedRegister> name_registers(const UserRegisters& registers) {
+  std::vector<NamedRegister> named = name_registers(convert_registers(registers), std::nullopt);
+  named.insert(named.end(), {{"eflags", registers.general.eflags},
+                             {"orig_rax", registers.general.orig_rax},
+                             {"fs_base", registers.general.fs_base},
+                             {"gs_base", registers.general.gs_base}});
+  return named;
+}
+
+std::vector<NamedRegister> name_registers(const Registers& registers, std::optional<uint64_t> system_call) {
+  std::vector<NamedRegister> named;
+  for (const auto& [name, number] : kRegisterNames) {
+    if (const auto value = registers[number]) named.push_back({name, *value});
+  }
+  if (system_call) named.push_back({"orig_rax", *system_call});
+  return named;
+}
+
+std::optional<UserRegisters> read_user_registers(pid_t thread_id) {
+  // Unlike PTRACE_GETREGSET, this has one layout for 32-bit and 64-bit threads.
+  user_regs_struct registers{};
+  if (ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) != 0) return std::nullopt;
+  return UserRegisters{registers, registers.fs_base};
+}
+
+std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
+  user_fpregs_struct registers{};
+  iovec buffer{&registers, sizeof(registers)};
+  if (ptrace(PTRACE_GETREGSET, thread_id, NT_PRFPREG, &buffer) != 0) return {};
+  std::vector<uint64_t> words(sizeof(registers.xmm_space) / (sizeof(uint64_t)));
+  std::memcpy(words.data(), registers.xmm_space, sizeof(registers.xmm_space));
+  return words;
+}
+
+void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
+  constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
+  if (static_cast<int64_t>(registers.general.rax) == -EINTR &&
+      std::ranges::count(kInterruptedSystemCalls, static_cast<int64_t>(registers.general.orig_rax)) > 0) {
+    ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
+  }
+}
+
+}  // namespace tgfs::arch
