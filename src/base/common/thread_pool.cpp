@@ -22,14 +22,14 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
   explicit SharedState(ThreadPoolLimits limits) : limits_(limits) {}
 
   void submit_job(std::function<void()> job) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     jobs_.push_back(std::move(job));
-    if (jobs_.size() == 1 || idle_thread_count_ == 0) provide_idle_thread();
+    if (jobs_.size() == 1 || idle_thread_count_ == 0) provide_idle_thread(lock);
   }
 
   bool retry_thread_creation() {
     const std::lock_guard lock(mutex_);
-    if (!jobs_.empty() && idle_thread_count_ == 0) provide_idle_thread();
+    if (!jobs_.empty() && idle_thread_count_ == 0) start_thread();
     return !jobs_.empty();
   }
 
@@ -46,9 +46,12 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
   }
 
  private:
-  void provide_idle_thread() {
-    if (idle_thread_count_ > 0) return job_available_.notify_one();
-    start_thread();
+  // Releases `lock` before the notification, because the woken thread may preempt this one.
+  void provide_idle_thread(std::unique_lock<std::mutex>& lock) {
+    const bool has_idle_thread = idle_thread_count_ > 0;
+    if (!has_idle_thread) start_thread();
+    lock.unlock();
+    if (has_idle_thread) job_available_.notify_one();
   }
 
   // Returns false at the limit, and if the host is out of PIDs or memory.
@@ -82,7 +85,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
       }
     }
     --idle_thread_count_;
-    if (!jobs_.empty()) provide_idle_thread();
+    if (!jobs_.empty()) provide_idle_thread(lock);
   }
 
   void run_next_job(std::unique_lock<std::mutex>& lock) {
@@ -90,8 +93,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     jobs_.pop_front();
     const auto start_time = start_times_.insert(start_times_.end(), Clock::now());
     --idle_thread_count_;
-    if (!jobs_.empty()) provide_idle_thread();
-    lock.unlock();
+    jobs_.empty() ? lock.unlock() : provide_idle_thread(lock);
     job();
     job = nullptr;
     lock.lock();

@@ -13,7 +13,10 @@ constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
 // Calls that are prepared together start alone after this time, so that one that blocks costs the others no
 // more.
 constexpr Duration kJointJobTimeout = std::chrono::milliseconds(50);
-constexpr size_t kMaxJointCallCount = 32;
+// On a saturated host, a thread that outlasts its time slice waits several milliseconds for the next. So
+// small jobs on several threads finish sooner than one large job, although they use more CPU time
+// (journal/busy-node.md).
+constexpr size_t kMaxJointCallCount = 4;
 
 tl::unexpected<Error> make_not_started_error() {
   return make_error(kNotStartedCode, "still blocked in an earlier operation");

@@ -9,6 +9,10 @@ namespace {
 
 // Uses only /proc: stat or statfs on the descriptor would wait for its file server.
 bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
+  // The name of a pipe or socket is no path, and `mountinfo` is slow to generate.
+  char first_character = 0;
+  const std::string link = process.get_pinned_path(fmt::format("fd/{}", descriptor));
+  if (readlink(link.c_str(), &first_character, 1) == 1 && first_character != '/') return false;
   const auto descriptor_info = process.read_file(fmt::format("fdinfo/{}", descriptor));
   if (!descriptor_info) return false;
   const std::string line_prefix = fmt::format("{} ", find_field(*descriptor_info, "mnt_id").value_or(""));

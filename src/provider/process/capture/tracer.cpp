@@ -163,10 +163,10 @@ class TraceRound {
       must_exit = true;
     }
     if (must_exit) ThreadPool::retire_current_thread();
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     finished_tracees_ = std::move(tracees);
     if (must_exit) exiting_thread_id_ = gettid();
-    changed_.notify_all();
+    notify_other_thread(lock);
   }
 
   void run_inspector(ThreadPool& tracers, const std::function<void(size_t)>& inspect_thread) {
@@ -184,7 +184,7 @@ class TraceRound {
       inspect_thread(index);
       lock.lock();
       stopped_indexes_.pop_front();
-      if (stopped_indexes_.empty()) changed_.notify_all();
+      if (stopped_indexes_.empty()) notify_other_thread(lock);
     }
     if (exiting_thread_id_ != 0)
       wait_until(1s, [this] { return tgkill(getpid(), exiting_thread_id_, 0) != 0; });
@@ -192,6 +192,13 @@ class TraceRound {
   }
 
  private:
+  // The woken thread often preempts this one, and must not find the mutex locked.
+  void notify_other_thread(std::unique_lock<std::mutex>& lock) {
+    lock.unlock();
+    changed_.notify_all();
+    lock.lock();
+  }
+
   static bool has_state(const std::vector<Tracee>& tracees, Tracee::State state) {
     return std::ranges::count(tracees, state, &Tracee::get_state) > 0;
   }
@@ -223,7 +230,7 @@ class TraceRound {
     if (indexes.empty()) return true;
     std::unique_lock lock(mutex_);
     stopped_indexes_.assign(indexes.begin(), indexes.end());
-    changed_.notify_all();
+    notify_other_thread(lock);
     const auto is_finished = [this] { return stopped_indexes_.empty(); };
     changed_.wait_for(lock, kMaxJointPause, is_finished);
     const size_t inspected_count = indexes.size() - stopped_indexes_.size();
