@@ -34,47 +34,52 @@ constexpr FileType make_stack_type(std::string_view name, ThreadSelection select
 constexpr std::string_view kEvidenceName = "evidence";
 constexpr std::string_view kGlobalsName = "globals";
 
-constexpr auto kFileTypes = std::to_array<FileType>({
-    {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
-    {"ctl", [](ProviderState&, const Process&) { return Result<std::string>(); },
-     [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
-       return state.controller.apply_command(process, data);
-     }},
-    {"maps",
-     [](ProviderState& state, const Process& process) { return read_loaded_files(process, state.modules); }},
-    make_stack_type("native_stack", ThreadSelection::kMain, FrameStyle::kFunction,
-                    InterpreterView::kNativeFrames),
-    make_stack_type("native_stack_source", ThreadSelection::kMain, FrameStyle::kSource,
-                    InterpreterView::kNativeFrames),
-    make_stack_type("native_thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction,
-                    InterpreterView::kNativeFrames),
-    make_stack_type("native_thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource,
-                    InterpreterView::kNativeFrames),
-    {.name = kEvidenceName},
-    {.name = "progress",
-     .read_with_queries =
-         [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
-            const ByteRange& range, QueryContext& queries) {
-           return state->progress.read_progress(*process, state->get_evidence_sources(), range, queries);
+constexpr auto kFileTypes =
+    std::to_array<FileType>({
+        {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
+        {"ctl", [](ProviderState&, const Process&) { return Result<std::string>(); },
+         [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
+           return state.controller.apply_command(process, data);
          }},
-    {"wait", [](ProviderState& state,
-                const Process& process) { return read_waits(process, state.get_evidence_sources()); }},
-    {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
-    make_stack_type("stack", ThreadSelection::kMain, FrameStyle::kFunction),
-    make_stack_type("stack_source", ThreadSelection::kMain, FrameStyle::kSource),
-    {"status",
-     [](ProviderState& state, const Process& process) {
-       return read_status(process, state.node_name, state.scanner, state.cpu_usage)
-           .map([&](std::string&& text) {
-             return text +
-                    state.python_status.read_fields(process, {state.shared_from_this(), &state.modules});
-           });
-     }},
-    make_stack_type("thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction),
-    make_stack_type("thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource),
-    {"variables",
-     [](ProviderState& state, const Process& process) { return read_variables(process, state.modules); }},
-});
+        {"maps", [](ProviderState& state,
+                    const Process& process) { return read_loaded_files(process, state.modules); }},
+        make_stack_type("native_stack", ThreadSelection::kMain, FrameStyle::kFunction,
+                        InterpreterView::kNativeFrames),
+        make_stack_type("native_stack_source", ThreadSelection::kMain, FrameStyle::kSource,
+                        InterpreterView::kNativeFrames),
+        make_stack_type("native_thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction,
+                        InterpreterView::kNativeFrames),
+        make_stack_type("native_thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource,
+                        InterpreterView::kNativeFrames),
+        {.name = kEvidenceName},
+        {.name = "progress",
+         .read_with_queries =
+             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
+                const ByteRange& range, QueryContext& queries) {
+               return state->progress.read_progress(*process, state->get_evidence_sources(), range, queries);
+             }},
+        {"wait", [](ProviderState& state,
+                    const Process& process) { return read_waits(process, state.get_evidence_sources()); }},
+        {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
+        make_stack_type("stack", ThreadSelection::kMain, FrameStyle::kFunction),
+        make_stack_type("stack_source", ThreadSelection::kMain, FrameStyle::kSource),
+        {"status",
+         [](ProviderState& state, const Process& process) {
+           return read_status(process, state.node_name, state.scanner, state.cpu_usage)
+               .map([&](std::string&& text) {
+                 return text +
+                        state.python_status.read_fields(process, {state.shared_from_this(), &state.modules});
+               });
+         }},
+        make_stack_type("thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction),
+        make_stack_type("thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource),
+        {.name = "variables",
+         .read_with_queries =
+             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
+                const ByteRange& range, QueryContext& queries) {
+               return read_variables({process, {state, &state->modules}, range}, queries);
+             }},
+    });
 
 // A process can stay in its exit for long, while it closes a file on a hung file system.
 tl::unexpected<Error> explain_read_error(const Process& process, const Error& error) {
@@ -190,10 +195,13 @@ class GlobalFile : public Entry {
   }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    return read_with_local_answers(
+        [&](QueryContext& queries) { return read_with_queries(range, blocking, queries); });
+  }
+
+  Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    auto content = read_global_variable(*process_, state_->modules, name_);
-    if (!content) return forward_error(content);
-    return select_range(make_bytes(std::move(*content)), range);
+    return read_global_variable({process_, {state_, &state_->modules}, range}, name_, queries);
   }
 
  private:

@@ -1,16 +1,16 @@
 // The contents of `variables` and of `globals/NAME`.
 #pragma once
 
-#include "provider/process/capture/module_cache.h"
-#include "provider/process/process.h"
+#include "provider/process/native_variables.h"
 
 namespace tgfs::process {
 
-// Returns a line `NAME: VALUE` for each global of the main script, and a line `FUNCTION.NAME: VALUE` for each
-// argument and local variable of the main thread's frames.
-Result<std::string> read_variables(const Process& process, ModuleCache& modules);
+// Returns a line `FUNCTION.NAME: VALUE` for each argument and local variable of the main thread's frames.
+// Those of a Python process are its Python frames, after a line `NAME: VALUE` for each global of the main
+// script.
+Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries);
 
-// Returns the value on one line, or ENOENT.
-Result<std::string> read_global_variable(const Process& process, ModuleCache& modules, std::string_view name);
+// Returns the value on one line, or ENOENT. A Python global hides a native one.
+Result<Bytes> read_global_variable(const VariableRead& read, const std::string& name, QueryContext& queries);
 
 }  // namespace tgfs::process

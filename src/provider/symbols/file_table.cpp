@@ -5,6 +5,7 @@
 #include "provider/symbols/line_table.h"
 #include "provider/symbols/name_table.h"
 #include "provider/symbols/rule_table.h"
+#include "provider/symbols/variable_tables.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -17,6 +18,10 @@ LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameter
       return load_line_table(search);
     case Topic::kFrameRules:
       return load_rule_table(search);
+    case Topic::kFrameVariables:
+      return load_frame_variable_table(search);
+    case Topic::kGlobalVariable:
+      return load_global_variable_table(search);
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "provider/symbols/dwarf_file.h"
+#include "provider/symbols/encoded_expression.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -17,22 +18,6 @@ using unwind::FrameRules;
 constexpr uint64_t kBlockBytes = 2048;
 // `.eh_frame_hdr` without entries.
 constexpr uint64_t kEmptySearchTableBytes = 12;
-
-struct EncodedExpression {
-  unwind::Expression operations;
-
-  void encode(ByteWriter& writer) const {
-    writer.write_varint(operations.size());
-    for (const Dwarf_Op& operation : operations) {
-      writer.write(operation.atom, operation.number, operation.number2, operation.offset);
-    }
-  }
-  void decode(ByteReader& reader) {
-    operations.resize(reader.read_count());
-    for (Dwarf_Op& operation : operations)
-      reader.read(operation.atom, operation.number, operation.number2, operation.offset);
-  }
-};
 
 // The rules of the addresses from `start` up to `end`.
 struct Row {

@@ -1,0 +1,22 @@
+// The variables of native code, from DWARF. Each function may block, and sets a continuation.
+#pragma once
+
+#include "provider/entry/file_query.h"
+#include "provider/process/capture/module_cache.h"
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+struct VariableRead {
+  ProcessPointer process;
+  std::shared_ptr<ModuleCache> modules;
+  ByteRange range;
+};
+
+// Returns a line `FUNCTION.NAME: VALUE` for each argument and local of the main thread's frames.
+Result<Bytes> read_native_variables(const VariableRead& read, QueryContext& queries);
+
+// Returns the value on one line, ENOENT, or ENOTUNIQ for a name with several definitions.
+Result<Bytes> read_native_global(const VariableRead& read, const std::string& name, QueryContext& queries);
+
+}  // namespace tgfs::process

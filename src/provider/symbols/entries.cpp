@@ -1,0 +1,85 @@
+#include "provider/symbols/entries.h"
+
+#include <dwarf.h>
+
+namespace tgfs::symbols {
+namespace {
+
+// Returns whether any scope below `parent` contains `address`. With `is_exhaustive`, and unlike
+// dwarf_getscopes, also finds functions nested in other functions and in types: OpenMP regions, lambdas and
+// Fortran's internal procedures.
+bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int depth,
+                    std::vector<Dwarf_Die>& scopes) {
+  Dwarf_Die child;
+  if (depth > kMaxEntryDepth) return false;
+  for (int result = dwarf_child(&parent, &child); result == 0; result = dwarf_siblingof(&child, &child)) {
+    if (dwarf_haspc(&child, address) == 1) {
+      scopes.push_back(child);
+      collect_scopes(child, address, /*is_exhaustive=*/true, depth + 1, scopes);
+      return true;
+    }
+    const int tag = dwarf_tag(&child);
+    const bool may_have_function =
+        is_exhaustive ? tag != DW_TAG_inlined_subroutine : tag == DW_TAG_namespace || tag == DW_TAG_module;
+    if (may_have_function && collect_scopes(child, address, is_exhaustive, depth + 1, scopes)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string_view find_string(Dwarf_Die entry, unsigned attribute_name) {
+  Dwarf_Attribute attribute;
+  const char* text = dwarf_formstring(dwarf_attr_integrate(&entry, attribute_name, &attribute));
+  return text != nullptr ? text : "";
+}
+
+std::optional<uint64_t> find_number(Dwarf_Die entry, unsigned attribute_name) {
+  Dwarf_Attribute attribute;
+  Dwarf_Word value = 0;
+  if (dwarf_formudata(dwarf_attr_integrate(&entry, attribute_name, &attribute), &value) != 0)
+    return std::nullopt;
+  return value;
+}
+
+std::optional<Dwarf_Die> find_reference(Dwarf_Die entry, unsigned attribute_name) {
+  Dwarf_Attribute attribute;
+  Dwarf_Die target;
+  if (dwarf_formref_die(dwarf_attr_integrate(&entry, attribute_name, &attribute), &target) == nullptr)
+    return std::nullopt;
+  return target;
+}
+
+std::vector<Dwarf_Die> list_children(Dwarf_Die entry) {
+  std::vector<Dwarf_Die> children;
+  Dwarf_Die child;
+  for (int result = dwarf_child(&entry, &child); result == 0; result = dwarf_siblingof(&child, &child)) {
+    children.push_back(child);
+  }
+  return children;
+}
+
+bool is_fortran(Dwarf_Die entry) {
+  Dwarf_Die unit;
+  const int language = dwarf_srclang(dwarf_diecu(&entry, &unit, nullptr, nullptr));
+  return language == DW_LANG_Fortran77 || language == DW_LANG_Fortran90 || language == DW_LANG_Fortran95 ||
+         language == DW_LANG_Fortran03 || language == DW_LANG_Fortran08;
+}
+
+Dwarf_Die get_full_unit(Dwarf_Die unit) {
+  uint8_t unit_type = 0;
+  Dwarf_Die split_unit{};
+  dwarf_cu_info(unit.cu, nullptr, &unit_type, nullptr, &split_unit, nullptr, nullptr, nullptr);
+  return unit_type == DW_UT_skeleton && split_unit.addr != nullptr ? split_unit : unit;
+}
+
+std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address) {
+  unit = get_full_unit(unit);
+  std::vector<Dwarf_Die> scopes;
+  if (!collect_scopes(unit, address, /*is_exhaustive=*/false, 0, scopes)) {
+    collect_scopes(unit, address, /*is_exhaustive=*/true, 0, scopes);
+  }
+  return scopes;
+}
+
+}  // namespace tgfs::symbols

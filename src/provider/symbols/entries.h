@@ -1,0 +1,29 @@
+// Navigation among DWARF's entries.
+#pragma once
+
+#include <elfutils/libdw.h>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+namespace tgfs::symbols {
+
+// Ends a recursion in corrupt data.
+inline constexpr int kMaxEntryDepth = 256;
+
+// Each also looks at the entry's abstract origin and specification.
+std::string_view find_string(Dwarf_Die entry, unsigned attribute_name);
+// Returns nothing if the attribute is not a constant.
+std::optional<uint64_t> find_number(Dwarf_Die entry, unsigned attribute_name);
+std::optional<Dwarf_Die> find_reference(Dwarf_Die entry, unsigned attribute_name);
+
+std::vector<Dwarf_Die> list_children(Dwarf_Die entry);
+bool is_fortran(Dwarf_Die entry);
+// A skeleton unit has only the line table. Returns its split unit, from a `.dwo` file, or else `unit`.
+Dwarf_Die get_full_unit(Dwarf_Die unit);
+// Returns the functions, inlined calls and blocks of `unit` that contain `address`, outermost first.
+std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address);
+
+}  // namespace tgfs::symbols

@@ -1,0 +1,275 @@
+#include "provider/symbols/variable_entries.h"
+
+#include <absl/strings/match.h>
+#include <dwarf.h>
+
+#include <algorithm>
+
+#include "provider/symbols/entries.h"
+
+namespace tgfs::symbols {
+namespace {
+
+using LocationKind = VariableLocation::Kind;
+using TypeKind = VariableType::Kind;
+
+constexpr size_t kMaxEnumeratorCount = 256;
+constexpr size_t kMaxConstantBytes = 256;
+
+std::optional<uint64_t> find_register(const Dwarf_Op& operation) {
+  if (operation.atom == DW_OP_regx) return operation.number;
+  if (operation.atom >= DW_OP_reg0 && operation.atom <= DW_OP_reg31) return operation.atom - DW_OP_reg0;
+  return std::nullopt;
+}
+
+VariableLocation make_constant(const Dwarf_Block& block) {
+  return {.kind = LocationKind::kConstant,
+          .bytes = {reinterpret_cast<const char*>(block.data),
+                    std::min<size_t>(block.length, kMaxConstantBytes)}};
+}
+
+VariableLocation read_constant(Dwarf_Attribute& attribute) {
+  if (Dwarf_Block block; dwarf_formblock(&attribute, &block) == 0) return make_constant(block);
+  // A negative constant has a signed form.
+  Dwarf_Word value = 0;
+  if (dwarf_formudata(&attribute, &value) != 0) return {.kind = LocationKind::kUnsupported};
+  return make_constant({sizeof value, reinterpret_cast<unsigned char*>(&value)});
+}
+
+VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function, uint64_t address) {
+  Dwarf_Op* operations = nullptr;
+  size_t count = 0;
+  const int list_count = dwarf_getlocation_addr(&attribute, address, &operations, &count, 1);
+  if (list_count < 0) return {.kind = LocationKind::kUnsupported};
+  if (list_count == 0 || count == 0) return {};
+
+  if (const auto number = find_register(*operations); number && count == 1) {
+    if (*number >= arch::kFirstVectorRegister)
+      return {.kind = LocationKind::kVectorRegister, .number = *number - arch::kFirstVectorRegister};
+    return {LocationKind::kValue, {{{.atom = DW_OP_bregx, .number = *number}}}};
+  }
+  if (Dwarf_Block block;
+      count == 1 && dwarf_getlocation_implicit_value(&attribute, operations, &block) == 0) {
+    return make_constant(block);
+  }
+  VariableLocation location{operations[count - 1].atom == DW_OP_stack_value ? LocationKind::kValue
+                                                                            : LocationKind::kAddress};
+  unwind::Expression& output = location.expression.operations;
+  for (Dwarf_Op& operation :
+       std::span(operations, location.kind == LocationKind::kValue ? count - 1 : count)) {
+    Dwarf_Attribute other;
+    switch (operation.atom) {
+      case DW_OP_entry_value:  // Only the caller may still know the value.
+      case DW_OP_GNU_entry_value:
+      case DW_OP_implicit_pointer:
+      case DW_OP_GNU_implicit_pointer:
+      case DW_OP_GNU_parameter_ref:
+        return {};
+      case DW_OP_addrx:
+      case DW_OP_GNU_addr_index:
+        output.push_back({.atom = DW_OP_addr});
+        if (dwarf_getlocation_attr(&attribute, &operation, &other) == 0)
+          dwarf_formaddr(&other, &output.back().number);
+        break;
+      case DW_OP_fbreg: {
+        const bool has_base =
+            function != nullptr && dwarf_attr(function, DW_AT_frame_base, &other) != nullptr;
+        const VariableLocation base =
+            has_base ? read_expression(other, nullptr, address) : VariableLocation();
+        if (base.expression.operations.empty()) return {.kind = LocationKind::kUnsupported};
+        output.insert(output.end(), base.expression.operations.begin(), base.expression.operations.end());
+        output.push_back({.atom = DW_OP_plus_uconst, .number = operation.number});
+        break;
+      }
+      default:
+        output.push_back(operation);
+    }
+    // The linker has discarded the variable.
+    if (output.back().atom == DW_OP_addr && output.back().number == 0) return {};
+  }
+  return location;
+}
+
+// Changes the location of a pointer to that of its target.
+void dereference_location(VariableLocation& location) {
+  if (location.kind == LocationKind::kAddress) {
+    location.expression.operations.push_back({.atom = DW_OP_deref});
+  } else if (location.kind == LocationKind::kValue) {
+    location.kind = LocationKind::kAddress;
+  } else if (location.kind != LocationKind::kOptimizedOut) {
+    location.kind = LocationKind::kUnsupported;
+  }
+}
+
+// Returns the type of `entry` without typedefs and qualifiers.
+std::optional<Dwarf_Die> find_plain_type(Dwarf_Die entry) {
+  auto type = find_reference(entry, DW_AT_type);
+  return type && dwarf_peel_type(&*type, &*type) == 0 ? type : std::nullopt;
+}
+
+bool is_reference(Dwarf_Die type) {
+  return dwarf_tag(&type) == DW_TAG_reference_type || dwarf_tag(&type) == DW_TAG_rvalue_reference_type;
+}
+
+bool has_character_type(Dwarf_Die entry) {
+  const auto type = find_plain_type(entry);
+  return type && find_string(*type, DW_AT_name) == "char";
+}
+
+std::string format_type_name(Dwarf_Die entry) {
+  std::string suffix;
+  auto type = find_reference(entry, DW_AT_type);
+  for (int depth = 0; type && depth < kMaxEntryDepth; type = find_reference(*type, DW_AT_type), ++depth) {
+    if (const std::string_view name = find_string(*type, DW_AT_name); !name.empty())
+      return std::string(name) + suffix;
+    const int tag = dwarf_tag(&*type);
+    if (tag == DW_TAG_subroutine_type) return "function" + suffix;
+    if (tag == DW_TAG_string_type) return "character" + suffix;
+    if (tag == DW_TAG_structure_type || tag == DW_TAG_union_type || tag == DW_TAG_class_type)
+      return "struct" + suffix;
+    if (tag == DW_TAG_pointer_type) suffix.insert(suffix.begin(), '*');
+    if (tag == DW_TAG_array_type) suffix.insert(suffix.begin(), {'[', ']'});
+  }
+  return "void" + suffix;
+}
+
+TypeKind get_base_kind(Dwarf_Die type, uint64_t size) {
+  if (size == 0 || size > sizeof(uint64_t)) return TypeKind::kOpaque;
+  switch (find_number(type, DW_AT_encoding).value_or(0)) {
+    case DW_ATE_signed:
+    case DW_ATE_signed_char:
+      return TypeKind::kSigned;
+    case DW_ATE_unsigned:
+    case DW_ATE_unsigned_char:
+    case DW_ATE_UTF:
+      return TypeKind::kUnsigned;
+    case DW_ATE_boolean:
+      return TypeKind::kBoolean;
+    case DW_ATE_float:
+      return size == sizeof(float) || size == sizeof(double) ? TypeKind::kFloat : TypeKind::kOpaque;
+    default:
+      return TypeKind::kOpaque;
+  }
+}
+
+// Returns the type of `entry`.
+VariableType describe_type(Dwarf_Die entry) {
+  VariableType result{.name = format_type_name(entry)};
+  auto type = find_plain_type(entry);
+  if (!type) return result;
+  const bool has_size = dwarf_aggregate_size(&*type, &result.size) == 0;
+  switch (dwarf_tag(&*type)) {
+    case DW_TAG_base_type:
+      result.kind = get_base_kind(*type, result.size);
+      break;
+    case DW_TAG_enumeration_type:
+      result.kind = get_base_kind(find_plain_type(*type).value_or(*type), result.size);
+      for (const Dwarf_Die& enumerator : list_children(*type)) {
+        const auto value = find_number(enumerator, DW_AT_const_value);
+        if (value && result.enumerators.size() < kMaxEnumeratorCount) {
+          result.enumerators.emplace_back(*value, find_string(enumerator, DW_AT_name));
+        }
+      }
+      break;
+    case DW_TAG_pointer_type:
+      result.kind = has_character_type(*type) ? TypeKind::kStringPointer : TypeKind::kPointer;
+      result.size = sizeof(uint64_t);
+      break;
+    case DW_TAG_string_type:
+      // With DW_AT_string_length, the size is that of the length.
+      if (has_size && dwarf_hasattr(&*type, DW_AT_string_length) == 0) result.kind = TypeKind::kPaddedString;
+      break;
+    case DW_TAG_array_type: {
+      auto element = find_plain_type(*type);
+      Dwarf_Word element_size = 0;
+      if (!has_size || !element || dwarf_aggregate_size(&*element, &element_size) != 0 || element_size == 0)
+        break;
+      if (has_character_type(*type) && list_children(*type).size() == 1) result.kind = TypeKind::kString;
+      result.name += fmt::format(", length {}", result.size / element_size);
+      break;
+    }
+    default:
+      break;
+  }
+  return result;
+}
+
+// Searches base classes and anonymous members too, and adds the member's offset to `bit_offset`.
+std::optional<Dwarf_Die> find_member(Dwarf_Die type, std::string_view name, int depth, uint64_t& bit_offset) {
+  std::vector<Dwarf_Die> members = list_children(type);
+  // A member of the class itself hides that of a base class.
+  std::stable_partition(members.begin(), members.end(),
+                        [name](Dwarf_Die member) { return has_name(member, name); });
+  for (Dwarf_Die& member : members) {
+    const int tag = dwarf_tag(&member);
+    if ((tag != DW_TAG_member && tag != DW_TAG_inheritance) || dwarf_hasattr(&member, DW_AT_declaration) != 0)
+      continue;
+    // A virtual base has an expression, and a bit field of DWARF 4 counts from the other end.
+    const auto byte_offset = find_number(member, DW_AT_data_member_location);
+    if (!byte_offset && dwarf_hasattr(&member, DW_AT_data_member_location) != 0) continue;
+    uint64_t offset =
+        bit_offset + 8 * byte_offset.value_or(0) + find_number(member, DW_AT_data_bit_offset).value_or(0);
+    if (const auto reversed_offset = find_number(member, DW_AT_bit_offset)) {
+      offset += 8 * find_number(member, DW_AT_byte_size).value_or(0) - *reversed_offset -
+                find_number(member, DW_AT_bit_size).value_or(0);
+    }
+    std::optional<Dwarf_Die> found = has_name(member, name) ? std::optional(member) : std::nullopt;
+    const auto inner_type = find_string(member, DW_AT_name).empty() ? find_plain_type(member) : std::nullopt;
+    if (inner_type && depth < kMaxEntryDepth) found = find_member(*inner_type, name, depth + 1, offset);
+    if (!found) continue;
+    bit_offset = offset;
+    return found;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool has_name(Dwarf_Die entry, std::string_view name) {
+  const std::string_view text = find_string(entry, DW_AT_name);
+  return text == name || (absl::EqualsIgnoreCase({text.data(), text.size()}, {name.data(), name.size()}) &&
+                          is_fortran(entry));
+}
+
+VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address) {
+  Dwarf_Attribute attribute;
+  if (dwarf_attr_integrate(&variable, DW_AT_location, &attribute) != nullptr)
+    return read_expression(attribute, function, address);
+  if (dwarf_attr_integrate(&variable, DW_AT_const_value, &attribute) != nullptr)
+    return read_constant(attribute);
+  return {};
+}
+
+std::optional<Variable> describe_variable(Dwarf_Die variable, VariableLocation location,
+                                          std::span<const std::string_view> member_names) {
+  uint64_t bit_offset = 0;
+  for (const std::string_view name : member_names) {
+    auto type = find_plain_type(variable);
+    for (int depth = 0;
+         type && depth < kMaxEntryDepth && (is_reference(*type) || dwarf_tag(&*type) == DW_TAG_pointer_type);
+         ++depth) {
+      dereference_location(location);
+      type = find_plain_type(*type);
+    }
+    bit_offset = 0;
+    const auto member = type ? find_member(*type, name, 0, bit_offset) : std::nullopt;
+    if (!member) return std::nullopt;
+    variable = *member;
+    if (location.kind > LocationKind::kAddress) location.kind = LocationKind::kUnsupported;
+    location.expression.operations.push_back({.atom = DW_OP_plus_uconst, .number = bit_offset / 8});
+  }
+  const auto bit_size = find_number(variable, DW_AT_bit_size);
+  if (const auto type = find_plain_type(variable); type && is_reference(*type)) {
+    dereference_location(location);
+    variable = *type;
+  }
+  VariableType type = describe_type(variable);
+  if (bit_size) {
+    type.bit_offset = bit_offset % 8;
+    type.bit_size = *bit_size;
+    type.size = (type.bit_offset + type.bit_size + 7) / 8;
+  }
+  return Variable{.location = std::move(location), .type = std::move(type)};
+}
+
+}  // namespace tgfs::symbols

@@ -1,0 +1,189 @@
+#include "provider/symbols/variable_tables.h"
+
+#include <dwarf.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/common/lines.h"
+#include "provider/symbols/debug_units.h"
+#include "provider/symbols/entries.h"
+#include "provider/symbols/variable_entries.h"
+
+namespace tgfs::symbols {
+namespace {
+
+constexpr size_t kMaxFrameVariableCount = 1024;
+// More than one is an error.
+constexpr size_t kMaxDefinitionCount = 2;
+
+bool is_named_scope(int tag) {
+  return tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_structure_type ||
+         tag == DW_TAG_class_type;
+}
+
+// Returns the namespaces, classes or module around `entry`, outermost first.
+std::vector<Dwarf_Die> list_named_scopes(Dwarf_Die entry) {
+  for (int depth = 0; depth < kMaxEntryDepth; ++depth) {
+    auto declaration = find_reference(entry, DW_AT_abstract_origin);
+    if (!declaration) declaration = find_reference(entry, DW_AT_specification);
+    if (!declaration) break;
+    entry = *declaration;
+  }
+  Dwarf_Die* scopes = nullptr;
+  const int count = dwarf_getscopes_die(&entry, &scopes);
+  std::vector<Dwarf_Die> named_scopes;
+  for (int index = count - 1; index > 0; --index) {
+    if (is_named_scope(dwarf_tag(&scopes[index])) && !find_string(scopes[index], DW_AT_name).empty()) {
+      named_scopes.push_back(scopes[index]);
+    }
+  }
+  if (count > 0) std::free(scopes);
+  return named_scopes;
+}
+
+// `extern int x;` in a block is no definition.
+bool is_variable(Dwarf_Die entry) {
+  const int tag = dwarf_tag(&entry);
+  return (tag == DW_TAG_variable || tag == DW_TAG_formal_parameter) &&
+         dwarf_hasattr(&entry, DW_AT_declaration) == 0;
+}
+
+// With the variables of Fortran's COMMON blocks, in place of those blocks.
+std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
+  std::vector<Dwarf_Die> variables;
+  for (Dwarf_Die& child : list_children(scope)) {
+    if (is_variable(child)) variables.push_back(child);
+    if (dwarf_tag(&child) == DW_TAG_common_block)
+      std::ranges::copy(list_children(child), std::back_inserter(variables));
+  }
+  return variables;
+}
+
+std::string describe_frame(DebugUnits& units, std::string_view question) {
+  const uint64_t address = decode_value<uint64_t>(question).value_or(0);
+  const auto unit = units.find_unit(address);
+  std::vector<Dwarf_Die> scopes = unit ? find_scopes(*unit, address) : std::vector<Dwarf_Die>();
+  std::vector<Variable> variables;
+  Dwarf_Die* function = nullptr;
+  std::string prefix;
+  for (Dwarf_Die& scope : scopes) {
+    const int tag = dwarf_tag(&scope);
+    if (tag == DW_TAG_subprogram) function = &scope;
+    if (tag == DW_TAG_subprogram || tag == DW_TAG_inlined_subroutine) {
+      prefix.clear();
+      for (const Dwarf_Die& outer : list_named_scopes(scope))
+        prefix.append(find_string(outer, DW_AT_name)) += '.';
+      prefix.append(find_string(scope, DW_AT_name)) += '.';
+    }
+    for (const Dwarf_Die& entry : list_variables(scope)) {
+      const std::string_view name = find_string(entry, DW_AT_name);
+      // Such names are the compiler's: `__func__`, `__for_range`, and the bounds of Fortran's arrays.
+      if (name.empty() || name.starts_with("__") || name.find('.') != std::string_view::npos) continue;
+      auto variable = describe_variable(entry, read_location(entry, function, address));
+      if (!variable || variables.size() == kMaxFrameVariableCount) continue;
+      variable->name = prefix + std::string(name);
+      variables.push_back(std::move(*variable));
+    }
+  }
+  return encode_value(variables);
+}
+
+// No index of names is common, so the search visits the outer entries of every unit.
+class GlobalSearch {
+ public:
+  explicit GlobalSearch(std::string_view path) : names_(split_fields(path, '.')) {}
+
+  void search_scope(Dwarf_Die scope, int depth) {
+    for (Dwarf_Die& child : list_children(scope)) {
+      const int tag = dwarf_tag(&child);
+      if (tag == DW_TAG_variable && is_variable(child)) add_if_selected(child);
+      if (depth < kMaxEntryDepth &&
+          (tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_common_block)) {
+        search_scope(child, depth + 1);
+      }
+      if (tag != DW_TAG_subprogram || !has_common_blocks_) continue;
+      for (Dwarf_Die& block : list_children(child)) {
+        if (dwarf_tag(&block) == DW_TAG_common_block) search_scope(block, kMaxEntryDepth);
+      }
+    }
+  }
+
+  void search_unit(Dwarf_Die unit) {
+    has_common_blocks_ = is_fortran(unit);
+    search_scope(unit, 0);
+  }
+
+  // An external variable hides the static ones, as it does for the code that has none.
+  std::vector<GlobalVariable> take_definitions() {
+    const auto is_static = [](const GlobalVariable& global) { return global.symbol.empty(); };
+    if (!std::ranges::all_of(definitions_, is_static)) std::erase_if(definitions_, is_static);
+    definitions_.resize(std::min(definitions_.size(), kMaxDefinitionCount));
+    return std::move(definitions_);
+  }
+
+ private:
+  void add_if_selected(Dwarf_Die entry) {
+    if (std::ranges::none_of(names_, [entry](std::string_view name) { return has_name(entry, name); }))
+      return;
+    std::vector<Dwarf_Die> path = list_named_scopes(entry);
+    path.push_back(entry);
+    if (path.size() > names_.size() || !std::equal(path.begin(), path.end(), names_.begin(), has_name))
+      return;
+    const VariableLocation location = read_location(entry, nullptr, 0);
+    auto variable = describe_variable(entry, location, std::span(names_).subspan(path.size()));
+    if (!variable) return;
+    GlobalVariable global{std::move(*variable)};
+    if (dwarf_hasattr_integrate(&entry, DW_AT_external) != 0) {
+      global.symbol = find_string(entry, DW_AT_linkage_name);
+      if (global.symbol.empty()) global.symbol = find_string(entry, DW_AT_name);
+    }
+    // Each unit that uses an inline variable, a constant or a COMMON block repeats its definition.
+    if (locations_.insert(encode_value(location)).second) definitions_.push_back(std::move(global));
+  }
+
+  std::vector<std::string_view> names_;
+  bool has_common_blocks_ = false;
+  std::set<std::string> locations_;
+  std::vector<GlobalVariable> definitions_;
+};
+
+std::string describe_global(DebugUnits& units, std::string_view path) {
+  GlobalSearch search(path);
+  Dwarf_Die unit;
+  for (Dwarf_CU* current = nullptr;
+       dwarf_get_units(units.get_handle(), current, &current, nullptr, nullptr, &unit, nullptr) == 0;) {
+    search.search_unit(get_full_unit(unit));
+  }
+  return encode_value(search.take_definitions());
+}
+
+template <typename Element>
+std::optional<std::vector<Element>> find_list(QueryContext& queries, const unwind::LoadedFilePointer& file,
+                                              Topic topic, std::string_view question) {
+  const auto answer = find_answer(queries, file, topic, question);
+  if (!answer) return std::nullopt;
+  return decode_value<std::vector<Element>>(answer->view).value_or(std::vector<Element>());
+}
+
+}  // namespace
+
+LoadedTable load_frame_variable_table(DebugFileSearch& search) {
+  return DebugUnits::load_table(search, describe_frame);
+}
+
+LoadedTable load_global_variable_table(DebugFileSearch& search) {
+  return DebugUnits::load_table(search, describe_global);
+}
+
+std::optional<std::vector<Variable>> find_frame_variables(QueryContext& queries, const unwind::Frame& frame) {
+  return find_list<Variable>(queries, frame.file, Topic::kFrameVariables, encode_value(frame.address));
+}
+
+std::optional<std::vector<GlobalVariable>> find_global_variables(QueryContext& queries,
+                                                                 const unwind::LoadedFilePointer& file,
+                                                                 std::string_view path) {
+  return find_list<GlobalVariable>(queries, file, Topic::kGlobalVariable, path);
+}
+
+}  // namespace tgfs::symbols

@@ -1,0 +1,4 @@
+int library_step = 1;
+static int call_count;
+
+void advance_library() { library_step += ++call_count; }
