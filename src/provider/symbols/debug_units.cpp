@@ -10,7 +10,7 @@ constexpr uint64_t kEntryFunctionBytes = 64;
 class DebugUnits::Table final : public FileTable {
  public:
   Table(DebugFileSearch& search, Answerer answer_question)
-      : units_(search), answer_question_(answer_question) {}
+      : units_(search), answer_question_(std::move(answer_question)) {}
 
   bool has_debug_file() const { return units_.dwarf_.has_value(); }
 
@@ -27,7 +27,7 @@ class DebugUnits::Table final : public FileTable {
 };
 
 LoadedTable DebugUnits::load_table(DebugFileSearch& search, Answerer answer_question) {
-  auto table = std::make_unique<Table>(search, answer_question);
+  auto table = std::make_unique<Table>(search, std::move(answer_question));
   return {table->has_debug_file() ? AnswerQuality::kFull : search.get_quality_without_debug_file(),
           std::move(table)};
 }

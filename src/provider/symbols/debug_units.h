@@ -16,7 +16,7 @@ class DebugUnits {
   std::optional<Dwarf_Die> find_unit(uint64_t address);
 
   // Returns a table that calls `answer_question`, the only context in which the methods above may be used.
-  using Answerer = std::string (*)(DebugUnits& units, std::string_view question);
+  using Answerer = std::function<std::string(DebugUnits& units, std::string_view question)>;
   static LoadedTable load_table(DebugFileSearch& search, Answerer answer_question);
 
  private:

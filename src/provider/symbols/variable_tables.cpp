@@ -1,5 +1,6 @@
 #include "provider/symbols/variable_tables.h"
 
+#include <absl/strings/ascii.h>
 #include <dwarf.h>
 
 #include <algorithm>
@@ -57,6 +58,13 @@ std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
     if (dwarf_tag(&child) == DW_TAG_common_block)
       std::ranges::copy(list_children(child), std::back_inserter(variables));
   }
+  // clang omits the variables that it has optimized out of a function's instance.
+  const auto origin = find_reference(scope, DW_AT_abstract_origin);
+  for (const Dwarf_Die& declared : origin ? list_children(*origin) : std::vector<Dwarf_Die>()) {
+    const std::string_view name = find_string(declared, DW_AT_name);
+    const auto is_same = [name](Dwarf_Die other) { return find_string(other, DW_AT_name) == name; };
+    if (is_variable(declared) && std::ranges::none_of(variables, is_same)) variables.push_back(declared);
+  }
   return variables;
 }
 
@@ -89,29 +97,53 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
   return encode_value(variables);
 }
 
-// No index of names is common, so the search visits the outer entries of every unit.
-class GlobalSearch {
+// The definitions of global variables, by the digest of their names in lower case. No index of names is
+// common in files, so building this one visits the outer entries of every unit.
+class GlobalIndex {
  public:
-  explicit GlobalSearch(std::string_view path) : names_(split_fields(path, '.')) {}
-
-  void search_scope(Dwarf_Die scope, int depth) {
-    for (Dwarf_Die& child : list_children(scope)) {
-      const int tag = dwarf_tag(&child);
-      if (tag == DW_TAG_variable && is_variable(child)) add_if_selected(child);
-      if (depth < kMaxEntryDepth &&
-          (tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_common_block)) {
-        search_scope(child, depth + 1);
-      }
-      if (tag != DW_TAG_subprogram || !has_common_blocks_) continue;
-      for (Dwarf_Die& block : list_children(child)) {
-        if (dwarf_tag(&block) == DW_TAG_common_block) search_scope(block, kMaxEntryDepth);
-      }
+  explicit GlobalIndex(Dwarf* dwarf) {
+    Dwarf_Die unit;
+    for (Dwarf_CU* current = nullptr;
+         dwarf_get_units(dwarf, current, &current, nullptr, nullptr, &unit, nullptr) == 0;) {
+      add_scope(get_full_unit(unit), is_fortran(get_full_unit(unit)), 0);
     }
   }
 
-  void search_unit(Dwarf_Die unit) {
-    has_common_blocks_ = is_fortran(unit);
-    search_scope(unit, 0);
+  std::vector<Dwarf_Die> find_candidates(std::string_view name) const {
+    const uint64_t key = compute_key(name);
+    std::vector<Dwarf_Die> candidates;
+    for (const auto& [other_key, entry] : entries_) {
+      if (other_key == key) candidates.push_back(entry);
+    }
+    return candidates;
+  }
+
+ private:
+  static uint64_t compute_key(std::string_view name) {
+    return compute_digest(absl::AsciiStrToLower(std::string(name))).low;
+  }
+
+  void add_scope(Dwarf_Die scope, bool has_common_blocks, int depth) {
+    for (Dwarf_Die& child : list_children(scope)) {
+      const int tag = dwarf_tag(&child);
+      if (tag == DW_TAG_variable && is_variable(child) && dwarf_tag(&scope) != DW_TAG_subprogram) {
+        entries_.emplace_back(compute_key(find_string(child, DW_AT_name)), child);
+      }
+      const bool has_globals = tag == DW_TAG_namespace || tag == DW_TAG_module ||
+                               tag == DW_TAG_common_block || (tag == DW_TAG_subprogram && has_common_blocks);
+      if (has_globals && depth < kMaxEntryDepth) add_scope(child, has_common_blocks, depth + 1);
+    }
+  }
+
+  std::vector<std::pair<uint64_t, Dwarf_Die>> entries_;
+};
+
+class GlobalSearch {
+ public:
+  GlobalSearch(const GlobalIndex& index, std::string_view path) : names_(split_fields(path, '.')) {
+    for (const std::string_view name : names_) {
+      for (const Dwarf_Die& entry : index.find_candidates(name)) add_if_selected(entry);
+    }
   }
 
   // An external variable hides the static ones, as it does for the code that has none.
@@ -124,8 +156,6 @@ class GlobalSearch {
 
  private:
   void add_if_selected(Dwarf_Die entry) {
-    if (std::ranges::none_of(names_, [entry](std::string_view name) { return has_name(entry, name); }))
-      return;
     std::vector<Dwarf_Die> path = list_named_scopes(entry);
     path.push_back(entry);
     if (path.size() > names_.size() || !std::equal(path.begin(), path.end(), names_.begin(), has_name))
@@ -143,20 +173,9 @@ class GlobalSearch {
   }
 
   std::vector<std::string_view> names_;
-  bool has_common_blocks_ = false;
   std::set<std::string> locations_;
   std::vector<GlobalVariable> definitions_;
 };
-
-std::string describe_global(DebugUnits& units, std::string_view path) {
-  GlobalSearch search(path);
-  Dwarf_Die unit;
-  for (Dwarf_CU* current = nullptr;
-       dwarf_get_units(units.get_handle(), current, &current, nullptr, nullptr, &unit, nullptr) == 0;) {
-    search.search_unit(get_full_unit(unit));
-  }
-  return encode_value(search.take_definitions());
-}
 
 template <typename Element>
 std::optional<std::vector<Element>> find_list(QueryContext& queries, const unwind::LoadedFilePointer& file,
@@ -173,7 +192,11 @@ LoadedTable load_frame_variable_table(DebugFileSearch& search) {
 }
 
 LoadedTable load_global_variable_table(DebugFileSearch& search) {
-  return DebugUnits::load_table(search, describe_global);
+  return DebugUnits::load_table(
+      search, [index = std::optional<GlobalIndex>()](DebugUnits& units, std::string_view path) mutable {
+        if (!index) index.emplace(units.get_handle());
+        return encode_value(GlobalSearch(*index, path).take_definitions());
+      });
 }
 
 std::optional<std::vector<Variable>> find_frame_variables(QueryContext& queries, const unwind::Frame& frame) {
