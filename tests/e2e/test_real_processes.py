@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -11,13 +10,11 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tgfs_testing import TGFS_PROGRAM, TGFSD_PROGRAM, Session, expand_ranges, wait_until
+from tgfs_testing import expand_ranges, wait_until
 from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
+from tgfs_testing.unprivileged import AS_NOBODY, NOBODY, start_unprivileged_session
 
 pytestmark = pytest.mark.usefixtures("require_fuse")
-
-NOBODY = 65534
-AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
 
 
 def get_process_list_path(session):
@@ -120,20 +117,6 @@ def test_group_of_all_processes_excludes_daemons_and_caller(session):
             other.pid for other in psutil.process_iter() if other.status() == psutil.STATUS_STOPPED
         ]
         assert stopped_pids == [process.pid]
-
-
-def start_unprivileged_session(directory):
-    """Copy the programs to `directory`, and start a session from there as the user `nobody`."""
-    for program in (TGFS_PROGRAM, TGFSD_PROGRAM, STACK_TARGET_PROGRAM):
-        shutil.copy(program, directory)
-    wrapper = directory / "tgfs-as-nobody"
-    wrapper.write_text(f'#!/bin/sh\ncd / && exec {" ".join(AS_NOBODY)} {directory}/tgfs "$@"\n')
-    wrapper.chmod(0o755)
-    session = Session(program=wrapper)
-    for path in (directory, session.directory):
-        os.chown(path, NOBODY, NOBODY)
-    session.start(mount=False)
-    return session
 
 
 @run_in_pid_namespace
