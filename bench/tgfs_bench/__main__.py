@@ -9,6 +9,7 @@ from pathlib import Path
 from tgfs_bench import (
     cluster_options,
     contents,
+    diagnosis,
     faults,
     file_tools,
     hedging,
@@ -25,6 +26,7 @@ BENCHMARKS = {
     "listing": main_job.measure_listing,
     "long-selector": main_job.measure_long_selector,
     "tools": file_tools.measure_file_tools,
+    "diagnosis": diagnosis.measure_diagnosis,
     "busy": interference.measure_busy_cores,
     "small-read": interference.measure_small_read,
     "relay-faults": faults.measure_relay_faults,
