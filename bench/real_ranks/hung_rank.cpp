@@ -13,7 +13,7 @@
 
 // 100,000 functions with long names give the executable the symbol table of a large application.
 asm(R"(
-  .pushsection .text.kernels, "ax"
+  .pushsection .text.kernels, "axR"
   .macro define_kernel name
   .type \name, %function
   \name: .cfi_startproc; ret; .cfi_endproc

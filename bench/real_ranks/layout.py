@@ -1,4 +1,4 @@
-"""Where each rank and daemon runs, and the stack of each rank. Every machine derives it from the same options."""
+"""Where each rank and daemon runs, and the stack of each rank. All machines derive the same layout."""
 
 import argparse
 import functools

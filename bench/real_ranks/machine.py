@@ -128,7 +128,7 @@ def measure_machine(layout: Layout, machine: int) -> dict[str, Any]:
 
 
 def run_floor(layout: Layout, machine: int, round_count: int) -> None:
-    """Run this machine's part of the floor, in a tree of the session's shape. Machine 0 prints the figures."""
+    """Run this machine's part of the floor, a tree of the session's shape. Machine 0 prints the figures."""
     groups, group = layout.machine_groups, machine // layout.machines_per_relay
     root = parent = f"{layout.hosts[0]}:{layout.port + 1}"
     commands = []
@@ -151,5 +151,5 @@ def run_floor(layout: Layout, machine: int, round_count: int) -> None:
     # Like the daemons, the processes get sessions of their own, which the scheduler weighs against the job's.
     program = layout.build_directory / "bench/tgfs_floor"
     processes = [subprocess.Popen([program, *command], start_new_session=True) for command in commands]
-    if any([process.wait() for process in processes]):
+    if any(process.wait() for process in processes):
         raise RuntimeError(f"tgfs_floor failed on machine {machine}")

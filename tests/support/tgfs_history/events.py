@@ -73,7 +73,7 @@ class Violation:
 
 @dataclass
 class History:
-    """`signal_counts[RANGE_LIST][COMMAND]` is how many signals of that command each of those ranks received."""
+    """`signal_counts[RANGE_LIST][COMMAND]` is how many such signals each of those ranks received."""
 
     events: list[Event]
     faults: list[Fault] = field(default_factory=list)
