@@ -49,9 +49,9 @@ PeerResolver make_peer_resolver(const Process& process, ProcessScanner& scanner)
 }
 
 Status start_round(ProcessObserver& observer, const Process& process, const EvidenceSources& sources,
-                   QueryContext& queries) {
+                   QueryContext& queries, TimePoint read_time) {
   return observer.start_round(process, sources.modules, sources.channels,
-                              make_peer_resolver(process, sources.scanner), queries);
+                              make_peer_resolver(process, sources.scanner), queries, read_time);
 }
 
 // Calls `format_content` now, and again whenever names have arrived.
@@ -102,11 +102,12 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
   const auto stat = process.read_stat();
   if (!stat) return forward_error(stat);
   // The counters need no permission to trace, so they are shown also if sampling fails.
+  const TimePoint read_time = Clock::now();
   auto observer = baselines_.find_value(process.get_key());
-  if (observer && !start_round(*observer, process, sources, queries)) observer = nullptr;
+  if (observer && !start_round(*observer, process, sources, queries, read_time)) observer = nullptr;
   const auto baseline = std::make_shared<ProcessObserver>();
   baselines_.store_value(process.get_key(),
-                         start_round(*baseline, process, sources, queries) ? baseline : nullptr);
+                         start_round(*baseline, process, sources, queries, read_time) ? baseline : nullptr);
 
   return format_with_names(
       range, queries, [=, counters = format_counters(process, *stat)](QueryContext& context) {
@@ -127,7 +128,8 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
 
 Result<Bytes> EvidenceReader::read_evidence(const Process& process, const EvidenceSources& sources,
                                             const ByteRange& range, QueryContext& queries) {
-  if (const Status status = start_round(observer_, process, sources, queries); !status)
+  const TimePoint read_time = Clock::now();
+  if (const Status status = start_round(observer_, process, sources, queries, read_time); !status)
     return forward_error(status);
   const auto descendants = sources.scanner.list_descendants(process);
   if (!descendants) return forward_error(descendants);
@@ -135,7 +137,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, const Eviden
   for (uint32_t index = 0; index < std::min(descendants->size(), kMaxChildCount); ++index) {
     const Process& descendant = *(*descendants)[index];
     Child& child = children_[descendant.get_key()];
-    const Status status = start_round(child.observer, descendant, sources, queries);
+    const Status status = start_round(child.observer, descendant, sources, queries, read_time);
     if (status || status.error().code != ESRCH)
       children[descendant.get_key()] = {index, status.has_value(), std::move(child.observer)};
   }

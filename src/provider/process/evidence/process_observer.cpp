@@ -17,6 +17,11 @@ constexpr size_t kLoopSampleCount = 48;
 constexpr size_t kCallSampleCount = 6;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
 constexpr Duration kMaxBurstDuration = std::chrono::milliseconds(60);  // For all threads of a process.
+// On a saturated core each sample waits for the scheduler. With only a few samples a round, a loop that
+// repeats its states would be seen to do so only by chance.
+constexpr Duration kStarvedSampleTime = std::chrono::milliseconds(3);
+constexpr size_t kStarvedSampleCount = 16;
+constexpr Duration kMaxStarvedReadDuration = std::chrono::milliseconds(800);
 // A stop and the return to the sleep are two voluntary context switches.
 constexpr uint64_t kSwitchesPerWake = 2;
 
@@ -50,7 +55,8 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
 }
 
 Status ProcessObserver::start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
-                                    const PeerResolver& resolve_peer, QueryContext& queries) {
+                                    const PeerResolver& resolve_peer, QueryContext& queries,
+                                    TimePoint read_time) {
   commit_samples();
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
@@ -75,7 +81,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
     observed.pending_counters.received_byte_count = thread.received_byte_count;
     namer.name_frames(thread.sample);
     observed.pending_samples.push_back(std::move(thread.sample));
-    take_more_samples(sampler, thread.thread_id, observed, now + kMaxBurstDuration);
+    take_more_samples(sampler, thread.thread_id, observed, now + kMaxBurstDuration,
+                      read_time + kMaxStarvedReadDuration);
     stack_pointers.push_back(thread.stack_pointer);
     needs_pages |= observed.tracker.needs_pages();
   }
@@ -113,7 +120,7 @@ void ProcessObserver::commit_samples() {
 }
 
 void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
-                                        TimePoint deadline) {
+                                        TimePoint deadline, TimePoint starvation_deadline) {
   std::vector<ThreadSample>& samples = observed.pending_samples;
   const auto take_sample = [&] {
     auto threads = sampler.sample_threads(thread_id);
@@ -131,8 +138,15 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
     return;
   }
   const size_t count = call && call->kind != evidence::CallKind::kPoll ? kCallSampleCount : kLoopSampleCount;
+  const TimePoint start_time = Clock::now();
+  const auto has_time = [&] {
+    const TimePoint now = Clock::now();
+    const bool is_starved = !call && samples.size() < kStarvedSampleCount &&
+                            now - start_time > kStarvedSampleTime * static_cast<int>(samples.size());
+    return now < (is_starved ? std::max(deadline, starvation_deadline) : deadline);
+  };
   // Further samples of a thread that has gone to sleep would be equal, and would outweigh the other rounds.
-  while (samples.size() < count && samples.back().wait.kind == WaitKind::kNone && Clock::now() < deadline) {
+  while (samples.size() < count && samples.back().wait.kind == WaitKind::kNone && has_time()) {
     std::this_thread::sleep_for(kSampleGap);
     if (!take_sample()) return;
   }

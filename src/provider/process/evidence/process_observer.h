@@ -9,9 +9,10 @@ namespace tgfs::process {
 // Not thread-safe.
 class ProcessObserver {
  public:
-  // Takes the samples of a round. They count once finish_round has been called.
+  // Takes the samples of a round. They count once finish_round has been called. `read_time` is when the read
+  // began that covers this process.
   Status start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
-                     const PeerResolver& resolve_peer, QueryContext& queries);
+                     const PeerResolver& resolve_peer, QueryContext& queries, TimePoint read_time);
   // Does not block. Does nothing but ask while names are missing and `queries` has not expired.
   void finish_round(QueryContext& queries);
   // Of the last round, for all rounds so far. Omits the idle threads of libraries.
@@ -29,7 +30,7 @@ class ProcessObserver {
 
   // Adds further samples if the one in `observed` would not show what the thread does.
   static void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
-                                TimePoint deadline);
+                                TimePoint deadline, TimePoint starvation_deadline);
   void commit_samples();
 
   std::map<pid_t, ObservedThread> threads_;
