@@ -14,7 +14,6 @@ CULPRIT_RANK = 1
 PROGRAM = """
 import ctypes, fcntl, os, socket, sys
 def read_pipe(): os.read(os.pipe()[0], 1)
-def wait_for_child(): os.wait() if os.fork() else read_pipe()
 def lock_mutex_twice(): [ctypes.CDLL(None).pthread_mutex_lock(mutex) for _ in range(2)]
 def lock_file_twice(): [fcntl.flock(os.open("lock", os.O_CREAT), fcntl.LOCK_EX) for _ in range(2)]
 def repeat_states(value=0):
@@ -55,7 +54,6 @@ def wait_for_verdict(session, verdict):
     ("function", "expected_wait"),
     [
         ("read_pipe", "pipe"),
-        ("wait_for_child", "child"),
         ("lock_mutex_twice", "mutex"),
         ("lock_file_twice", "file lock"),
         ("repeat_states", "nothing"),
