@@ -152,12 +152,11 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
   std::error_code error;
   const std::string program_path =
       get_file_path({.path = std::filesystem::read_symlink(read.process->get_pinned_path("exe"), error)});
-  const auto libraries =
-      std::ranges::stable_partition(files, [&](const auto& file) { return file->path == program_path; });
+  const auto libraries = std::stable_partition(files.begin(), files.end(),
+                                               [&](const auto& file) { return file->path == program_path; });
   const std::string path = absl::StrReplaceAll(name, {{"::", "."}, {"%", "."}, {"->", "."}});
   // The libraries, some of which have large debug files, are searched only for a name that the program lacks.
-  for (const auto group :
-       {std::span(files.begin(), libraries.begin()), std::span(libraries.begin(), files.end())}) {
+  for (const auto group : {std::span(files.begin(), libraries), std::span(libraries, files.end())}) {
     std::vector<std::pair<unwind::LoadedFilePointer, symbols::GlobalVariable>> definitions;
     bool has_all_answers = true;
     for (const unwind::LoadedFilePointer& file : group) {
