@@ -137,6 +137,38 @@ def test_only_terminal_output_is_abbreviated(start_jobs):
     assert "..." not in cluster.run("stacks").stdout
 
 
+def test_only_a_terminal_gets_a_long_frame_abbreviated(start_jobs):
+    frame = "a" + "\u00e9" * 800 + "z"
+    cluster = start_jobs(make_job(innermost_frame=frame))
+    command = ["script", "--quiet", "--command", "tgfs stacks", os.devnull]
+    terminal_output = subprocess.check_output(
+        command, env=cluster.environment, stdin=subprocess.DEVNULL, encoding="utf-8"
+    )
+    assert terminal_output.count(f"{frame[:60]} [...] {frame[-31:]}") == 2
+    assert cluster.run("stacks").stdout.count(frame) == 2
+
+
+def test_classes_with_one_innermost_frame_name_their_callers(start_jobs):
+    stacks = {
+        "0": "main save barrier wait",
+        "1-2": "main train reduce enqueue wait",
+        "3-5": "main validate reduce enqueue wait",
+        "6-9": "main train load",
+        "10-14": "main validate load_labels",
+    }
+    rules = [{"ranks": ranks, "frames": frames.split()} for ranks, frames in stacks.items()]
+    cluster = start_jobs({"name": "sim", "rank_count": 15, "placement": "block", "stacks": rules})
+    class_list = cluster.run("stacks").stdout.partition("smallest first:")[2]
+    assert re.findall(r"^  (\S.*)  \[", class_list, re.MULTILINE) == [
+        "wait via save",
+        "wait via train > reduce",
+        "wait via validate > reduce",
+        "load",
+        "load_labels",
+    ]
+    assert '"callers":["train","reduce"]' in cluster.run("stacks", "--format", "html").stdout
+
+
 def test_frames_stay_text_in_each_format(start_jobs):
     cluster = start_jobs(make_job(innermost_frame=MARKUP_FRAME))
     assert f"{ESCAPED_FRAME}  [1 rank: 1]" in cluster.run("stacks").stdout

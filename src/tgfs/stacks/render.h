@@ -6,7 +6,7 @@
 namespace tgfs::stacks {
 
 struct TextStyle {
-  bool is_abbreviated = false;  // Lists only the smallest classes.
+  bool is_abbreviated = false;  // Lists only the smallest classes, and shortens long frames.
   bool has_color = false;
 };
 

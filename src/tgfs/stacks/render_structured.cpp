@@ -1,7 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/common/stack_formats.h"
-#include "tgfs/stacks/prefix_tree.h"
+#include "tgfs/stacks/class_labels.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/saved_report.h"
 
@@ -106,14 +106,17 @@ std::string render_json(const Report& report) {
 }
 
 std::string render_html(const Report& report) {
+  const std::vector<TreeNode> tree = build_prefix_tree(report.classes);
+  const CallerMap callers = find_distinguishing_callers(tree);
   Json nodes = Json::array();
-  for (const TreeNode& node : build_prefix_tree(report.classes)) {
+  for (const TreeNode& node : tree) {
     nodes.push_back(
         {{"frames", node.frames},
          {"parent", node.parent ? Json(*node.parent) : Json()},
          {"count", node.ranks.size()},
          {"members", report.rank_names.format_set(node.ranks)},
          {"ending", node.ending_class != nullptr ? describe_class(report, *node.ending_class) : Json()}});
+    if (node.ending_class != nullptr) nodes.back()["ending"]["callers"] = callers.at(node.ending_class);
   }
   const Json data = {{"header", format_header_lines(report)},
                      {"verdict", report.diagnosis ? format_verdict(*report.diagnosis) : ""},

@@ -1,12 +1,18 @@
+#include <utility>
+
 #include "base/common/text.h"
 #include "tgfs/file_tools/display.h"
-#include "tgfs/stacks/prefix_tree.h"
+#include "tgfs/stacks/class_labels.h"
 #include "tgfs/stacks/render.h"
 
 namespace tgfs::stacks {
 namespace {
 
 constexpr size_t kMaxAbbreviatedClassCount = 10;
+// What remains of a longer frame. Its end has the source line.
+constexpr size_t kFrameHeadBytes = 120;
+constexpr size_t kFrameTailBytes = 60;
+constexpr std::string_view kOmissionMarker = " [...] ";
 
 // Parameters of the terminal's Select Graphic Rendition sequence.
 constexpr std::string_view kBold = "1";
@@ -21,6 +27,16 @@ std::string format_rank_count(uint64_t count) {
   return fmt::format("{} rank{}", count, count == 1 ? "" : "s");
 }
 
+std::string abbreviate_frame(std::string_view frame) {
+  if (frame.size() <= kFrameHeadBytes + kOmissionMarker.size() + kFrameTailBytes) return std::string(frame);
+  const auto find_character_start = [&](size_t offset) {
+    while (offset > 0 && (frame[offset] & 0xc0) == 0x80) --offset;  // A continuation byte of UTF-8.
+    return offset;
+  };
+  return fmt::format("{}{}{}", frame.substr(0, find_character_start(kFrameHeadBytes)), kOmissionMarker,
+                     frame.substr(find_character_start(frame.size() - kFrameTailBytes)));
+}
+
 class TextRenderer {
  public:
   TextRenderer(const Report& report, const TextStyle& style) : report_(report), style_(style) {}
@@ -31,8 +47,9 @@ class TextRenderer {
       append_line(apply_color(line, report_.is_complete() ? kBold : kBoldRed, style_));
     }
     if (report_.classes.empty()) return std::move(text_);
-    append_tree();
-    append_classes();
+    const std::vector<TreeNode> nodes = build_prefix_tree(report_.classes);
+    append_tree(nodes);
+    append_classes(find_distinguishing_callers(nodes));
     if (report_.sample_count > 1) {
       append_line(
           fmt::format("\nMoved in {} samples: {}", report_.sample_count, format_ranks(report_.moved_ranks)));
@@ -49,10 +66,14 @@ class TextRenderer {
     return apply_color(fmt::format("[{}]", format_counted_set(report_, ranks)), kCyan, style_);
   }
 
+  std::string format_frame(std::string_view frame) const {
+    return style_.is_abbreviated ? abbreviate_frame(frame) : std::string(frame);
+  }
+
   // Highlights the classes of the smallest size, unless all have that size.
   std::string format_innermost_frame(const StackClass& stack_class) const {
     const bool is_smallest = stack_class.ranks.size() == smallest_size_ && smallest_size_ < largest_size_;
-    return apply_color(stack_class.frames.back(), is_smallest ? kBoldRed : kBold, style_);
+    return apply_color(format_frame(stack_class.frames.back()), is_smallest ? kBoldRed : kBold, style_);
   }
 
   void append_representative(std::string_view indent, const std::optional<Representative>& process) {
@@ -70,26 +91,27 @@ class TextRenderer {
       append_line(fmt::format("\nSuspect {}  {}", ++number, format_ranks(suspect.ranks)));
       append_line("  " + apply_color(escape_control_characters(suspect.reason), kBold, style_));
       append_representative("  ", diagnosis.find_representative(suspect));
-      for (const std::string& frame : suspect.frames) append_line("    " + escape_control_characters(frame));
+      for (const std::string& frame : suspect.frames)
+        append_line("    " + format_frame(escape_control_characters(frame)));
     }
     append_line("");
   }
 
-  void append_tree() {
+  void append_tree(std::span<const TreeNode> nodes) {
     std::vector<std::string> indents;  // For the lines below a node's first, by the node's depth.
-    for (const TreeNode& node : build_prefix_tree(report_.classes)) {
+    for (const TreeNode& node : nodes) {
       indents.resize(node.depth);
       const std::string branch = node.parent ? indents.back() + (node.is_last_child ? "└─ " : "├─ ") : "\n";
       indents.push_back(node.parent ? indents.back() + (node.is_last_child ? "   " : "│  ") : "");
       text_ += branch;
       for (const std::string& frame : node.frames.first(node.frames.size() - 1)) {
-        append_line(frame);
+        append_line(format_frame(frame));
         text_ += indents.back();
       }
       const bool is_leaf = !node.has_children;
-      append_line(fmt::format("{}  {}",
-                              is_leaf ? format_innermost_frame(*node.ending_class) : node.frames.back(),
-                              format_ranks(node.ranks)));
+      append_line(fmt::format(
+          "{}  {}", is_leaf ? format_innermost_frame(*node.ending_class) : format_frame(node.frames.back()),
+          format_ranks(node.ranks)));
       if (!is_leaf && node.ending_class != nullptr) {
         append_line(fmt::format("{}├─ (in {})  {}", indents.back(),
                                 format_innermost_frame(*node.ending_class),
@@ -98,14 +120,19 @@ class TextRenderer {
     }
   }
 
-  void append_classes() {
+  void append_classes(const CallerMap& callers) {
     const size_t class_count = report_.classes.size();
     const size_t shown_count =
         style_.is_abbreviated ? std::min(class_count, kMaxAbbreviatedClassCount) : class_count;
     append_line("\nClasses, smallest first:");
     for (const StackClass& stack_class : std::span(report_.classes).first(shown_count)) {
-      append_line(
-          fmt::format("  {}  {}", format_innermost_frame(stack_class), format_ranks(stack_class.ranks)));
+      std::string label = format_innermost_frame(stack_class);
+      if (const auto entry = callers.find(&stack_class); entry != callers.end()) {
+        std::string_view separator = " via ";
+        for (const std::string_view caller : entry->second)
+          label.append(std::exchange(separator, " > ")).append(format_frame(caller));
+      }
+      append_line(fmt::format("  {}  {}", label, format_ranks(stack_class.ranks)));
       append_representative("      ", stack_class.representative);
     }
     if (shown_count < class_count) {
