@@ -84,3 +84,19 @@ def test_blocked_rank_is_named_and_hides_no_other(session, tmp_path, operation, 
         output = session.run("stacks", "job").stdout
         assert f"rank 0 is PID {healthy_rank.pid}" in output
         assert expected_text.format(pid=rank.pid) in output
+
+
+@pytest.mark.usefixtures("require_fuse")
+@run_in_pid_namespace
+def test_evidence_reads_no_page_of_a_hung_file(session, tmp_path):
+    storage, remote, program = tmp_path / "storage", tmp_path / "remote", tmp_path / "program"
+    storage.mkdir()
+    remote.mkdir()
+    (storage / "data").write_bytes(bytes(1 << 16))
+    subprocess.run(["cc", "-pthread", "-o", program, Path(__file__).with_name("mapping_rank.c")], check=True)
+    session.start(mount=False)
+    with contextlib.ExitStack() as remote_processes, run_file_server(storage, remote) as server:
+        remote_processes.enter_context(run_target(program, remote / "data", job="job"))
+        server.suspend()
+        for name in ("wait", "progress"):
+            assert session.run("read", f"jobs/job/@all/{name}").returncode == 0

@@ -14,8 +14,10 @@ constexpr uint64_t kRunCount = 8;
 constexpr uint64_t kRunPageCount = 512;
 constexpr uint64_t kPresentBit = uint64_t{1} << 63;  // Of an entry of /proc/PID/pagemap.
 
+uint64_t get_page_size() { return static_cast<uint64_t>(sysconf(_SC_PAGESIZE)); }
+
 std::vector<uint64_t> list_resident_pages(const FileDescriptor& page_map, const Mapping& mapping) {
-  static const auto page_size = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  const uint64_t page_size = get_page_size();
   const uint64_t end = mapping.end / page_size;
   const uint64_t stride = std::max(kRunPageCount, (mapping.end - mapping.start) / page_size / kRunCount);
   std::vector<uint64_t> addresses;
@@ -36,11 +38,16 @@ std::vector<uint64_t> list_resident_pages(const FileDescriptor& page_map, const 
 
 void MemoryTracker::add_round(const Process& process, unwind::Memory& memory,
                               std::span<const uint64_t> stack_pointers) {
-  const bool is_first_round = round_count_++ == 0;
-  if (is_first_round) select_pages(process, stack_pointers);
   novel_page_count_ = 0;
+  const auto page_map = process.open_file("pagemap");
+  if (!page_map) return;
+  const bool is_first_round = round_count_++ == 0;
+  if (is_first_round) select_pages(process, *page_map, stack_pointers);
   std::array<char, kSampledBytesPerPage> content{};
   for (Page& page : pages_) {
+    // The kernel may have evicted a file's page. Its read would hold the process's mmap lock during the I/O.
+    const Mapping range{.start = page.address, .end = page.address + get_page_size()};
+    if (!is_first_round && list_resident_pages(*page_map, range).empty()) continue;
     const size_t size = memory.read_bytes(page.address, std::as_writable_bytes(std::span(content)));
     const auto digest = static_cast<uint32_t>(compute_digest({content.data(), size}).low);
     if (digest == page.digests.front()) continue;
@@ -51,9 +58,8 @@ void MemoryTracker::add_round(const Process& process, unwind::Memory& memory,
   }
 }
 
-void MemoryTracker::select_pages(const Process& process, std::span<const uint64_t> stack_pointers) {
-  const auto page_map = process.open_file("pagemap");
-  if (!page_map) return;
+void MemoryTracker::select_pages(const Process& process, const FileDescriptor& page_map,
+                                 std::span<const uint64_t> stack_pointers) {
   std::vector<std::vector<uint64_t>> candidates;
   std::string previous_path;
   for (Mapping& mapping : parse_mappings(process.read_file("maps").value_or(""))) {
@@ -65,7 +71,7 @@ void MemoryTracker::select_pages(const Process& process, std::span<const uint64_
     }
     const bool is_stack = std::ranges::any_of(
         stack_pointers, [&](uint64_t address) { return address >= mapping.start && address < mapping.end; });
-    if (!is_stack && is_in_scope(mapping)) candidates.push_back(list_resident_pages(*page_map, mapping));
+    if (!is_stack && is_in_scope(mapping)) candidates.push_back(list_resident_pages(page_map, mapping));
   }
   // Small mappings, such as the program's variables, are taken whole, and large ones share what remains.
   std::ranges::stable_sort(candidates, {}, [](const auto& addresses) { return addresses.size(); });

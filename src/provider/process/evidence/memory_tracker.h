@@ -7,7 +7,8 @@
 
 namespace tgfs::process {
 
-// Reads only pages that were resident at the first round, so it causes no I/O and allocates no page.
+// Reads only pages that were resident at the first round and still are, so it causes no I/O and allocates no
+// page.
 class MemoryTracker {
  public:
   enum class Scope : uint8_t {
@@ -31,7 +32,8 @@ class MemoryTracker {
     std::array<uint32_t, 4> digests{};  // Of its latest distinct contents, the newest first.
   };
 
-  void select_pages(const Process& process, std::span<const uint64_t> stack_pointers);
+  void select_pages(const Process& process, const FileDescriptor& page_map,
+                    std::span<const uint64_t> stack_pointers);
   bool is_in_scope(const Mapping& mapping) const;
 
   Scope scope_;

@@ -54,6 +54,21 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
   return samples;
 }
 
+// A page that is not in memory gives zeros. Above a thread's stack it may be a file's, whose read would keep
+// the process's mmap lock while it waits for the file system.
+std::vector<uint64_t> read_stack_words(CodeMemory& memory, uint64_t address) {
+  std::vector<uint64_t> words(kMaxStackWordCount);
+  for (auto remainder = std::as_writable_bytes(std::span(words)); !remainder.empty();) {
+    size_t size = memory.count_resident_bytes(address, remainder.size());
+    memory.get_direct_memory().read_bytes(address, remainder.first(size));
+    if (size == 0) size = memory.count_untouched_bytes(address, remainder.size());
+    if (size == 0) break;
+    address += size;
+    remainder = remainder.subspan(size);
+  }
+  return words;
+}
+
 std::vector<pid_t> list_namespace_ids(PythonCapture& python, std::vector<pid_t> thread_ids) {
   for (pid_t& thread_id : thread_ids) thread_id = python.get_namespace_thread_id(thread_id);
   return thread_ids;
@@ -108,10 +123,7 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(std::optional<p
     ThreadCopy& copy = copies[snapshot.thread_id];
     copy.stack_address =
         snapshot.registers[unwind::kStackPointer].value_or(0) - kRedZoneWordCount * sizeof(uint64_t);
-    copy.stack_words.resize(kMaxStackWordCount);
-    const auto buffer = std::as_writable_bytes(std::span(copy.stack_words));
-    copy.stack_words.resize(address_space_.get_memory().read_bytes(copy.stack_address, buffer) /
-                            sizeof(uint64_t));
+    copy.stack_words = read_stack_words(address_space_.get_code_memory(), copy.stack_address);
   };
   auto captured_threads = python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_stack,
                                                   {.thread_id = thread_id, .keeps_registers = true});
