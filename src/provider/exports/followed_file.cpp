@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/common/lines.h"
+#include "base/common/memory_budget.h"
 #include "base/sets/name_set.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/exported_entries.h"
@@ -14,6 +15,9 @@ namespace tgfs {
 namespace {
 
 constexpr uint64_t kMaxBatchBytes = uint64_t{256} << 10;
+// The batches of all followed files of a node have this budget. Beyond it, a batch is small.
+constexpr uint64_t kBatchBudgetBytes = uint64_t{32} << 20;
+constexpr uint64_t kSmallBatchBytes = 2048;
 constexpr uint64_t kScanBlockBytes = 8192;
 constexpr uint64_t kFingerprintBytes = 128;
 // Each takes a descriptor.
@@ -61,17 +65,26 @@ Result<Cursor> find_start(const InodePointer& inode, const ByteRange& range, Blo
   });
 }
 
-Result<Batch> read_batch(const Cursor& cursor, Blocking blocking) {
+std::shared_ptr<MemoryBudget> get_batch_budget() {
+  // Never destroyed, because blocked threads may outlive static destructors.
+  static const auto& budget =
+      *new std::shared_ptr(std::make_shared<MemoryBudget>("the node server", kBatchBudgetBytes));
+  return budget;
+}
+
+// Returns ENOBUFS if the first line needs a `max_size` of kMaxBatchBytes.
+Result<Batch> read_batch(const Cursor& cursor, uint64_t max_size, Blocking blocking) {
   Result<FileReader> reader = FileReader::open_inode(*cursor.inode, blocking);
   if (!reader) return forward_error(reader);
   const size_t begin = cursor.fingerprint.size();
-  const Result<std::string> bytes = reader->read_bytes(cursor.offset - begin, begin + kMaxBatchBytes);
+  const Result<std::string> bytes = reader->read_bytes(cursor.offset - begin, begin + max_size);
   if (!bytes) return forward_error(bytes);
-  if (!bytes->starts_with(cursor.fingerprint)) return read_batch({cursor.inode}, blocking);
+  if (!bytes->starts_with(cursor.fingerprint)) return read_batch({cursor.inode}, max_size, blocking);
 
-  Batch batch{.text = bytes->substr(begin), .has_more = bytes->size() == begin + kMaxBatchBytes};
+  Batch batch{.text = bytes->substr(begin), .has_more = bytes->size() == begin + max_size};
   size_t length = batch.text.rfind('\n') + 1;
   if (batch.has_more && length == 0) {  // A line longer than a batch is split.
+    if (max_size < kMaxBatchBytes) return make_error(ENOBUFS, "a line exceeds max_size {}", max_size);
     length = batch.text.size();
     batch.text += '\n';
   } else if (batch.has_more) {
@@ -99,9 +112,16 @@ class FollowedFile final : public ExportedEntry {
     const Status pinned = pin_successor(blocking);
     if (pending_ && (pinned || pinned.error().code != EWOULDBLOCK)) return pending_->content;
     if (!pinned) return forward_error(pinned);
-    const Result<Batch> batch = read_next_batch(blocking);
+    const auto memory = std::make_shared<MemoryReservation>(get_batch_budget());
+    const Result<Batch> batch =
+        read_next_batch(memory->resize(kMaxBatchBytes) ? kMaxBatchBytes : kSmallBatchBytes, blocking);
+    // The line waits until other batches are acknowledged.
+    if (!batch && batch.error().code == ENOBUFS) return make_bytes(fmt::format("{} more\n", round_));
     if (!batch) return forward_error(batch);
     Bytes content = make_bytes(fmt::format("{}{}\n{}", round_, batch->has_more ? " more" : "", batch->text));
+    std::ignore = memory->resize(std::min<uint64_t>(memory->size(), content.view.size()));
+    memory->shrink_to_fit();
+    content = attach_reservation(std::move(content), memory);
     if (batch->has_lines()) {
       pending_ = {round_, content, batch->end};
     } else {
@@ -177,15 +197,15 @@ class FollowedFile final : public ExportedEntry {
     return nullptr;
   }
 
-  Result<Batch> read_next_batch(Blocking blocking) const {
+  Result<Batch> read_next_batch(uint64_t max_size, Blocking blocking) const {
     // The successor is looked up first: whatever was written before it began is then in the old file.
     const Result<InodePointer> successor = find_successor(blocking);
     if (!successor) return forward_error(successor);
     if (!cursor_->inode && !*successor) return make_not_found_error(get_lookup().name);
-    Result<Batch> batch = cursor_->inode ? read_batch(*cursor_, blocking) : Batch();
+    Result<Batch> batch = cursor_->inode ? read_batch(*cursor_, max_size, blocking) : Batch();
     if (!batch || !*successor) return batch;
     if (batch->text.empty()) {
-      return read_batch({*successor}, blocking).map([&](Batch first) {
+      return read_batch({*successor}, max_size, blocking).map([&](Batch first) {
         first.has_more |= *successor != successors_.back();
         return first;
       });

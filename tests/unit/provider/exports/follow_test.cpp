@@ -100,5 +100,28 @@ TEST_F(FollowTest, SplitsABacklogAtLineEnds) {
   EXPECT_TRUE(received == expected);
 }
 
+TEST_F(FollowTest, BoundsTheUnacknowledgedBatchesOfAllFiles) {
+  std::string backlog;
+  for (int index = 0; index < 100000; ++index) backlog += fmt::format("line {}\n", index);
+  write_file("backlog", backlog);
+  std::vector<EntryPointer> stalled_files;
+  size_t pending_byte_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    stalled_files.push_back(open_path(node_, "follow/ro/backlog").value());
+    const std::string batch = read_path(stalled_files.back(), "");
+    ASSERT_THAT(batch, testing::StartsWith("0 more\nline 0\n"));
+    pending_byte_count += batch.size();
+  }
+  EXPECT_LT(pending_byte_count, size_t{33} << 20);
+
+  const std::string long_line = std::string(20000, 'x') + '\n';
+  write_file("log", "short\n" + long_line);
+  open_log();
+  EXPECT_EQ(consume_batch(), "short\n");
+  EXPECT_EQ(read_path(log_, ""), "1 more\n");
+  stalled_files.clear();
+  EXPECT_EQ(consume_batch(), long_line);
+}
+
 }  // namespace
 }  // namespace tgfs
