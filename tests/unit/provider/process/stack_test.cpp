@@ -126,6 +126,18 @@ TEST_F(StackTest, ReloadsProgramThatWasOverwrittenInPlace) {
   EXPECT_THAT(read_until_suffix(target.get_path("stack"), "main\nrenamed\n"), StartsWith("_start\n"));
 }
 
+// The two builds have one inode and equal headers.
+TEST_F(StackTest, ReloadsProgramThatWasRebuiltInPlace) {
+  read_spinning_stack(start_copy("objcopy program copy && cat copy > program && exec ./program spin"));
+  const Target target = start_copy(
+      "objcopy --dump-section .note.gnu.build-id=note program copy && truncate -s -4 note && "
+      "printf next >> note && "
+      "objcopy --update-section .note.gnu.build-id=note --redefine-sym spin_forever=spin_renamed program "
+      "copy && "
+      "cat copy > program && exec ./program spin");
+  EXPECT_THAT(read_until_suffix(target.get_path("stack"), "main\nspin_renamed\n"), StartsWith("_start\n"));
+}
+
 TEST_F(StackTest, ReadsDeletedProgramAndLibrary) {
   run_unprivileged([&] {
     const Target target = start_copy("exec ./program library ./library.so");
