@@ -31,6 +31,7 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .is_kernel_thread = (get_number(9) & kKernelThreadFlag) != 0,
                      .is_forked = (get_number(9) & kForkedFlag) != 0,
                      .is_exiting = (get_number(9) & kExitingFlag) != 0,
+                     .has_reaped_child = get_number(11) != 0,  // The page faults of such children.
                      .cpu_ticks = get_number(14) + get_number(15),
                      .thread_count = get_number(20),
                      .start_ticks = get_number(22),

@@ -21,6 +21,7 @@ struct ProcessStat {
   bool is_kernel_thread = false;
   bool is_forked = false;   // It has not called exec since it was forked.
   bool is_exiting = false;  // Also true of a zombie.
+  bool has_reaped_child = false;
   uint64_t cpu_ticks = 0;
   uint64_t thread_count = 0;
   uint64_t start_ticks = 0;

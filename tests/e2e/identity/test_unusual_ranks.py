@@ -1,6 +1,7 @@
 """Processes that stay ranks, and processes that never are."""
 
 import os
+import re
 import signal
 import uuid
 
@@ -47,6 +48,28 @@ def start_rank(start_process, job):
 def test_program_is_the_rank(code, wrapper, job, start_rank, find_rank):
     pids = [start_rank(0, code, wrapper), start_rank(1, wrapper=wrapper)]
     assert [find_rank(pid) for pid in pids] == [(job, 0), (job, 1)]
+
+
+@pytest.mark.parametrize("options", ["timeout=600", "timeout=600, stderr=subprocess.PIPE"])
+def test_wrapper_that_polls_with_a_timeout_is_not_the_rank(options, job, start_process, find_rank, tmp_path):
+    (tmp_path / "program.py").write_text(PREAMBLE + "wait_forever()")
+    script = f"import subprocess; subprocess.run(['/usr/bin/python3', 'program.py'], {options})"
+    wrappers = [
+        start_process("/usr/bin/python3", "-c", script, PMI_JOBID=job, PMI_RANK=rank, PMI_SIZE=2)
+        for rank in range(2)
+    ]
+    pids = [int(wrapper.stdout.readline()) for wrapper in wrappers]
+    assert [find_rank(pid) for pid in pids] == [(job, 0), (job, 1)]
+
+
+def test_first_scan_finds_ranks_that_run_subcommands(job, session, start_rank):
+    code = "os.system('true'); os.write(1, b'%d\\n' % os.getpid())\nwhile True: os.system('sleep 0.002')"
+    pids = [start_rank(rank, code) for rank in range(2)]
+    for _ in range(10):
+        session.start(mount=False)
+        output = session.run("read", f"jobs/{job}/@all:field=pid/status").stdout
+        assert re.findall(r"^ +(\d+)$", output, re.MULTILINE) == list(map(str, pids)), output
+        session.run("down")
 
 
 @pytest.mark.parametrize("worker", ["os.fork() or signal.pause()", "subprocess.Popen(['sleep', '120'])"])

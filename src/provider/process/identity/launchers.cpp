@@ -1,5 +1,7 @@
 #include "provider/process/identity/launchers.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 #include <cctype>
@@ -90,19 +92,17 @@ JobName name_intel_mpi_job(const Variables& variables) {
 }
 
 JobName name_flux_job(const Variables& variables) {
-  std::string_view id = variables.get_value("FLUX_JOB_ID");
+  // Flux writes the prefix `f` of an ID as U+0192 on a host with a UTF-8 locale.
+  const auto get_ascii_value = [&](Names name) {
+    return absl::StrReplaceAll(std::string(variables.get_value(name)), {{"\xC6\x92", "f"}});
+  };
+  const std::string id = get_ascii_value("FLUX_JOB_ID");
   if (id.empty()) return {};
-  // Flux writes the prefix `f` as U+0192 in a UTF-8 locale.
-  const std::string_view prefix = consume_prefix(id, "\xC6\x92") ? "f" : "";
-  // An ID is unique only within one instance, and instances nest.
-  const std::string_view path = variables.get_value("FLUX_JOB_ID_PATH");
-  return {fmt::format("flux-{}{}", prefix, id),
-          std::ranges::count(path, '/') > 1 ? shorten_identifier(path) : ""};
-}
-
-JobName name_pals_job(const Variables& variables) {
-  const std::string_view id = variables.get_value("PALS_APID");
-  return {id.empty() ? "" : fmt::format("pals-{}", id)};
+  // An ID is unique only within one instance, and instances nest. The path has the IDs of the enclosing
+  // instances and of the job, and in later versions first the name of the outermost instance.
+  const std::string path = get_ascii_value("FLUX_JOB_ID_PATH");
+  const bool is_nested = path.find("/f") != path.rfind("/f");
+  return {"flux-" + id, is_nested ? shorten_identifier(path) : ""};
 }
 
 JobName name_slurm_job(const Variables& variables) {
@@ -110,6 +110,13 @@ JobName name_slurm_job(const Variables& variables) {
   const std::string_view job = variables.get_value("SLURM_JOB_ID SLURM_JOBID");
   const auto step = variables.get_number("SLURM_STEP_ID SLURM_STEPID");
   return {job.empty() || !step || *step >= kFirstReservedStep ? "" : fmt::format("{}.{}", job, *step)};
+}
+
+JobName name_pals_job(const Variables& variables) {
+  const std::string_view id = variables.get_value("PALS_APID");
+  // Slurm's plug-in mpi/cray_shasta also sets PALS's variables, with the step's name as the ID.
+  if (id.empty() || id == name_slurm_job(variables).base) return {};
+  return {fmt::format("pals-{}", id)};
 }
 
 JobName name_open_mpi_job(const Variables& variables) {

@@ -9,6 +9,8 @@
 #include "base/common/digest.h"
 #include "provider/process/capture/remote_memory.h"
 #include "provider/process/identity/loader_state.h"
+#include "provider/process/identity/python_wait.h"
+#include "provider/python/discovery.h"
 
 namespace tgfs::process {
 namespace {
@@ -18,8 +20,10 @@ constexpr auto kWrapperPrograms = std::to_array<std::string_view>(
      "busybox", "time", "timeout", "flock", "xargs",   "strace",       "ltrace", "perf",
      "gdb",     "nsys", "ncu",     "xterm", "starter", "starter-suid", "bwrap",  "uv"});
 constexpr auto kUtilityPrograms = std::to_array<std::string_view>(
-    {"tee",    "cat",        "sed", "awk", "gawk", "mawk", "grep",  "tail",  "logger", "gzip", "sleep",
-     "vmstat", "nvidia-smi", "cp",  "mv",  "rm",   "ls",   "mkdir", "rsync", "tar",    "sync"});
+    {"tee",   "cat",    "sed",        "awk",      "gawk",  "mawk",  "grep", "tail",  "logger", "gzip",
+     "sleep", "vmstat", "nvidia-smi", "cp",       "mv",    "rm",    "ls",   "mkdir", "rsync",  "tar",
+     "sync",  "true",   "date",       "hostname", "uname", "touch", "ln",   "chmod", "df",     "du",
+     "find",  "ps",     "free",       "git",      "scp",   "curl",  "wget", "xz",    "zstd",   "bzip2"});
 
 constexpr auto kInputSystemCalls = std::to_array<int64_t>({
 #ifdef SYS_poll
@@ -101,7 +105,20 @@ class ProcessProbe {
     // A shell points `environ` at the variables of its last command.
     if (evidence_.kind != ProgramKind::kOther) return {};
     publish_(evidence_);
-    return read_loader_state();
+    return read_loader_state().map([this] {
+      if (can_poll_for_child()) evidence_.is_waiting_for_child = is_waiting_in_subprocess_module(process_);
+    });
+  }
+
+  bool can_poll_for_child() const {
+    if (!evidence_.has_claims() || evidence_.is_waiting_for_child ||
+        evidence_.library != CommunicationLibrary::kNone) {
+      return false;
+    }
+    std::error_code error;
+    // A kernel without CONFIG_PROC_CHILDREN has no file `children`.
+    return read_file("children") != "" &&
+           python::is_interpreter_path(std::filesystem::read_symlink(get_path("exe"), error).native());
   }
 
   Status read_program() {

@@ -42,6 +42,12 @@ bool is_waiting(const ProcessTree& tree, const ProcessEvidence& process) {
          children[0]->output_channel != process.output_channel;
 }
 
+// A short subcommand is often first read during its exec or its exit, when its program is not visible.
+bool has_known_kind(const ProcessEvidence& process) {
+  return process.access != Access::kBlocked &&
+         (process.access != Access::kExiting || !process.arguments.empty());
+}
+
 class RoleFinder {
  public:
   RoleFinder(const ProcessTree& tree, const Task& task, const RoleHints& hints)
@@ -109,8 +115,9 @@ class RoleFinder {
     }
     if (!is_waiting(tree_, process)) return false;
     const bool has_only_shells = !has_descendant(
-        [](Other other) { return other.kind != ProgramKind::kWrapper && other.access != Access::kBlocked; });
-    const bool has_program = has_descendant([](Other other) { return other.kind == ProgramKind::kOther; });
+        [](Other other) { return other.kind != ProgramKind::kWrapper && has_known_kind(other); });
+    const bool has_program = has_descendant(
+        [](Other other) { return other.kind == ProgramKind::kOther && has_known_kind(other); });
     return !has_only_shells && !is_rank_in_subcommand(process, *children.back(), has_program);
   }
 
@@ -122,6 +129,7 @@ class RoleFinder {
   bool is_rank_in_subcommand(const ProcessEvidence& process, const ProcessEvidence& child,
                              bool has_program) const {
     const bool is_late = child.stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
+    if (!has_program && process.stat.has_reaped_child) return true;
     return (is_late && (!has_program || process.get_key() == hints_.pinned_key)) ||
            process.stat.cpu_ticks > kMaxWrapperCpuTicks ||
            hints_.working_programs->contains(get_program_key(process));

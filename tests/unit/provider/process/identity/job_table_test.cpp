@@ -112,6 +112,22 @@ TEST_F(JobTableTest, ProgramThatLaterRunsAUtilityIsTheRank) {
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
+TEST_F(JobTableTest, ProgramThatRunsOneUtilityAfterAnotherIsTheRank) {
+  const pid_t pid = start_slurm_task(0, 1, "solver");
+  start_program(start_program(pid, "bash -c"), "tee log");
+  get_process(pid).is_waiting_for_child = true;
+  get_process(pid).stat.has_reaped_child = true;
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
+}
+
+TEST_F(JobTableTest, SubcommandThatIsFirstReadDuringItsExitIsNotTheRank) {
+  const pid_t pid = start_slurm_task(0, 1, "solver");
+  ProcessEvidence& subcommand = get_process(start_program(pid, "tee log"));
+  subcommand = {.pid = subcommand.pid, .stat = subcommand.stat, .access = Access::kExiting};
+  get_process(pid).is_waiting_for_child = true;
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
+}
+
 TEST_F(JobTableTest, TwoProgramsBelowAWrapperAreAmbiguous) {
   const pid_t wrapper = start_slurm_task(0, 1, "bash run.sh");
   const std::array pids{start_program(wrapper, "first"), start_program(wrapper, "second")};

@@ -25,6 +25,22 @@ TEST(LaunchersTest, NamesTheJobOfEachLauncher) {
   EXPECT_EQ(describe_claim("PMI_JOBID=mine PMI_RANK=3"), "mine 3/0");
 }
 
+TEST(LaunchersTest, GivesOnlyNestedFluxJobsASuffix) {
+  const std::string variables = "FLUX_JOB_ID=fXY FLUX_TASK_RANK=1 FLUX_JOB_SIZE=2 FLUX_JOB_ID_PATH=";
+  EXPECT_EQ(describe_claim(variables + "/fXY"), "flux-fXY 1/2");
+  EXPECT_EQ(describe_claim(variables + "/sys/fXY"), "flux-fXY 1/2");
+  const std::string nested_claim = describe_claim(variables + "/sys/fP1/fXY");
+  EXPECT_THAT(nested_claim, testing::StartsWith("flux-fXY."));
+  EXPECT_NE(describe_claim(variables + "/sys/fP2/fXY"), nested_claim);
+  EXPECT_EQ(describe_claim(variables + "/sys/\xC6\x92P1/\xC6\x92XY"), nested_claim);
+}
+
+TEST(LaunchersTest, SlurmStepWithCrayPluginIsNoPalsJob) {
+  EXPECT_EQ(describe_claim("SLURM_JOB_ID=77 SLURM_STEP_ID=2 SLURM_PROCID=1 SLURM_NTASKS=4 PALS_APID=77.2 "
+                           "PALS_RANKID=1 PALS_SPOOL_DIR=d PMI_JOBID=77 PMI_RANK=1 PMI_SIZE=4"),
+            "77.2 1/4");
+}
+
 TEST(LaunchersTest, SeparatesTorchJobsWithOneAddress) {
   const std::string variables = "RANK=0 WORLD_SIZE=2 MASTER_ADDR=127.0.0.1 MASTER_PORT=1 ";
   EXPECT_EQ(describe_claim(variables + "TORCHELASTIC_RUN_ID=none"), "torch-127.0.0.1-1 0/2");
