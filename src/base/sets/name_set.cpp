@@ -7,6 +7,7 @@
 #include "base/sets/name_syntax.h"
 #include "base/sets/name_table.h"
 #include "base/sets/number_range.h"
+#include "base/sets/printed_ranges.h"
 
 namespace tgfs {
 namespace {
@@ -309,6 +310,7 @@ std::string fold_names(std::span<const std::string> names) {
 
 Result<RangeSet> parse_range_list(std::string_view text) {
   if (text.empty()) return RangeSet();
+  if (auto values = parse_printed_ranges(text)) return std::move(*values);
   std::vector<Range> ranges;
   const Status status = for_each_field(text, ',', [&](std::string_view item) -> Status {
     const auto range = parse_number_range(item);
@@ -334,13 +336,17 @@ Result<RangeSet> parse_range_list(std::string_view text) {
 }
 
 std::string format_range_list(const RangeSet& values) {
-  std::string text;
+  fmt::memory_buffer text;
+  const auto append_number = [&text](char separator, uint64_t value) {
+    const fmt::format_int digits(value);
+    text.push_back(separator);
+    text.append(digits.data(), digits.data() + digits.size());
+  };
   for (const Range& range : values.get_ranges()) {
-    if (!text.empty()) text += ',';
-    text += fmt::format_int(range.begin).c_str();
-    if (range.end - range.begin > 1) text.append("-").append(fmt::format_int(range.end - 1).c_str());
+    append_number(',', range.begin);
+    if (range.end - range.begin > 1) append_number('-', range.end - 1);
   }
-  return text;
+  return values.empty() ? std::string() : std::string(text.begin() + 1, text.end());
 }
 
 }  // namespace tgfs

@@ -11,19 +11,24 @@ void take_texts(std::span<FoldedText> texts, std::vector<std::string>& results) 
   for (FoldedText& text : texts) results.push_back(text.take_text());
 }
 
-// Estimates the size of each text from a sample of the label changes, so that a long text is allocated once.
+// Estimates the size of each text from a sample of the ranges' bounds, so that a long text is allocated once,
+// and with so little spare capacity that nothing copies it later.
 template <typename Label>
-void reserve_texts(std::span<const Label> labels, std::span<FoldedText> texts) {
+void reserve_texts(std::span<const Label> labels, size_t digit_count, std::span<FoldedText> texts) {
   constexpr size_t kSampleInterval = 61;
-  constexpr size_t kBytesPerRange = 10;
   constexpr uint32_t kMinSampleCount = 8;
+  constexpr uint32_t kSpareSampleCount = 16;
   std::vector<uint32_t> sample_counts(texts.size());
-  for (size_t index = 1; index < labels.size(); index += kSampleInterval) {
-    if (labels[index] < texts.size() && labels[index] != labels[index - 1]) ++sample_counts[labels[index]];
+  for (size_t index = 1; index + 1 < labels.size(); index += kSampleInterval) {
+    const Label label = labels[index];
+    if (label < texts.size() && (label != labels[index - 1] || label != labels[index + 1]))
+      ++sample_counts[label];
   }
   for (size_t label = 0; label < texts.size(); ++label) {
-    if (sample_counts[label] < kMinSampleCount) continue;
-    texts[label].reserve(sample_counts[label] * kSampleInterval * kBytesPerRange);
+    const size_t count = sample_counts[label];
+    if (count < kMinSampleCount) continue;
+    texts[label].reserve((count + count / 8 + std::min<size_t>(count / 2, kSpareSampleCount)) *
+                         kSampleInterval * (digit_count + 1));
   }
 }
 
@@ -124,7 +129,7 @@ template <typename Label>
 void fold_label_block(const SortedNames& names, std::span<const Label> labels, uint32_t label_count,
                       std::vector<std::string>& results) {
   std::vector<FoldedText> texts(label_count);
-  reserve_texts(labels, texts);
+  reserve_texts(labels, names.spans.empty() ? 0 : names.spans.back().digit_count, texts);
   BatchFormatter<Label> formatter(labels, texts);
   for (const NameSpan& span : names.spans) formatter.fold_span(names.patterns[span.pattern], span);
   take_texts(texts, results);

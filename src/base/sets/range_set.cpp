@@ -68,15 +68,20 @@ RangeSet& RangeSet::operator-=(const RangeSet& other) {
 }
 
 RangeSet RangeSet::operator|(const RangeSet& other) const {
+  if (empty() || other.empty()) return empty() ? other : *this;
   RangeSet result;
-  const auto* next = other.ranges_.begin();
-  for (const Range& range : ranges_) {
-    for (; next != other.ranges_.end() && next->begin < range.begin; ++next) {
-      result.insert_range(next->begin, next->end);
-    }
-    result.insert_range(range.begin, range.end);
+  result.ranges_.resize(ranges_.size() + other.ranges_.size());
+  std::ranges::merge(ranges_, other.ranges_, result.ranges_.begin(), {}, &Range::begin, &Range::begin);
+  // Joins the ranges in place. Scattered sets would mispredict a branch at every other range.
+  Range* last = result.ranges_.data();
+  for (const Range range : result.get_ranges().subspan(1)) {
+    const bool is_separate = range.begin > last->end;
+    const Range joined{is_separate ? range.begin : last->begin, std::max(last->end, range.end)};
+    last += static_cast<ptrdiff_t>(is_separate);
+    *last = joined;
   }
-  for (; next != other.ranges_.end(); ++next) result.insert_range(next->begin, next->end);
+  result.ranges_.erase(last + 1, result.ranges_.end());
+  if (result.ranges_.size() < result.ranges_.capacity() / 2) result.ranges_.shrink_to_fit();
   return result;
 }
 

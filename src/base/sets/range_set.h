@@ -34,6 +34,7 @@ class RangeSet {
   // Insertion in ascending order takes constant time.
   void insert_range(uint64_t begin, uint64_t end);
   void insert(uint64_t value) { insert_range(value, value + 1); }
+  void reserve_ranges(size_t count) { ranges_.reserve(count); }
   void erase_range(uint64_t begin, uint64_t end);
   void erase(uint64_t value) { erase_range(value, value + 1); }
 

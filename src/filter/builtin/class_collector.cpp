@@ -109,7 +109,7 @@ Result<Chunks> ClassCollector::render_output(Format format, Output output) {
   }
 }
 
-void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit) {
+void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit, bool with_members) {
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
   order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {
@@ -118,7 +118,8 @@ void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit
                        index);
   }
   std::ranges::sort(order);
-  std::vector<std::string> names = partition_.format_members();
+  std::vector<std::string> names =
+      with_members ? partition_.format_members() : std::vector<std::string>(slots_.size());
   for (const auto& [key, index] : order) {
     Bytes content = std::exchange(slots_[index].bytes, {});
     visit({content.view, slots_[index].member_count, std::move(names[index]), std::move(content.owner)});

@@ -40,7 +40,7 @@ class ClassCollector : public Collector {
   virtual void render_classes(Format format, Output& output) = 0;
   // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
   // takes its content out of its slot, so that contents are freed while the output grows.
-  void take_classes(const std::function<void(ContentClass)>& visit);
+  void take_classes(const std::function<void(ContentClass)>& visit, bool with_members = true);
   // Label `n` of the partition is slot `n - 1`.
   Partition& get_partition() { return partition_; }
   const MemberTable& get_members() const { return members_; }

@@ -8,7 +8,10 @@
 namespace tgfs {
 namespace {
 
-enum class EmptyContent : uint8_t { kShown, kHidden };
+struct ListStyle {
+  bool hides_empty_content = false;
+  bool has_counts_only = false;
+};
 
 void append_json_class(Output& output, ContentClass& entry) {
   output.append_formatted(R"({{"count": {}, "members": ")", entry.member_count);
@@ -27,51 +30,53 @@ void append_text_class(Output& output, ContentClass& entry) {
 
 class ClassListCollector final : public ClassCollector {
  public:
-  ClassListCollector(const MemberTable& members, EmptyContent empty_content)
-      : ClassCollector(members), empty_content_(empty_content) {}
+  ClassListCollector(const MemberTable& members, ListStyle style) : ClassCollector(members), style_(style) {}
 
   void render_classes(Format format, Output& output) override {
     if (format == Format::kJson) output.append("[");
     size_t class_count = 0;
-    take_classes([&](ContentClass entry) {
-      if (entry.content.empty() && empty_content_ == EmptyContent::kHidden) return;
-      if (format == Format::kJson) {
-        output.start_json_element(class_count++);
-        append_json_class(output, entry);
-      } else {
-        append_text_class(output, entry);
-      }
-      output.release_bytes(entry.content.size());
-    });
+    take_classes(
+        [&](ContentClass entry) {
+          if (entry.content.empty() && style_.hides_empty_content) return;
+          if (format == Format::kJson) {
+            output.start_json_element(class_count++);
+            append_json_class(output, entry);
+          } else {
+            append_text_class(output, entry);
+          }
+          output.release_bytes(entry.content.size());
+        },
+        !style_.has_counts_only);
     if (format == Format::kJson) output.append("]");
   }
 
  private:
-  EmptyContent empty_content_;
+  ListStyle style_;
 };
 
 class ClassListFilter final : public ClassStateFilter {
  public:
-  explicit ClassListFilter(EmptyContent empty_content) : empty_content_(empty_content) {}
+  explicit ClassListFilter(ListStyle style) : style_(style) {}
 
   std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t /*max_bytes*/) override {
-    return std::make_unique<ClassListCollector>(members, empty_content_);
+    return std::make_unique<ClassListCollector>(members, style_);
   }
 
  private:
-  EmptyContent empty_content_;
+  ListStyle style_;
 };
 
 }  // namespace
 
-std::shared_ptr<Filter> create_classes_filter(FilterOptions& /*options*/) {
-  return std::make_shared<ClassListFilter>(EmptyContent::kShown);
+std::shared_ptr<Filter> create_classes_filter(FilterOptions& options) {
+  return std::make_shared<ClassListFilter>(ListStyle{.has_counts_only = options.get_flag("counts_only")});
 }
 
 std::shared_ptr<Filter> create_grep_filter(FilterOptions& options) {
   Transform transform = create_grep_transform(options);
   if (!transform) options.report_error("the option pattern=REGEX is required");
-  return prepend_transform(std::move(transform), std::make_shared<ClassListFilter>(EmptyContent::kHidden));
+  return prepend_transform(std::move(transform),
+                           std::make_shared<ClassListFilter>(ListStyle{.hides_empty_content = true}));
 }
 
 }  // namespace tgfs

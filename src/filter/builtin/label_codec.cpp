@@ -77,6 +77,31 @@ void EncodedLabels::decode(ByteReader& reader) {
   if (is_packed() && data.size() != get_packed_size(*this)) throw DecodeError("wrong size of packed labels");
 }
 
+// Eight labels are in one word. Each step halves the fields, and moves the upper halves to their own lanes.
+std::vector<uint8_t> unpack_bytes(const EncodedLabels& labels) {
+  const uint64_t count = labels.count_members();
+  const uint32_t width = labels.get_bit_width();
+  const auto make_mask = [](uint32_t bit_count, uint64_t lanes) {
+    return ((uint64_t{1} << bit_count) - 1) * lanes;
+  };
+  const uint64_t quad_mask = make_mask(4 * width, 1);
+  const uint64_t pair_mask = make_mask(2 * width, 0x0000000100000001);
+  const uint64_t label_mask = make_mask(width, 0x0001000100010001);
+  std::vector<uint8_t> bytes(count + sizeof(uint64_t));
+  const char* input = labels.data.data();
+  for (uint8_t *output = bytes.data(), *const end = output + count; output < end;
+       output += sizeof(uint64_t)) {
+    uint64_t word = 0;
+    std::memcpy(&word, std::exchange(input, input + width), sizeof word);
+    word = (word & quad_mask) | ((word >> (4 * width)) & quad_mask) << 32;
+    word = (word & pair_mask) | ((word >> (2 * width)) & pair_mask) << 16;
+    word = (word & label_mask) | ((word >> width) & label_mask) << 8;
+    std::memcpy(output, &word, sizeof word);
+  }
+  bytes.resize(count);
+  return bytes;
+}
+
 void encode_labels(std::string& output, NodeId node, std::span<const uint32_t> labels, uint32_t max_label) {
   uint64_t run_count = 1;
   for (size_t index = 1; index < labels.size(); ++index) {

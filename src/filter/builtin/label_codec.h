@@ -11,6 +11,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/common/codec.h"
 #include "base/sets/member_table.h"
@@ -97,6 +98,12 @@ class LabelReader {
   ByteReader run_reader_;
   LabelRun run_;  // The unread part of the current run.
 };
+
+// Returns one byte for each label, which may exceed `max_label`. Requires `can_unpack_bytes`.
+std::vector<uint8_t> unpack_bytes(const EncodedLabels& labels);
+inline bool can_unpack_bytes(const EncodedLabels& labels) {
+  return labels.is_packed() && labels.get_bit_width() < 8;
+}
 
 // Appends the labels of the members of `node`.
 void encode_labels(std::string& output, NodeId node, std::span<const uint32_t> labels, uint32_t max_label);

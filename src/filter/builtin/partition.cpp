@@ -1,6 +1,8 @@
 #include "filter/builtin/partition.h"
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 
 namespace tgfs {
 namespace {
@@ -21,14 +23,64 @@ RangeSet collect_nodes(const EncodedLabels& labels) {
   return nodes;
 }
 
+Range get_checked_indexes(const NodeRange& range, const MemberTable& members) {
+  const Range indexes = members.get_indexes(range.get_nodes());
+  if (indexes.end - indexes.begin != range.member_count)
+    throw DecodeError("member count differs from the group's");
+  return indexes;
+}
+
+// Calls visit(first table index, labels) for each range of nodes.
+template <typename Visitor>
+void visit_byte_ranges(const EncodedLabels& labels, std::span<const uint8_t> bytes,
+                       const MemberTable& members, Visitor visit) {
+  for (const NodeRange& range : labels.ranges) {
+    visit(static_cast<uint32_t>(get_checked_indexes(range, members).begin), bytes.first(range.member_count));
+    bytes = bytes.subspan(range.member_count);
+  }
+}
+
+std::vector<LabelSummary> summarize_bytes(const EncodedLabels& labels, const MemberTable& members) {
+  const std::vector<uint8_t> bytes = unpack_bytes(labels);
+  // Separate counters for neighbors, so that equal labels do not wait for each other's store.
+  constexpr size_t kLaneCount = 4;
+  std::array<std::array<uint32_t, kLaneCount>, UINT8_MAX + 1> counts{};
+#pragma GCC unroll 4
+  for (size_t index = 0; index < bytes.size(); ++index) ++counts[bytes[index]][index % kLaneCount];
+  std::vector<LabelSummary> summaries(size_t{labels.max_label} + 1);
+  uint64_t valid_count = 0;
+  for (size_t label = 0; label < summaries.size(); ++label)
+    valid_count += summaries[label].member_count = std::reduce(counts[label].begin(), counts[label].end());
+  if (valid_count != bytes.size()) throw DecodeError("label out of range");
+  visit_byte_ranges(labels, bytes, members, [&](uint32_t first_index, std::span<const uint8_t> range) {
+    const std::string_view text(reinterpret_cast<const char*>(range.data()), range.size());
+    for (size_t label = 0; label < summaries.size(); ++label) {
+      LabelSummary& summary = summaries[label];
+      if (summary.member_count == 0 || summary.first_index < first_index) continue;
+      if (const size_t offset = text.find(static_cast<char>(label)); offset != std::string_view::npos)
+        summary.first_index = first_index + static_cast<uint32_t>(offset);
+    }
+  });
+  return summaries;
+}
+
+void store_bytes(const EncodedLabels& labels, const MemberTable& members,
+                 std::span<const uint32_t> translation, uint8_t* array) {
+  std::array<uint8_t, UINT8_MAX + 1> elements{};
+  std::ranges::transform(translation, elements.begin(),
+                         [](uint32_t label) { return static_cast<uint8_t>(label - 1); });
+  visit_byte_ranges(labels, unpack_bytes(labels), members,
+                    [&](uint32_t first_index, std::span<const uint8_t> range) {
+                      std::ranges::transform(range, array + first_index,
+                                             [&elements](uint8_t label) { return elements[label]; });
+                    });
+}
+
 template <typename Visitor>
 void decode_runs(const EncodedLabels& labels, const MemberTable& members, Visitor visit) {
   LabelReader reader(labels);
   for (const NodeRange& range : labels.ranges) {
-    const Range indexes = members.get_indexes(range.get_nodes());
-    if (indexes.end - indexes.begin != range.member_count) {
-      throw DecodeError("member count differs from the group's");
-    }
+    const Range indexes = get_checked_indexes(range, members);
     auto index = static_cast<uint32_t>(indexes.begin);
     reader.read_labels(range.member_count, [&](uint32_t label, uint32_t count) {
       visit(Run{index, count, label});
@@ -87,6 +139,7 @@ std::vector<std::string> fold_labels(std::vector<Element>& array, const NameTabl
 
 [[gnu::flatten]] std::vector<LabelSummary> Partition::summarize_labels(const EncodedLabels& labels) const {
   if (!(collect_nodes(labels) & nodes_).empty()) throw DecodeError("states cover the same node");
+  if (can_unpack_bytes(labels)) return summarize_bytes(labels, members_);
   std::vector<LabelSummary> summaries(size_t{labels.max_label} + 1);
   decode_runs(labels, members_, [data = summaries.data()](const Run& run) {
     LabelSummary& summary = data[run.label];
@@ -117,6 +170,8 @@ void Partition::convert_to_array() {
       convert_to_array<WideArray>();
     }
   }
+  if (auto* array = std::get_if<NarrowArray>(&storage_); array != nullptr && can_unpack_bytes(labels))
+    return store_bytes(labels, members_, translation, array->data());
   std::visit(
       [&](auto& storage) {
         decode_runs(labels, members_, [translation, write_run = make_run_writer(storage)](const Run& run) {

@@ -20,8 +20,37 @@ void add_unexplained_names(GroupReport& report, Problem problem) {
   if (!problem.members.empty()) report.problems.push_back(std::move(problem));
 }
 
+// The sets of scattered members are most of a large result, and the JSON parser takes 10 ns a byte. They need
+// no unescaping, so the parser gets the index of each instead. A class starts a line, which no string can.
+nlohmann::json parse_document(std::string_view text) {
+  if (text.find("\n  \"filter\": \"classes\",") == std::string_view::npos) return nlohmann::json::parse(text);
+  constexpr std::string_view kClassStart = "\n    {\"count\": ";
+  constexpr std::string_view kKey = R"(, "members": ")";
+  constexpr size_t kMinBypassedBytes = 1024;
+  std::string remainder;
+  std::vector<std::string_view> sets;
+  for (size_t start = text.find(kClassStart); start != std::string_view::npos;
+       start = text.find(kClassStart)) {
+    const size_t key_start = std::min(text.find(',', start), text.size());
+    remainder += text.substr(0, key_start);
+    text.remove_prefix(key_start);
+    if (!text.starts_with(kKey)) continue;
+    const size_t end = text.find('"', kKey.size());
+    if (end == std::string_view::npos || end < kMinBypassedBytes) continue;
+    remainder += fmt::format(R"(, "members": {})", sets.size());
+    sets.push_back(text.substr(kKey.size(), end - kKey.size()));
+    text.remove_prefix(end + 1);
+  }
+  nlohmann::json document = nlohmann::json::parse(remainder += text);
+  if (sets.empty()) return document;
+  for (nlohmann::json& item : document.at("result")) {
+    if (item.contains("members") && item["members"].is_number()) item["members"] = sets.at(item["members"]);
+  }
+  return document;
+}
+
 Result<GroupReport> parse_report(std::string_view text) try {
-  return make_report(nlohmann::json::parse(text));
+  return make_report(parse_document(text));
 } catch (const nlohmann::json::exception& error) {
   return make_error(EBADMSG, "invalid result: {}", error.what());
 }

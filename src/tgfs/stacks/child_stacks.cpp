@@ -16,7 +16,7 @@ RangeSet parse_parent_ranks(const std::string& members) {
   RangeUnion ranks;
   for (const std::string& name : client::expand_set(members).value_or(std::vector<std::string>()))
     ranks.add_set(RangeSet::from_value(parse_leading_number(name)));
-  return ranks.build_set();
+  return ranks.take_set();
 }
 
 // Puts each rank into one class, which is that of its main thread if `report` has all threads.

@@ -37,7 +37,7 @@ Comparison compare_reports(const Report& earlier, Report& later) {
   }
   const RangeSet earlier_ranks = convert_ranks(earlier.sampled_ranks);
   const RangeSet common_ranks = earlier_ranks & later.sampled_ranks;
-  comparison.moved_ranks = changed_ranks.build_set() & common_ranks;
+  comparison.moved_ranks = changed_ranks.take_set() & common_ranks;
   comparison.unmoved_ranks = common_ranks - comparison.moved_ranks;
   comparison.only_earlier_ranks = earlier_ranks - common_ranks;
   comparison.only_later_ranks = later.sampled_ranks - common_ranks;

@@ -36,6 +36,11 @@ struct Options {
     return sample_count > 1 && !stops_job && format != "dot" && format != "folded";
   }
 
+  // One sample in the folded format shows only the size of each class.
+  bool needs_class_ranks() const {
+    return format != "folded" || sample_count > 1 || shows_children || !compare_path.empty();
+  }
+
   // Returns the path of the directories of `rank_set` in the job. More selector options can be appended.
   std::string format_selection(std::string_view rank_set) const {
     return fmt::format("jobs/{}/@{}:timeout={}", job, escape_selector_set(std::string(rank_set)), timeout);

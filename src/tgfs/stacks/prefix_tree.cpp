@@ -17,9 +17,10 @@ std::vector<PrefixNode> build_frame_tree(const std::vector<StackClass>& classes)
     texts.push_back(fmt::format("{}\n", fmt::join(stack_class.frames, "\n")));
   const std::vector<std::string_view> stacks(texts.begin(), texts.end());
   return tgfs::build_prefix_tree(stacks, [&classes](std::span<const uint32_t> indexes) {
+    if (indexes.size() == 1) return classes[indexes.front()].ranks.size();
     RangeUnion ranks;
     for (const uint32_t index : indexes) ranks.add_set(classes[index].ranks);
-    return ranks.build_set().size();
+    return ranks.take_set().size();
   });
 }
 
@@ -36,7 +37,7 @@ void fill_nodes(std::span<TreeNode> nodes, std::span<const Range> frame_ranges) 
     }
     const Range range = frame_ranges[index];
     node.frames = std::span(next_class->frames).subspan(range.begin, range.end - range.begin);
-    node.ranks = std::exchange(ranks[index], {}).build_set();
+    node.ranks = std::exchange(ranks[index], {}).take_set();
     if (node.parent) ranks[*node.parent].add_set(node.ranks);
   }
 }

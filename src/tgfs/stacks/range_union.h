@@ -18,9 +18,10 @@ class RangeUnion {
     parts_.push_back(std::move(values));
   }
 
-  RangeSet build_set() const {
+  RangeSet take_set() {
     RangeSet values;
-    for (const RangeSet& part : parts_) values |= part;
+    for (; !parts_.empty(); parts_.pop_back())
+      values = values.empty() ? std::move(parts_.back()) : values | parts_.back();
     return values;
   }
 

@@ -35,13 +35,15 @@ std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& 
 void SampleMerger::add_sample(tools::GroupReport result) {
   RangeUnion in_new_state;
   for (const tools::ContentClass& content_class : result.get_classes()) {
-    const RangeSet ranks = report_.rank_names.parse_set(content_class.members);
+    RangeSet ranks = report_.rank_names.parse_set(content_class.members);
+    if (ranks.empty()) ranks.insert_range(placeholder_count_, placeholder_count_ + content_class.count);
+    placeholder_count_ += content_class.count;
     RangeSet& earlier_ranks = ranks_by_state_[parse_stacks(content_class.content)];
     if (report_.sample_count > 0) in_new_state.add_set(ranks - earlier_ranks);
-    earlier_ranks |= ranks;
+    earlier_ranks = earlier_ranks.empty() ? std::move(ranks) : earlier_ranks | ranks;
   }
   const RangeSet ok_ranks = report_.rank_names.parse_set(result.get_members("ok"));
-  report_.moved_ranks |= in_new_state.build_set() & report_.sampled_ranks;
+  report_.moved_ranks |= in_new_state.take_set() & report_.sampled_ranks;
   report_.unmoved_ranks =
       (report_.sample_count == 0 ? ok_ranks : report_.unmoved_ranks & ok_ranks) - report_.moved_ranks;
   report_.sampled_ranks |= ok_ranks;
@@ -55,13 +57,16 @@ void SampleMerger::add_sample(tools::GroupReport result) {
 Report SampleMerger::take_report() {
   std::map<Frames, RangeUnion> ranks_by_stack;
   while (!ranks_by_state_.empty()) {
-    const auto state = ranks_by_state_.extract(ranks_by_state_.begin());
-    for (Frames& frames : state.key()) ranks_by_stack[std::move(frames)].add_set(state.mapped());
+    auto state = ranks_by_state_.extract(ranks_by_state_.begin());
+    std::vector<Frames>& stacks = state.key();
+    for (Frames& frames : std::span(stacks).subspan(1))
+      ranks_by_stack[std::move(frames)].add_set(state.mapped());
+    ranks_by_stack[std::move(stacks.front())].add_set(std::move(state.mapped()));
   }
   std::multimap<std::pair<uint64_t, uint64_t>, StackClass> classes_by_size;
   while (!ranks_by_stack.empty()) {
     const auto stack = ranks_by_stack.extract(ranks_by_stack.begin());
-    RangeSet ranks = stack.mapped().build_set();
+    RangeSet ranks = stack.mapped().take_set();
     const std::pair key(ranks.size(), ranks.front());
     classes_by_size.emplace(key, StackClass{std::move(stack.key()), std::move(ranks)});
   }

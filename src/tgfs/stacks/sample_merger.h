@@ -16,7 +16,8 @@ class SampleMerger {
   SampleMerger(const RE2* cut_pattern, bool has_threads)
       : cut_pattern_(cut_pattern), has_threads_(has_threads) {}
 
-  // Takes a result of the filter `classes`.
+  // Takes a result of the filter `classes`. With `counts_only`, the classes get disjoint placeholders as
+  // ranks.
   void add_sample(tools::GroupReport result);
   Report take_report();
 
@@ -28,6 +29,7 @@ class SampleMerger {
   const RE2* cut_pattern_;
   bool has_threads_;
   Report report_;
+  uint64_t placeholder_count_ = 0;
   std::map<std::vector<Frames>, RangeSet> ranks_by_state_;  // A state is the stacks of all threads of a rank.
 };
 

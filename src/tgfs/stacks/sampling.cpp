@@ -28,7 +28,7 @@ void find_representatives(client::Session& session, const Options& options, Repo
   for (size_t index = 0; report.diagnosis && index < report.diagnosis->suspects.size(); ++index)
     ranks.push_back(report.rank_names.get_rank(report.diagnosis->suspects[index].ranks.front()));
   const std::string selection = options.format_selection(fmt::to_string(fmt::join(ranks, ",")));
-  auto file = session.open_file(selection + ":format=json/status");
+  auto file = session.open_file(selection + ":format=json/status", O_RDONLY | TGFS_O_READ_AT_OPEN);
   const auto statuses = file.and_then(tools::read_report);
   if (!statuses)
     return print_diagnostic("cannot read the hosts and PIDs of the ranks: " + statuses.error().message);
@@ -50,6 +50,7 @@ void find_representatives(client::Session& session, const Options& options, Repo
 std::string make_stack_path(const Options& options, std::string selection) {
   // A cut at the node would drop the later threads too.
   if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
+  if (!options.needs_class_ranks()) selection += ":counts_only=true";
   return fmt::format("{}:format=json/{}{}{}", selection, options.shows_native_frames ? "native_" : "",
                      options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
 }
@@ -60,7 +61,7 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
   };
   const ProgressLine progress;
   progress.show_text("opening the job");
-  auto file = session.open_file(make_path(options.ranks));
+  auto file = session.open_file(make_path(options.ranks), O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!file) return forward_error(file);
 
   std::optional<Result<JobObserver>> observer;
@@ -96,10 +97,11 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
 }
 
 RangeSet find_stopped_ranks(client::Session& session, const Options& options, Report& report) {
-  // Usually no rank is stopped, and the failed open is the only trip.
+  // Usually no rank is stopped, and the open fails.
   const auto result = session
                           .open_file(options.format_selection(options.ranks) +
-                                     ":where=state=stopped:filter=count:format=json/status")
+                                         ":where=state=stopped:filter=count:format=json/status",
+                                     O_RDONLY | TGFS_O_READ_AT_OPEN)
                           .and_then([](client::File&& file) { return tools::read_report(file); });
   return result ? report.rank_names.parse_set(result->get_members("ok")) & report.sampled_ranks : RangeSet();
 }

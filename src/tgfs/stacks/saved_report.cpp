@@ -51,7 +51,7 @@ Report parse_saved_report(Json document) {
     for (std::string& frame : stack_class.frames) frame = escape_control_characters(frame);
     sampled_ranks.add_set(stack_class.ranks);
   }
-  report.sampled_ranks = sampled_ranks.build_set();
+  report.sampled_ranks = sampled_ranks.take_set();
   report.moved_ranks = parse_ranks(report, document.at("samples").value("moved", ""));
   report.unmoved_ranks = parse_ranks(report, document.at("samples").value("unmoved", ""));
   report.stopped_ranks = parse_ranks(report, document.value("stopped", ""));
