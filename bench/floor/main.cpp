@@ -19,6 +19,7 @@ namespace tgfs::bench {
 namespace {
 
 constexpr int kWarmUpRoundCount = 5;
+constexpr size_t kStackCount = 40;
 
 struct Options {
   std::string parent_address;
@@ -29,6 +30,9 @@ struct Options {
   size_t ranks_per_node = 32;
   size_t stack_bytes = 4096;
   size_t round_count = 200;
+  // Filled before the forks, so the nodes share its pages, as simulated node servers share the workload's
+  // table.
+  std::string stack_table;
 };
 
 using Request = std::array<char, 64>;
@@ -58,10 +62,14 @@ void serve_parent(const sockaddr_in& parent_address, auto compute_reply) {
 }
 
 void run_node(const Options& options, const sockaddr_in& parent_address) {
-  const std::vector<std::string> stacks(options.ranks_per_node, std::string(options.stack_bytes, 'f'));
+  const std::string_view table = options.stack_table;
+  const auto first_stack = static_cast<size_t>(getpid());
   serve_parent(parent_address, [&] {
     Reply reply{.node_count = 1};
-    for (const std::string& stack : stacks) reply.digest = compute_digest(stack);
+    for (size_t rank = 0; rank < options.ranks_per_node; ++rank) {
+      const size_t offset = (first_stack + rank) % kStackCount * options.stack_bytes;
+      reply.digest = compute_digest(table.substr(offset, options.stack_bytes));
+    }
     return reply;
   });
 }
@@ -151,6 +159,7 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--listen", options.listen_address, "HOST:PORT that children connect to");
   parser.add_option("--remote-children", options.remote_child_count, "Children that are started separately");
   CLI11_PARSE(parser, argument_count, arguments);
+  options.stack_table.assign(tgfs::bench::kStackCount * options.stack_bytes, 'f');
   const pid_t first_pid = getpid();
   try {
     tgfs::bench::run_floor(options);

@@ -13,6 +13,7 @@ from tgfs_bench import (
     faults,
     file_tools,
     hedging,
+    interfaces,
     interference,
     main_job,
     resources,
@@ -22,6 +23,7 @@ from tgfs_bench import (
 BENCHMARKS = {
     "main": main_job.measure_main_job,
     "launch": main_job.get_launch_figures,
+    "interfaces": interfaces.measure_interfaces,
     "filters": main_job.measure_filters,
     "listing": main_job.measure_listing,
     "long-selector": main_job.measure_long_selector,

@@ -1,0 +1,3 @@
+add_executable(tgfs_client_bench main.c)
+target_link_libraries(tgfs_client_bench PRIVATE libtgfs)
+set_target_properties(tgfs_client_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
