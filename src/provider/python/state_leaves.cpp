@@ -38,6 +38,13 @@ bool is_iterator_name(std::string_view name) {
          name == "enumerate" || name == "generator" || name == "zip";
 }
 
+std::vector<uint64_t> read_name_objects(ObjectReader& reader, const Frame& frame) {
+  const uint64_t tuple = reader.read_word(frame.code->address + reader.get_layout().code_global_names);
+  std::vector<uint64_t> names = reader.read_items(tuple, kMaxLocalCount);
+  reader.take_failure();
+  return names;
+}
+
 class LeafCollector {
  public:
   explicit LeafCollector(ObjectReader& reader) : reader_(reader) {}
@@ -65,9 +72,7 @@ class LeafCollector {
 
  private:
   std::vector<Binding> list_named_globals(const Frame& frame) {
-    const uint64_t tuple = reader_.read_word(frame.code->address + reader_.get_layout().code_global_names);
-    std::vector<uint64_t> names = reader_.read_items(tuple, kMaxLocalCount);
-    reader_.take_failure();
+    std::vector<uint64_t> names = read_name_objects(reader_, frame);
     std::ranges::sort(names);
     // Both sides intern their names.
     std::vector<Binding> globals = list_globals(reader_, frame);
@@ -127,6 +132,13 @@ std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& fram
   LeafCollector collector(reader);
   collector.add_roots(frame);
   return collector.collect_leaves();
+}
+
+std::vector<std::string> list_code_names(ObjectReader& reader, const Frame& frame) {
+  std::vector<std::string> names;
+  for (const uint64_t object : read_name_objects(reader, frame))
+    names.push_back(read_value(reader, object).text);
+  return names;
 }
 
 }  // namespace tgfs::python

@@ -69,10 +69,17 @@ class Judge {
     return count;
   }
 
-  // Whether the ranks that sleep and count are a majority that polls for a few ranks which cannot continue.
+  // Whether the ranks that sleep and count are pollers or monitors, and a few other ranks cannot continue.
   bool is_waiting_for_blocked_ranks() const {
-    const uint64_t blocked_count = count_ranks({State::kStopped, State::kBlocked});
-    return blocked_count > 0 && blocked_count < count_ranks({State::kChanges, State::kAwaitsTimer}) &&
+    uint64_t rank_count = 0;
+    uint64_t blocked_count = count_ranks({State::kStopped, State::kBlocked});
+    for (const RankGroup& group : groups_) {
+      rank_count += group.ranks.size();
+      if (group.finding.state != State::kAwaitsOwnThreads) continue;
+      if (group.finding.get_last_thread().wait.kind == evidence::WaitKind::kCondition)
+        blocked_count += group.ranks.size();
+    }
+    return blocked_count > 0 && 2 * blocked_count < rank_count &&
            std::ranges::none_of(groups_, [](const RankGroup& group) {
              return group.finding.state == State::kChanges && group.finding.get_last_thread().is_busy;
            });

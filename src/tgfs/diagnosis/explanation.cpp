@@ -120,7 +120,7 @@ std::string Explainer::describe_group(const RankGroup& group) const {
       return fmt::format("{} not left {} in {} samples and {} the same states", start_clause("has", "have"),
                          location, observation_.sample_count, group.ranks.size() == 1 ? "repeats" : "repeat");
     case State::kPolls:
-      return fmt::format("{} in {} with an unchanged state", start_clause("polls", "poll"), location);
+      return fmt::format("{} in {} without progress", start_clause("polls", "poll"), location);
     case State::kChanges:
       return fmt::format("{} in {} without clear progress", start_clause("runs", "run"), location);
     default:

@@ -24,8 +24,11 @@ bool is_in_process_tree(const Peer& peer) {
 }
 
 std::string make_thread_key(const Thread& thread) {
-  return fmt::format("{} {} {} {}", thread.child_index.has_value(), get_activity_name(thread.activity),
-                     static_cast<int>(thread.wait.kind), fmt::join(thread.frames, "\n"));
+  // A thread that runs is sampled at any line.
+  if (thread.activity != Activity::kIdle)
+    return fmt::format("{} {}", thread.child_index.has_value(), evidence::get_function_name(thread.location));
+  return fmt::format("{} {} {}", thread.child_index.has_value(), static_cast<int>(thread.wait.kind),
+                     fmt::join(thread.frames, "\n"));
 }
 
 State classify_wait(const Thread& thread, const JobContext& context) {
@@ -115,8 +118,9 @@ std::optional<State> weigh_other_thread(const Finding& own, const Finding& other
     const bool is_dispatcher = own.call && own.call->kind >= CallKind::kPointToPoint;
     return may_wait_for_it || is_dispatcher ? other.state : State::kChanges;
   }
-  if (!may_wait_for_it || thread.location.empty() || context.is_background_thread(thread))
-    return std::nullopt;
+  if (!may_wait_for_it || thread.location.empty()) return std::nullopt;
+  if (context.is_background_thread(thread))
+    return other.state == State::kAdvances ? std::optional(State::kChanges) : std::nullopt;
   // Only a wait with a timeout can be a wait for the other thread: a sleep ends by itself.
   const bool is_uncertain = own.state == State::kChanges || own.state == State::kAwaitsTimer;
   if (is_uncertain && (own.get_last_thread().is_busy || own.get_last_thread().wait.kind == WaitKind::kSleep))
@@ -154,7 +158,12 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
     if (std::ranges::count(own.chain, &thread) > 0) continue;
     Finding other = follow_owners(evidence, thread, context);
     const auto state = weigh_other_thread(own, other, context);
-    if (!state || (cause && *state >= cause->state)) continue;
+    if (!state) continue;
+    // Of threads in one state, the deepest is the one that the others wait for, as in a team of OpenMP
+    // threads.
+    const bool is_deeper =
+        cause && other.get_last_thread().frames.size() > cause->get_last_thread().frames.size();
+    if (cause && (*state > cause->state || (*state == cause->state && !is_deeper))) continue;
     other.state = *state;
     cause = std::move(other);
   }

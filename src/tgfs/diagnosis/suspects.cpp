@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 namespace tgfs::diagnosis {
@@ -12,7 +13,7 @@ using evidence::Peer;
 using Groups = std::vector<RankGroup>;
 
 // Ranks that communicate differ by call site. Others differ only by function: a loop has many lines.
-std::string make_position_key(const Finding& finding) {
+std::string make_position_key(const evidence::Evidence& evidence, const Finding& finding) {
   std::span frames(finding.get_last_thread().frames);
   std::string key;
   if (finding.state == State::kCommunicates) {
@@ -29,7 +30,15 @@ std::string make_position_key(const Finding& finding) {
   // The threads of a cycle can be found in either order.
   if (finding.state == State::kDeadlocked) return key;
   if (finding.state == State::kStopped) return key;
-  return std::string(evidence::get_function_name(finding.get_last_thread().location));
+  if (finding.state != State::kAwaitsOwnThreads)
+    return std::string(evidence::get_function_name(finding.get_last_thread().location));
+  // Which thread has which role can differ between equal ranks.
+  std::set<std::string_view> functions;
+  for (const evidence::Thread& thread : evidence.threads) {
+    if (thread.activity == evidence::Activity::kIdle && !thread.location.empty())
+      functions.insert(evidence::get_function_name(thread.location));
+  }
+  return fmt::to_string(fmt::join(functions, "\n"));
 }
 
 RangeSet find_lock_owners(const RangeSet& waiters, const Peer& peer) {
@@ -76,10 +85,10 @@ Groups select_deviating_groups(Groups groups) {
     const bool is_other_call =
         is_in_collective(group) && (!largest.finding.call || largest.finding.call->name != call->name);
     if (is_in_collective(group) && call->kind == CallKind::kCollective)
-      return is_other_call ? 0 : is_only_rank_zero(group) ? 4 : 1;
+      return is_other_call ? 0 : is_only_rank_zero(group) ? 5 : 1;
     // Ranks in a rooted collective or in a receive often wait, by design, for the rank that is the cause.
-    if (is_only_rank_zero(group)) return is_other_call ? 5 : 6;
-    return is_in_collective(group) ? 3 : 2;
+    if (is_only_rank_zero(group)) return is_other_call ? 6 : 7;
+    return !is_in_collective(group) ? 3 : group.ranks.contains(0) ? 4 : 2;
   };
   const bool is_decided = sort_groups(
       groups, [&](const RankGroup& group) { return std::pair(get_tier(group), get_size(group)); });
@@ -120,7 +129,7 @@ Groups group_ranks(const Observation& observation) {
   std::map<std::pair<State, std::string>, RankGroup> groups_by_position;
   for (const auto& [ranks, evidence] : observation.classes) {
     Finding finding = find_rank_state(evidence, context);
-    RankGroup& group = groups_by_position[{finding.state, make_position_key(finding)}];
+    RankGroup& group = groups_by_position[{finding.state, make_position_key(evidence, finding)}];
     if (finding.state == State::kAwaitsRankLock)
       group.lock_owners |= find_lock_owners(ranks, finding.get_last_thread().wait.peer);
     // The frames of a suspect are those of its lowest rank.

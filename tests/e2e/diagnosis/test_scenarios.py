@@ -30,6 +30,7 @@ MPI_SCENARIOS = {
     "stopped_rank": ("hung", "2"),
     "tested_request": ("hung", "1"),
     "sleeping_pollers": ("hung", "1"),
+    "nan_residual": ("hung", "1"),
     "receive_first": ("hung", None),
     "counted_retries": ("undetermined", None),
     "long_sleep": ("undetermined", None),
@@ -41,6 +42,9 @@ MPI_SCENARIOS = {
 SOCKET_SCENARIOS = {
     "stuck_bisection": ("hung", "2"),
     "missing_file": ("hung", "1"),
+    "counted_polls": ("hung", "2"),
+    "slow_items": ("progressing", None),
+    "slow_coroutine": ("undetermined", None),
     "dead_producer": ("hung", "3"),
     "lock_order": ("hung", "1"),
     "full_pipe": ("hung", "2"),

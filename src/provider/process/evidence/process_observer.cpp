@@ -164,7 +164,9 @@ evidence::Evidence ProcessObserver::describe_process() const {
         {.duration_ns = static_cast<uint64_t>(std::chrono::nanoseconds(duration_).count()),
          .novel_page_count = data_pages_.get_novel_page_count(),
          .has_other_active_thread = active_count > (is_active ? 1 : 0),
-         .polls_library = observed.index == 0 && library_pages_.get_novel_page_count() > 0 && !has_traffic}));
+         .is_main_thread = observed.index == 0,
+         .has_traffic = has_traffic,
+         .has_library_change = library_pages_.get_novel_page_count() > 0}));
     evidence.threads.back().index = observed.index;
     has_background_activity |= is_active && observed.index != 0;
   }

@@ -95,6 +95,15 @@ bool StateHistory::has_varying_result() const {
   });
 }
 
+bool StateHistory::has_constant_nan() const {
+  constexpr int64_t kQuietNan = 0x7ff8'0000'0000'0000;
+  return std::ranges::any_of(series_, [](const auto& entry) {
+    const Series& series = entry.second;
+    return (series.last & INT64_MAX) == kQuietNan && series.sample_count >= kMinSampleCount &&
+           series.large_step_count == 0;
+  });
+}
+
 bool StateHistory::has_changed_value() const {
   return std::ranges::any_of(series_, [](const auto& entry) { return !entry.second.early_values.empty(); });
 }

@@ -28,6 +28,8 @@ class StateHistory {
   size_t count_monotonic_series() const;
   // Whether a value has kept changing over a wide range, as a computed result does and an index does not.
   bool has_varying_result() const;
+  // Whether a value has been the NaN of an invalid operation in every sample.
+  bool has_constant_nan() const;
   // Whether any value differed between two samples.
   bool has_changed_value() const;
   size_t get_position_count() const { return position_count_; }

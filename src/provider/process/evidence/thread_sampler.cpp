@@ -34,6 +34,14 @@ bool is_installed_package(std::string_view path) {
   return contains_text(path, "/site-packages/") || contains_text(path, "/dist-packages/");
 }
 
+bool is_condition_test(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"exists", "lexists", "isfile", "isdir", "is_file", "is_dir", "FileNotFoundError", "FileExistsError",
+       "O_EXCL", "LOCK_NB", "BlockingIOError", "ConnectionRefusedError", "ConnectionError",
+       "create_connection", "connect_ex"});
+  return std::ranges::count(kNames, name) > 0;
+}
+
 std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack) {
   std::vector<FrameSample> samples(stack.frames.size());
   size_t value_frame_count = 0;
@@ -44,12 +52,18 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
     sample.function = frame.code->address;
     sample.instruction = frame.instruction_offset;
     sample.is_interpreted = true;
+    sample.is_event_loop = contains_text(path, "/asyncio/");
     sample.is_installed = is_installed_package(path);
     sample.is_system =
         !sample.is_installed && (contains_text(path, "/python3.") || path.starts_with("<frozen"));
     if (sample.is_system || value_frame_count++ >= kMaxValueFrameCount) continue;
-    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame))
+    if (value_frame_count == 1)
+      sample.tests_condition = std::ranges::any_of(python::list_code_names(reader, frame), is_condition_test);
+    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame)) {
       sample.variables.emplace_back(leaf.key, leaf.value);
+      if (leaf.kind == python::Value::Kind::kString || leaf.kind == python::Value::Kind::kSized)
+        sample.data.emplace_back(leaf.key, leaf.value);
+    }
   }
   return samples;
 }

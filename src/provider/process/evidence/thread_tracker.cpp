@@ -107,10 +107,12 @@ void ThreadTracker::record_state(const ThreadSample& sample, size_t frame_count,
     if (frames[index].is_interpreted) first_native_index = index + 1;
   }
   is_interpreted_ |= first_native_index > 0;
-  has_unknown_registers_ |= !sample.has_all_registers && first_native_index < frames.size();
+  has_hidden_state_ |= (!sample.has_all_registers && first_native_index < frames.size()) ||
+                       std::ranges::any_of(sample.frames, &FrameSample::is_event_loop);
 
   StateSample state;
   StateSample registers;
+  StateSample data;
   uint64_t callers = 0;  // A variable is the same only under the same callers.
   for (size_t index = 0; index < frames.size(); ++index) {
     const FrameSample& frame = frames[index];
@@ -118,12 +120,15 @@ void ThreadTracker::record_state(const ThreadSample& sample, size_t frame_count,
     state.position = combine_digests(combine_digests(state.position, frame.function), frame.instruction);
     if (index < first_native_index && !frame.is_interpreted) continue;
     for (const auto& [key, value] : frame.variables) state.values.emplace_back(callers + 2 * key, value);
+    for (const auto& [key, value] : frame.data) data.values.emplace_back(callers + key, value);
+    tests_condition_ |= frame.tests_condition;
     for (const auto& [key, value] : frame.registers) {
       state.values.emplace_back(callers + 2 * key + 1, value);
       registers.values.emplace_back(state.position + key, value);
     }
   }
   history_.add_sample(round_count_, state);
+  data_history_.add_sample(round_count_, data);
   if (is_in_blocking_call) register_history_.add_sample(round_count_, registers);
 }
 
@@ -144,7 +149,8 @@ bool ThreadTracker::is_busy(const ProcessActivity& process) const {
 }
 
 bool ThreadTracker::is_sleeping_poller(const ProcessActivity& process) const {
-  return process.polls_library && blocking_call_count_ + poll_call_count_ + untimed_wait_count_ == 0 &&
+  return process.is_main_thread && process.has_library_change && !process.has_traffic &&
+         blocking_call_count_ + poll_call_count_ + untimed_wait_count_ == 0 &&
          last_counters_.wake_count > first_counters_.wake_count && !is_busy(process);
 }
 
@@ -197,6 +203,9 @@ Activity ThreadTracker::classify_busy_loop(const ProcessActivity& process) const
   // A counter alone is no progress, and neither is the time that a loop reads from a clock.
   const size_t series_count = history_.count_monotonic_series();
   const size_t result_count = series_count + (history_.has_varying_result() || has_novel_pages ? 1 : 0);
+  // Every comparison with a NaN is false, so a loop whose only other change is its counter cannot converge.
+  if (result_count == 1 && !has_novel_pages && clock_count_ == 0 && history_.has_constant_nan())
+    return Activity::kRepeats;
   const size_t min_result_count = 4 * clock_count_ > sample_count_ ? 5 : 2;
   return series_count > 0 && result_count >= min_result_count ? Activity::kAdvances : Activity::kChanges;
 }
@@ -215,8 +224,16 @@ Activity ThreadTracker::classify_sleeping_loop(const ProcessActivity& process) c
   const bool has_novel_pages =
       !process.has_other_active_thread &&
       process.novel_page_count >= (is_interpreted_ ? kMinInterpreterNovelPageCount : 1);
+  // A loop that sleeps, moves no data and tests a condition is waiting, whatever it counts.
+  const bool has_new_data = data_history_.has_changed_value();
+  if (tests_condition_ && !has_new_data && !has_novel_pages && !has_hidden_state_ && !process.has_traffic)
+    return Activity::kRepeats;
+  if (!tests_condition_ && has_new_data && !process.has_other_active_thread && process.is_main_thread &&
+      history_.count_monotonic_series() > 0) {
+    return Activity::kAdvances;
+  }
   const bool repeats = has_recurred() && history_.count_monotonic_series() == 0;
-  return repeats && !has_novel_pages && !has_unknown_registers_ ? Activity::kRepeats : Activity::kChanges;
+  return repeats && !has_novel_pages && !has_hidden_state_ ? Activity::kRepeats : Activity::kChanges;
 }
 
 evidence::Thread ThreadTracker::describe_thread(const ProcessActivity& process) const {

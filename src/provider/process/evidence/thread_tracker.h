@@ -19,9 +19,12 @@ struct FrameSample {
   bool is_system = false;     // In the C library or the runtime of a language.
   bool is_installed = false;  // In another library or package, which the user did not write.
   bool is_interpreted = false;
+  bool tests_condition = false;  // Its code tests for a file, a server or a lock.
+  bool is_event_loop = false;    // It runs coroutines, whose variables are on no stack while they wait.
   // The keys need only differ within the frame. No other thread can change a register.
   std::vector<std::pair<uint64_t, uint64_t>> registers;
   std::vector<std::pair<uint64_t, uint64_t>> variables;
+  std::vector<std::pair<uint64_t, uint64_t>> data;  // Those variables that are strings or containers.
 };
 
 struct ThreadSample {
@@ -43,7 +46,9 @@ struct ProcessActivity {
   uint64_t duration_ns = 0;
   size_t novel_page_count = 0;
   bool has_other_active_thread = false;  // It may have changed the variables and pages.
-  bool polls_library = false;            // The variables of an MPI library changed, but no message moved.
+  bool is_main_thread = false;
+  bool has_traffic = false;
+  bool has_library_change = false;  // In the variables of an MPI library.
 };
 
 class ThreadTracker {
@@ -89,6 +94,7 @@ class ThreadTracker {
   uint32_t stopped_round_count_ = 0;  // Up to the last round, without a gap.
   std::map<std::string, Situation> situations_;
   StateHistory history_;
+  StateHistory data_history_;
   StateHistory register_history_;  // Only of the samples in blocking calls.
 
   // Counts of samples.
@@ -103,7 +109,8 @@ class ThreadTracker {
   uint64_t gil_wait_count_ = 0;
   uint32_t running_round_count_ = 0;
   bool is_interpreted_ = false;
-  bool has_unknown_registers_ = false;
+  bool tests_condition_ = false;
+  bool has_hidden_state_ = false;  // In registers or coroutines that no sample shows.
 };
 
 }  // namespace tgfs::process

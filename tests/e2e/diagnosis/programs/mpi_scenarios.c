@@ -32,6 +32,15 @@ static void run_underflowing_step(void) {
   for (double time = 1; time < 2; time += step) sink = sin(time);  // at underflowing_step
 }
 
+static void run_nan_residual(void) {
+  long count = 0;
+  for (double value = rank == 1 ? -1 : 1, old = 0; !(fabs(value - old) < 1e-9); ++count) {
+    old = value;
+    value = sqrt(value) + 1;
+  }
+  sink = (double)count;
+}
+
 static void run_cyclic_list(void) {
   static volatile int successors[40];
   for (int index = 0; index < 40; ++index) successors[index] = index + 1;
@@ -172,13 +181,13 @@ static void run_balanced_sleeps(void) {
 static const struct {
   const char* name;
   void (*run)(void);
-} scenarios[] = {SCENARIO(underflowing_step), SCENARIO(cyclic_list),    SCENARIO(missing_file),
-                 SCENARIO(counted_retries),   SCENARIO(long_sleep),     SCENARIO(file_lock),
-                 SCENARIO(blocked_child),     SCENARIO(leaked_mutex),   SCENARIO(lost_wakeup),
-                 SCENARIO(wrong_tag),         SCENARIO(early_finalize), SCENARIO(extra_collective),
-                 SCENARIO(receive_first),     SCENARIO(stopped_rank),   SCENARIO(tested_request),
-                 SCENARIO(sleeping_pollers),  SCENARIO(serial_phase),   SCENARIO(slow_checkpoint),
-                 SCENARIO(only_reductions),   SCENARIO(balanced_sleeps)};
+} scenarios[] = {SCENARIO(underflowing_step), SCENARIO(nan_residual),     SCENARIO(cyclic_list),
+                 SCENARIO(missing_file),      SCENARIO(counted_retries),  SCENARIO(long_sleep),
+                 SCENARIO(file_lock),         SCENARIO(blocked_child),    SCENARIO(leaked_mutex),
+                 SCENARIO(lost_wakeup),       SCENARIO(wrong_tag),        SCENARIO(early_finalize),
+                 SCENARIO(extra_collective),  SCENARIO(receive_first),    SCENARIO(stopped_rank),
+                 SCENARIO(tested_request),    SCENARIO(sleeping_pollers), SCENARIO(serial_phase),
+                 SCENARIO(slow_checkpoint),   SCENARIO(only_reductions),  SCENARIO(balanced_sleeps)};
 
 int main(int argument_count, char** arguments) {
   char path[32];

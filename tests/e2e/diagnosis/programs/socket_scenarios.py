@@ -62,6 +62,28 @@ def run_missing_file():
         time.sleep(0.1)  # at missing_file
 
 
+def run_counted_polls():
+    count = 0
+    while RANK == 2 and not Path("absent").exists():
+        count += 1
+        time.sleep(0.1)  # at counted_polls
+
+
+def run_slow_items():
+    results = {}
+    for name in map(str, range(10**9 if RANK == 0 else 0)):
+        time.sleep(0.1)
+        results[name] = len(name)
+
+
+def run_slow_coroutine():
+    async def count_steps():
+        for _ in range(10**9 if RANK == 1 else 0):
+            await asyncio.sleep(0.1)
+
+    asyncio.run(count_steps())
+
+
 def run_dead_producer():
     start_heartbeat()
     items = queue.Queue()

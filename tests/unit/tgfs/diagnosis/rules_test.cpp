@@ -75,6 +75,13 @@ TEST(Rules, OtherCollectivePrecedesServerRank) {
               ElementsAre("6-7", "0"));
 }
 
+TEST(Rules, BroadcastWithoutRankZeroPrecedesServerRanks) {
+  EXPECT_THAT(list_suspects(diagnose_classes({{"0-1", make_caller("pmpi_probe_", "serve at a.c:3")},
+                                              {"2-4,6-7", make_caller("pmpi_allreduce_")},
+                                              {"5", make_caller("pmpi_bcast_", "main at a.c:11")}})),
+              ElementsAre("5", "0-1"));
+}
+
 TEST(Rules, EqualHalvesHaveNoSuspect) {
   const Diagnosis diagnosis = diagnose_classes(
       {{"0,2", make_caller("PMPI_Send")}, {"1,3", make_caller("PMPI_Send", "main at a.c:12")}});
