@@ -78,7 +78,9 @@ class InterfaceTimer:
 
 def measure_interfaces(client: TimedClient, arguments: argparse.Namespace) -> Json:
     """Open plus read through the mount, `cat`, `tgfs read`, `tgfs stacks`, C and Python, and of one rank."""
-    os.environ["TGFS_LIBRARY"] = str(BUILD_DIRECTORY / "lib/libtgfs.so")
+    library_directory = client.cluster.program.parents[1] / "lib"
+    os.environ["TGFS_LIBRARY"] = str(library_directory / "libtgfs.so")
+    client.cluster.environment["LD_LIBRARY_PATH"] = str(library_directory)
     with tgfs.Session(client.cluster.session_directory) as library:
         timer = InterfaceTimer(client, library, arguments.seed)
         interfaces: dict[str, Callable[[], float]] = {

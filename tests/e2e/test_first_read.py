@@ -41,7 +41,7 @@ def test_stacks_tool_shows_long_sets_of_ranks(start_cluster):
     classes = cluster.read_job_file("stack")["result"]
     assert len(classes[0]["members"]) > 1024 > len(classes[-1]["members"])
     shown = cluster.run_json("stacks", "sim", "--no-cut", "--format=json")["classes"]
-    assert {"\n".join(entry["frames"]) + "\n": parse_rank_set(entry["ranks"]) for entry in shown} == {
+    assert {"\n".join(entry["frames"]) + "\n": parse_rank_set(entry["members"]) for entry in shown} == {
         entry["content"]: parse_rank_set(entry["members"]) for entry in classes
     }
     folded = cluster.run("stacks", "sim", "--no-cut", "--format=folded").stdout.splitlines()
