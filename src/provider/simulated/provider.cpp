@@ -184,6 +184,13 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
   }
 };
 
+// A forked node server maps the workload's table on first access. A process has its stack from its start.
+void map_pages(std::string_view stack) {
+  if (!stack.empty())
+    std::ignore =
+        *static_cast<const volatile char*>(stack.data()) + *static_cast<const volatile char*>(&stack.back());
+}
+
 class SimulatedProvider final : public ProcessProvider {
  public:
   // A node without a rank of a job still has the job's directory, and so reports the job's size.
@@ -197,6 +204,7 @@ class SimulatedProvider final : public ProcessProvider {
       job->table_owner = table;
       for (const uint32_t rank : table->get_ranks(row, node_index))
         job->processes.emplace_back(*job, rank, next_pid++);
+      for (ProcessDirectory& directory : job->processes) map_pages(directory.get_process().read_stack().view);
       job_directories.push_back({row.name, std::make_shared<JobDirectory>(job)});
       pid_indexes.push_back(std::make_shared<ProcessIndex<&SimulatedProcess::get_pid>>(job));
     }

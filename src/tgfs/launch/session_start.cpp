@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include "client/client.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
@@ -78,6 +79,14 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   StartRequest reduced = request;
   std::erase_if(reduced.plan.hosts, [&](const std::string& host) { return started->aliases.contains(host); });
   return start_daemons(session, reduced);
+}
+
+// A daemon's first operation takes page faults in its program, which may be on a shared file system. This
+// read, which touches no job, spares the user's first read most of them.
+void warm_up_daemons(const SessionDirectory& session) {
+  std::ignore = client::Session::connect(session.get_path()).and_then([](client::Session&& client) {
+    return client.read_file("nodes/@all:timeout=500ms/system/version");
+  });
 }
 
 // Returns EHOSTUNREACH if no node server is up.
@@ -165,6 +174,7 @@ Result<ExitStatus> start_session(const SessionDirectory& session, const StartReq
   }
 
   status = start_daemons(session, request).and_then([&](const MessagesByName& failures) {
+    warm_up_daemons(session);
     return report_session(session, request.plan, "started", failures);
   });
   if (!status) {
