@@ -35,9 +35,8 @@ std::optional<UserModeTimer> UserModeTimer::create(pid_t thread_id) {
 
 bool UserModeTimer::arm(int signal_number) {
   // Without F_SETSIG the signal would be SIGIO, which ends a process.
-  if (signal_number != signal_number_ && fcntl(event_.get(), F_SETSIG, signal_number) != 0) return false;
-  signal_number_ = signal_number;
-  return ioctl(event_.get(), PERF_EVENT_IOC_ENABLE, 0) == 0;
+  return fcntl(event_.get(), F_SETSIG, signal_number) == 0 &&
+         ioctl(event_.get(), PERF_EVENT_IOC_ENABLE, 0) == 0;
 }
 
 void UserModeTimer::disarm() { ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0); }

@@ -29,7 +29,6 @@ class UserModeTimer {
   explicit UserModeTimer(FileDescriptor event) : event_(std::move(event)) {}
 
   FileDescriptor event_;
-  int signal_number_ = 0;
 };
 
 // The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance,
