@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/common/digest.h"
+#include "provider/unwind/elf_image.h"
 
 namespace tgfs::process {
 namespace {
@@ -34,6 +35,24 @@ std::vector<uint64_t> list_resident_pages(const FileDescriptor& page_map, const 
   return addresses;
 }
 
+bool is_resident(const FileDescriptor& page_map, uint64_t page_address) {
+  return !list_resident_pages(page_map, {.start = page_address, .end = page_address + get_page_size()})
+              .empty();
+}
+
+// Returns the end of the last page of the ELF object at `header_address`, or 0 if it is unknown.
+uint64_t find_object_end(unwind::Memory& memory, const FileDescriptor& page_map, uint64_t header_address) {
+  const auto image =
+      is_resident(page_map, header_address) ? unwind::read_elf_image(memory, header_address) : std::nullopt;
+  if (!image) return 0;
+  uint64_t end = 0;
+  for (const Elf64_Phdr& segment : image->segments) {
+    if (segment.p_type == PT_LOAD) end = std::max(end, segment.p_vaddr + segment.p_memsz);
+  }
+  const uint64_t page_size = get_page_size();
+  return (header_address + end - image->get_header_address() + page_size - 1) / page_size * page_size;
+}
+
 }  // namespace
 
 void MemoryTracker::add_round(const Process& process, unwind::Memory& memory,
@@ -42,12 +61,11 @@ void MemoryTracker::add_round(const Process& process, unwind::Memory& memory,
   const auto page_map = process.open_file("pagemap");
   if (!page_map) return;
   const bool is_first_round = round_count_++ == 0;
-  if (is_first_round) select_pages(process, *page_map, stack_pointers);
+  if (is_first_round) select_pages(process, memory, *page_map, stack_pointers);
   std::array<char, kSampledBytesPerPage> content{};
   for (Page& page : pages_) {
     // The kernel may have evicted a file's page. Its read would hold the process's mmap lock during the I/O.
-    const Mapping range{.start = page.address, .end = page.address + get_page_size()};
-    if (!is_first_round && list_resident_pages(*page_map, range).empty()) continue;
+    if (!is_first_round && !is_resident(*page_map, page.address)) continue;
     const size_t size = memory.read_bytes(page.address, std::as_writable_bytes(std::span(content)));
     const auto digest = static_cast<uint32_t>(compute_digest({content.data(), size}).low);
     if (digest == page.digests.front()) continue;
@@ -58,16 +76,18 @@ void MemoryTracker::add_round(const Process& process, unwind::Memory& memory,
   }
 }
 
-void MemoryTracker::select_pages(const Process& process, const FileDescriptor& page_map,
-                                 std::span<const uint64_t> stack_pointers) {
+void MemoryTracker::select_pages(const Process& process, unwind::Memory& memory,
+                                 const FileDescriptor& page_map, std::span<const uint64_t> stack_pointers) {
   std::vector<std::vector<uint64_t>> candidates;
-  std::string previous_path;
+  Mapping header;  // The first mapping of the latest file.
   for (Mapping& mapping : parse_mappings(process.read_file("maps").value_or(""))) {
-    // A library's zero-initialized variables follow its file's last mapping, without a name.
+    if (!mapping.path.empty() && mapping.file_offset == 0) header = mapping;
+    // A library's zero-initialized variables follow its file's last mapping, without a name. The kernel
+    // merges them with the next anonymous mapping, which may hold a thread's own variables.
     if (scope_ == Scope::kLibrary && mapping.path.empty()) {
-      mapping.path = std::exchange(previous_path, "");
-    } else {
-      previous_path = mapping.path;
+      mapping.path = header.path;
+      if (!is_in_scope(mapping)) continue;
+      mapping.end = std::clamp(find_object_end(memory, page_map, header.start), mapping.start, mapping.end);
     }
     const bool is_stack = std::ranges::any_of(
         stack_pointers, [&](uint64_t address) { return address >= mapping.start && address < mapping.end; });

@@ -32,7 +32,7 @@ class MemoryTracker {
     std::array<uint32_t, 4> digests{};  // Of its latest distinct contents, the newest first.
   };
 
-  void select_pages(const Process& process, const FileDescriptor& page_map,
+  void select_pages(const Process& process, unwind::Memory& memory, const FileDescriptor& page_map,
                     std::span<const uint64_t> stack_pointers);
   bool is_in_scope(const Mapping& mapping) const;
 
