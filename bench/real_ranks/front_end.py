@@ -87,9 +87,15 @@ class FrontEnd(Session):
         }
 
     def measure_operations(self, sample_count: int) -> Json:
-        """Open plus read, read, stop and resume."""
+        """Open plus read, read, stop and resume. After a resume, no rank's stack is known to be unchanged."""
         checker = self.create_checker(self.time_open_and_read()[1])
-        latencies_s: dict[str, list[float]] = {"open_read": [], "read": [], "stop": [], "resume": []}
+        latencies_s: dict[str, list[float]] = {
+            "open_read": [],
+            "read": [],
+            "stop": [],
+            "resume": [],
+            "open_read_after_resume": [],
+        }
         for _ in range(sample_count):
             elapsed_s, data = self.time_open_and_read()
             latencies_s["open_read"].append(elapsed_s)
@@ -113,6 +119,10 @@ class FrontEnd(Session):
                 (entry["content"].strip(), entry["count"]) for entry in state_file.read_json()["result"]
             ]
             check_equal(f"the states after {command}", classes, [(state, self.layout.rank_count)])
+            if command == "resume":
+                elapsed_s, data = self.time_open_and_read()
+                latencies_s["open_read_after_resume"].append(elapsed_s)
+                checker.check_stacks(data)
         return {name: summarize_latencies(values) for name, values in latencies_s.items()}
 
     def measure_diagnosis(self) -> Json:

@@ -14,11 +14,21 @@ std::string format_registers(const std::vector<arch::NamedRegister>& registers) 
   return text;
 }
 
+SleepingStacks::Lookup find_sleeping_stack(const StackRead& read) {
+  if (read.selection != ThreadSelection::kMain) return {};
+  return read.modules->sleeping_stacks.find_stack(*read.process, read.view);
+}
+
 // The state of one read while its threads are captured.
 class StackCapture {
  public:
-  StackCapture(const StackRead& read, AddressSpace&& address_space, QueryContext& queries)
-      : read_(read), queries_(queries), address_space_(std::move(address_space)), rules_(queries) {
+  StackCapture(const StackRead& read, SleepingStacks::Lookup lookup, AddressSpace&& address_space,
+               QueryContext& queries)
+      : read_(read),
+        lookup_(std::move(lookup)),
+        queries_(queries),
+        address_space_(std::move(address_space)),
+        rules_(queries) {
     address_space_.set_file_rule_source(&rules_);
     if (read.view == InterpreterView::kPythonFrames)
       python_.emplace(*read.process, address_space_, read.modules->python_installations);
@@ -45,7 +55,18 @@ class StackCapture {
     if (!threads || queries_.has_missing_answers() || std::ranges::any_of(*threads, is_inconsistent))
       return nullptr;
     insert_python_frames(*threads);
-    return std::make_shared<const std::vector<CapturedThread>>(std::move(*threads));
+    return share_threads(std::move(*threads));
+  }
+
+  // Also keeps the stack for later reads, unless they could unwind it better.
+  ThreadsPointer share_threads(std::vector<CapturedThread> threads) {
+    auto shared = std::make_shared<const std::vector<CapturedThread>>(std::move(threads));
+    if (read_.selection == ThreadSelection::kMain && !queries_.has_missing_answers() &&
+        address_space_.get_code_memory().get_failed_read_count() == 0 &&
+        !(python_ && python_->is_inconsistent(shared->front()))) {
+      read_.modules->sleeping_stacks.store_stack(std::move(lookup_), shared);
+    }
+    return shared;
   }
 
   symbols::CodeAddresses take_missing_addresses() { return rules_.take_missing_addresses(); }
@@ -57,6 +78,7 @@ class StackCapture {
   }
 
   const StackRead& read_;
+  SleepingStacks::Lookup lookup_;
   QueryContext& queries_;
   AddressSpace address_space_;
   symbols::QueriedRules rules_;
@@ -94,18 +116,19 @@ Bytes format_with_continuation(const StackRead& read, const ThreadsPointer& thre
 
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
   constexpr int kMaxAttemptCount = 4;
+  const SleepingStacks::Lookup lookup = find_sleeping_stack(read);
+  if (lookup.threads) return format_captured_stacks(read, lookup.threads, queries);
   for (int attempt = 1;; ++attempt) {
     auto address_space = open_address_space(*read.process, *read.modules);
     if (!address_space) return forward_error(address_space);
-    StackCapture capture(read, std::move(*address_space), queries);
+    StackCapture capture(read, lookup, std::move(*address_space), queries);
     CaptureResult threads = capture.capture_alone();
     if (!threads && threads.error().code == kReplacedAddressSpaceCode) {
       if (attempt < kMaxAttemptCount) continue;
       threads.error().code = ESRCH;
     }
     if (!threads) return forward_error(threads);
-    return format_with_continuation(read,
-                                    std::make_shared<const std::vector<CapturedThread>>(std::move(*threads)),
+    return format_with_continuation(read, capture.share_threads(std::move(*threads)),
                                     capture.take_missing_addresses(), queries);
   }
 }
@@ -118,10 +141,14 @@ std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> r
   std::vector<CaptureRequest> requests;
   std::vector<size_t> indexes;
   for (size_t index = 0; index < reads.size(); ++index) {
-    if (auto address_space = open_address_space(*reads[index].process, *reads[index].modules)) {
-      requests.push_back(
-          captures.emplace_back(reads[index], std::move(*address_space), queries.emplace_back(answers))
-              .make_request());
+    SleepingStacks::Lookup lookup = find_sleeping_stack(reads[index]);
+    if (lookup.threads) {
+      results[index] = std::move(lookup.threads);
+    } else if (auto address_space = open_address_space(*reads[index].process, *reads[index].modules)) {
+      requests.push_back(captures
+                             .emplace_back(reads[index], std::move(lookup), std::move(*address_space),
+                                           queries.emplace_back(answers))
+                             .make_request());
       indexes.push_back(index);
     }
     if (is_canceled) return results;

@@ -8,9 +8,6 @@
 
 namespace tgfs::process {
 
-// Which frames show a Python program.
-enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
-
 struct StackFormat {
   ThreadSelection selection = ThreadSelection::kMain;
   symbols::FrameStyle style = symbols::FrameStyle::kFunction;
@@ -28,7 +25,6 @@ Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries);
 
 // Captures the threads of several reads together. Returns nothing for a read that needs `read_stacks`: one
 // that has failed, or that lacks call frame information or consistent Python frames.
-using ThreadsPointer = std::shared_ptr<const std::vector<CapturedThread>>;
 std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,
                                                     const std::atomic<bool>& is_canceled);
 // Does not block.
