@@ -140,7 +140,7 @@ def test_wheel(user):
     assert [path for path in (user.home / "venv").rglob("*tgfs*") if path.is_file()] == []
 
 
-@pytest.mark.timeout(1800)  # It compiles tgfs.
+@pytest.mark.timeout(3600)  # It compiles tgfs, in 25 minutes of CPU time.
 @run_in_pid_namespace
 def test_git_url(user):
     ignored_names = shutil.ignore_patterns(

@@ -35,7 +35,7 @@ bool is_signal_trampoline(Memory& code, const LoadedFile& file, uint64_t address
   const uint64_t end = std::min(address + 1 + expected.size(), segment->p_vaddr + segment->p_memsz);
   std::vector<uint8_t> bytes(end - start);
   bytes.resize(code.read_bytes(file.load_bias + start, std::as_writable_bytes(std::span(bytes))));
-  return !std::ranges::search(bytes, expected).empty();
+  return std::search(bytes.begin(), bytes.end(), expected.begin(), expected.end()) != bytes.end();
 }
 
 }  // namespace
