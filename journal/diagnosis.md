@@ -37,3 +37,20 @@ each other's window.
 A loop that only counts cannot be told from slow work, nor a sleep from a hang before it ends. Both are `undetermined`, and
 the tool observes longer where a timer says that it helps. A single rank in `MPI_Reduce` can be a root that waits for a rank
 which skipped the call, or the only rank that made it; the rules name the minority.
+
+## Programs written without knowledge of the rules
+
+76 further programs, model-labelled, scored at the first try: 63 right, 2 wrong and 11 undecided. Nine of the misses were
+"only a counter changes".
+
+| program | result | change |
+| --- | --- | --- |
+| A coroutine that sleeps and appends to a list | wrong: `hung`. Its variables are on no stack. | An event loop that wakes is `changes`. That loses a hang with a heartbeat coroutine. |
+| Two servers in `MPI_Probe`, one rank alone in `MPI_Bcast` | wrong suspect | A rooted collective without rank 0 precedes messages. |
+| A retry loop around `connect` | right by accident: "polls MPI". The library's last mapping had merged with the thread's own variables, where the kernel writes the CPU number. | The library ends where its program headers say. The C loop is undetermined again. |
+| A lost wake-up beside a heartbeat thread | undecided: the heartbeat's activity differed between ranks | Running threads are compared by function only. |
+| Python retries with a counter; slow Python work with sleeps | undecided | The names that the code uses, and changes of strings and containers. |
+| Small files written slowly; a pool of sleeping workers | undecided | More than a log line written for each wake; a child that both reads and writes. |
+
+We considered tracing the system calls of one iteration of a sleeping loop, to see whether they fail. It would decide retry
+loops in C, but holds a tracer on the job for up to a second, and we did not build it.

@@ -9,6 +9,9 @@ using evidence::WaitKind;
 
 std::string get_location(const Thread& thread) {
   if (!thread.location.empty()) return thread.location;
+  const auto python_frame =
+      std::find_if(thread.frames.rbegin(), thread.frames.rend(), evidence::is_python_frame);
+  if (python_frame != thread.frames.rend()) return *python_frame;
   return thread.frames.empty() ? "an unknown function" : thread.frames.back();
 }
 

@@ -179,9 +179,12 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
 Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   Finding finding = find_cause(evidence, context);
   if (finding.state == State::kCommunicates || finding.state == State::kStopped) return finding;
+  // If no thread is unusual, the rank may be waiting for one that every rank has.
+  const bool has_only_own_wait = finding.state == State::kAwaitsOwnThreads && finding.chain.size() == 1;
   for (const Thread& thread : evidence.threads) {
     if (finding.unusual_threads.size() < kMaxUnusualThreadCount && !thread.location.empty() &&
-        std::ranges::count(finding.chain, &thread) == 0 && !context.is_background_thread(thread)) {
+        std::ranges::count(finding.chain, &thread) == 0 &&
+        (has_only_own_wait || !context.is_background_thread(thread))) {
       finding.unusual_threads.push_back(&thread);
     }
   }

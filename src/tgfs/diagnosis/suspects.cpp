@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <tuple>
 
 namespace tgfs::diagnosis {
@@ -13,7 +12,7 @@ using evidence::Peer;
 using Groups = std::vector<RankGroup>;
 
 // Ranks that communicate differ by call site. Others differ only by function: a loop has many lines.
-std::string make_position_key(const evidence::Evidence& evidence, const Finding& finding) {
+std::string make_position_key(const Finding& finding) {
   std::span frames(finding.get_last_thread().frames);
   std::string key;
   if (finding.state == State::kCommunicates) {
@@ -30,15 +29,7 @@ std::string make_position_key(const evidence::Evidence& evidence, const Finding&
   // The threads of a cycle can be found in either order.
   if (finding.state == State::kDeadlocked) return key;
   if (finding.state == State::kStopped) return key;
-  if (finding.state != State::kAwaitsOwnThreads)
-    return std::string(evidence::get_function_name(finding.get_last_thread().location));
-  // Which thread has which role can differ between equal ranks.
-  std::set<std::string_view> functions;
-  for (const evidence::Thread& thread : evidence.threads) {
-    if (thread.activity == evidence::Activity::kIdle && !thread.location.empty())
-      functions.insert(evidence::get_function_name(thread.location));
-  }
-  return fmt::to_string(fmt::join(functions, "\n"));
+  return std::string(evidence::get_function_name(finding.get_last_thread().location));
 }
 
 RangeSet find_lock_owners(const RangeSet& waiters, const Peer& peer) {
@@ -129,7 +120,7 @@ Groups group_ranks(const Observation& observation) {
   std::map<std::pair<State, std::string>, RankGroup> groups_by_position;
   for (const auto& [ranks, evidence] : observation.classes) {
     Finding finding = find_rank_state(evidence, context);
-    RankGroup& group = groups_by_position[{finding.state, make_position_key(evidence, finding)}];
+    RankGroup& group = groups_by_position[{finding.state, make_position_key(finding)}];
     if (finding.state == State::kAwaitsRankLock)
       group.lock_owners |= find_lock_owners(ranks, finding.get_last_thread().wait.peer);
     // The frames of a suspect are those of its lowest rank.

@@ -57,8 +57,12 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
     if (error.at("error") != "ENOENT") missing_ranks -= ranks;
   }
   // If many ranks are missing, they are more likely to run on hosts outside the session.
-  if (has_all_nodes && 2 * missing_ranks.size() <= last_result_.get_member_count())
+  if (has_all_nodes && 2 * missing_ranks.size() <= last_result_.get_member_count()) {
     observation.exited_ranks |= missing_ranks;
+  } else if (has_all_nodes) {
+    observation.is_whole_job = false;
+    observation.unanswered_ranks -= missing_ranks;
+  }
   observation.unanswered_ranks -= observation.exited_ranks;
 
   const auto format_set = [&](const RangeSet& ranks) {

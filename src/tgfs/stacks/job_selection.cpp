@@ -1,5 +1,7 @@
 #include "tgfs/stacks/job_selection.h"
 
+#include <algorithm>
+
 #include "provider/entry/basic_entries.h"
 #include "tgfs/file_tools/group_report.h"
 
@@ -47,6 +49,19 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
   message += fmt::format("\n  {:<32} {:>7}  COMMAND", "JOB", "RANKS");
   for (const DirectoryEntry& job : listing->entries) message += describe_job(session, job.name);
   return tl::unexpected(Error{matches.empty() ? ENOENT : EINVAL, message});
+}
+
+Result<std::string> select_largest_job(client::Session& session) {
+  const auto listing = session.list_directory("jobs");
+  if (!listing) return forward_error(listing);
+  if (listing->entries.empty()) return make_error(ENOENT, "no job was found");
+  const auto count_ranks = [&](const DirectoryEntry& job) {
+    return session.list_directory("jobs/" + job.name)
+        .map([](const auto& ranks) { return ranks.entries.size(); })
+        .value_or(0);
+  };
+  return listing->entries.size() == 1 ? listing->entries.front().name
+                                      : std::ranges::max(listing->entries, {}, count_ranks).name;
 }
 
 }  // namespace tgfs::stacks

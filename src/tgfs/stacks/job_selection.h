@@ -9,4 +9,7 @@ namespace tgfs::stacks {
 // is empty. Otherwise the error lists the jobs.
 Result<std::string> select_job(client::Session& session, const std::string& requested_job);
 
+// Returns the job with the most ranks, or ENOENT.
+Result<std::string> select_largest_job(client::Session& session);
+
 }  // namespace tgfs::stacks

@@ -10,7 +10,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Each function throws std::exception for a missing key or a wrong value.
+// Each function throws std::exception for a missing key or a wrong value. None throws inside an aggregate
+// initializer, whose members GCC 12 can then destroy twice.
 RangeSet parse_ranks(Report& report, const std::string& text) {
   if (const auto names = NameSet::parse(text); !text.empty() && !names)
     throw std::runtime_error(names.error().message);
@@ -19,20 +20,27 @@ RangeSet parse_ranks(Report& report, const std::string& text) {
 
 std::optional<Representative> parse_representative(const Json& process) {
   if (process.is_null()) return std::nullopt;
-  return Representative{process.at("rank"), process.at("host"), process.at("pid")};
+  Representative result;
+  process.at("rank").get_to(result.rank);
+  process.at("host").get_to(result.host);
+  process.at("pid").get_to(result.pid);
+  return result;
 }
 
 JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
-  JobDiagnosis result{{.summary = document.at("summary")},
-                      document.at("sample_count"),
-                      std::chrono::milliseconds(document.at("observed_ms").get<uint32_t>())};
+  JobDiagnosis result;
+  document.at("summary").get_to(result.summary);
+  document.at("sample_count").get_to(result.sample_count);
+  result.duration = std::chrono::milliseconds(document.at("observed_ms").get<uint32_t>());
   for (const auto verdict : {diagnosis::Verdict::kHung, diagnosis::Verdict::kProgressing}) {
     if (document.at("verdict") == get_verdict_name(verdict)) result.verdict = verdict;
   }
   for (const Json& item : document.at("suspects")) {
     const RangeSet ranks = parse_ranks(report, item.at("members"));
     if (ranks.empty()) throw std::runtime_error("a suspect has no members");
-    result.suspects.push_back({ranks, item.at("reason"), item.at("frames")});
+    diagnosis::Suspect& suspect = result.suspects.emplace_back(diagnosis::Suspect{ranks});
+    item.at("reason").get_to(suspect.reason);
+    item.at("frames").get_to(suspect.frames);
     if (const auto process = parse_representative(item.at("representative")))
       result.representatives[ranks.front()] = *process;
   }
@@ -40,12 +48,15 @@ JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
 }
 
 Report parse_saved_report(Json document) {
-  Report report{.job = document.at("job"), .sample_count = document.at("samples").at("count")};
+  Report report;
+  document.at("job").get_to(report.job);
+  document.at("samples").at("count").get_to(report.sample_count);
   RangeUnion sampled_ranks;
   for (const Json& item : document.at("classes")) {
-    StackClass& stack_class =
-        report.classes.emplace_back(StackClass{item.at("frames"), parse_ranks(report, item.at("members")),
-                                               parse_representative(item.at("representative"))});
+    StackClass& stack_class = report.classes.emplace_back();
+    item.at("frames").get_to(stack_class.frames);
+    stack_class.ranks = parse_ranks(report, item.at("members"));
+    stack_class.representative = parse_representative(item.at("representative"));
     if (stack_class.frames.empty() || stack_class.ranks.empty())
       throw std::runtime_error("a class has no frames or no members");
     for (std::string& frame : stack_class.frames) frame = escape_control_characters(frame);

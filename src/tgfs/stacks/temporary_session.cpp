@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/common/child_process.h"
@@ -55,8 +56,12 @@ Result<ExitStatus> run_in_session(const CommandContext& context, std::vector<std
     auto session = client::Session::connect(context.session_directory);
     if (session) return action(*session, context.session_directory);
     if (session.error().code != ECONNREFUSED) return forward_error(session);
-    if (const char* slurm_job = std::getenv("SLURM_JOB_ID")) launch_arguments = {"--slurm-job", slurm_job};
   }
+  const bool has_hosts = std::ranges::any_of(launch_arguments, [](const std::string& argument) {
+    return argument == "--hosts" || argument == "--hostfile" || argument == "--slurm-job";
+  });
+  if (const char* slurm_job = std::getenv("SLURM_JOB_ID"); slurm_job != nullptr && !has_hosts)
+    launch_arguments.insert(launch_arguments.end(), {"--slurm-job", slurm_job});
   const auto temporary = start_temporary_session(std::move(launch_arguments));
   if (!temporary) return forward_error(temporary);
   auto session = client::Session::connect(temporary->directory);
@@ -75,7 +80,7 @@ void add_launch_options(CLI::App& command, std::vector<std::string>& launch_argu
   };
   add_option("--hosts", "SET", "The job's hosts.");
   add_option("--hostfile", "FILE", "The job's host file.");
-  add_option("--slurm-job", "ID", "The Slurm job. Default without a session: $SLURM_JOB_ID.");
+  add_option("--slurm-job", "ID", "The Slurm job. Default for a temporary session: $SLURM_JOB_ID.");
   add_option("--launcher", "ssh|srun", "How to start the daemons.");
   add_option("--network", "CIDR", "The network of the daemons.");
 }

@@ -14,7 +14,6 @@ namespace tgfs::stacks {
 namespace {
 
 constexpr Duration kMaxInterval = std::chrono::seconds(30);
-constexpr Duration kStartPollInterval = std::chrono::milliseconds(500);
 constexpr int kIntervalsPerWindow = 5;
 
 struct WatchOptions : Options {
@@ -22,14 +21,8 @@ struct WatchOptions : Options {
   std::string output_path = "tgfs-report.json";
 };
 
-// A batch script starts this command before its job, or at the same time.
-Result<std::string> wait_for_job(client::Session& session, const WatchOptions& options) {
-  const TimePoint deadline = Clock::now() + options.hang_timeout + kMaxInterval;
-  while (true) {
-    auto job = select_job(session, options.job);
-    if (job || job.error().code != ENOENT || Clock::now() > deadline) return job;
-    std::this_thread::sleep_for(kStartPollInterval);
-  }
+Duration get_interval(const WatchOptions& options) {
+  return std::min(kMaxInterval, options.hang_timeout / kIntervalsPerWindow);
 }
 
 // Observes the job until it advances or ends, or for the whole timeout.
@@ -43,7 +36,7 @@ Result<JobDiagnosis> observe_window(client::Session& session, const WatchOptions
     JobDiagnosis diagnosis = observer->diagnose(rank_names);
     if (diagnosis.verdict == diagnosis::Verdict::kProgressing || diagnosis.duration >= options.hang_timeout)
       return diagnosis;
-    std::this_thread::sleep_for(std::min(kMaxInterval, options.hang_timeout / kIntervalsPerWindow));
+    std::this_thread::sleep_for(get_interval(options));
   }
 }
 
@@ -62,15 +55,26 @@ Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& opt
 }
 
 Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
-  const auto job = wait_for_job(session, options);
-  if (!job) return forward_error(job);
-  options.job = *job;
+  const std::string requested_job = options.job;
+  // A batch script can run further steps, and its end also ends this command.
+  const bool awaits_later_jobs = requested_job.empty() && std::getenv("SLURM_JOB_ID") != nullptr;
+  bool has_seen_job = false;
   std::string last_summary;
   while (true) {
     RankNames rank_names;
-    auto diagnosis = observe_window(session, options, rank_names);
-    if (!diagnosis && diagnosis.error().code == ENOENT) return ExitStatus::kComplete;
-    if (!diagnosis) return forward_error(diagnosis);
+    const auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
+    auto diagnosis = job.and_then([&](const std::string& name) {
+      options.job = name;
+      has_seen_job = true;
+      return observe_window(session, options, rank_names);
+    });
+    if (!diagnosis) {
+      const int code = diagnosis.error().code;
+      if (code != ENOENT && code != EHOSTUNREACH) return forward_error(diagnosis);
+      if (code == ENOENT && has_seen_job && !awaits_later_jobs) return ExitStatus::kComplete;
+      std::this_thread::sleep_for(get_interval(options));
+      continue;
+    }
     if (diagnosis->verdict == diagnosis::Verdict::kHung || !diagnosis->suspects.empty())
       return report_hang(session, options, std::move(*diagnosis));
     const bool is_undetermined = diagnosis->verdict == diagnosis::Verdict::kUndetermined;
@@ -98,7 +102,7 @@ void tgfs::add_watch_command(CommandLine& command_line) {
   CLI::App& command = command_line.add_command(
       "watch", "Waits until a job ends or hangs. For a hang, saves a report and exits with status 4.",
       [options](const CommandContext& context) { return stacks::run_watch(context, *options); });
-  command.add_option("JOB", options->job, "The job's name. Optional if there is only one job.");
+  command.add_option("JOB", options->job, "The job's name. Default: the job with the most ranks.");
   add_duration_option(command, "--after", options->hang_timeout,
                       "The time without progress that is a hang (default: 10m).");
   add_text_option(command, "-o,--output", "FILE", options->output_path,

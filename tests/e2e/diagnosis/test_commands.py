@@ -83,6 +83,23 @@ def test_bad_report_is_refused_with_the_cause(session, tmp_path, content, messag
     assert (result.returncode, message in result.stderr) == (1, True), result.stderr
 
 
+def test_null_for_any_value_never_crashes(simulation, tmp_path):
+    report = simulation.run_json("stacks", "-n", 2, "--interval", "1ms", "--format", "json")
+    diagnosis, path = report["diagnosis"], tmp_path / "report.json"
+    for item in [
+        report,
+        diagnosis,
+        diagnosis["suspects"][0],
+        report["classes"][0],
+        report["classes"][0]["representative"],
+    ]:
+        for key, value in list(item.items()):
+            item[key] = None
+            path.write_text(json.dumps(report))
+            assert simulation.run("stacks", "--load", path, check=False).returncode in (0, 1), key
+            item[key] = value
+
+
 def test_comparison_names_the_ranks_that_moved(simulation, tmp_path):
     earlier = tmp_path / "earlier.json"
     earlier.write_text(simulation.run("stacks", "--format", "json").stdout)

@@ -51,7 +51,8 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
   const std::string io = read_text("io");
   return {.cpu_time_ns = static_cast<uint64_t>(read_thread_cpu_time(process, thread_id).count()),
           .wake_count = get_number(read_text("status"), "voluntary_ctxt_switches"),
-          .io_byte_count = get_number(io, "rchar") + get_number(io, "wchar")};
+          .read_byte_count = get_number(io, "rchar"),
+          .written_byte_count = get_number(io, "wchar")};
 }
 
 Status ProcessObserver::start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
@@ -84,6 +85,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
     take_more_samples(sampler, thread.thread_id, observed, now + kMaxBurstDuration,
                       read_time + kMaxStarvedReadDuration);
     stack_pointers.push_back(thread.stack_pointer);
+    // The kernel writes the current CPU's number next to the thread's own variables.
+    stack_pointers.push_back(observed.thread_pointer);
     needs_pages |= observed.tracker.needs_pages();
   }
   std::erase_if(threads_, [&](const auto& entry) { return entry.second.last_round != round_count_; });
@@ -125,6 +128,7 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   const auto take_sample = [&] {
     auto threads = sampler.sample_threads(thread_id);
     if (!threads || threads->empty()) return false;
+    observed.thread_pointer = threads->front().thread_pointer;
     if (threads->front().was_woken) observed.caused_wake_count += kSwitchesPerWake;
     samples.push_back(std::move(threads->front().sample));
     return true;
@@ -152,7 +156,7 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   }
 }
 
-evidence::Evidence ProcessObserver::describe_process() const {
+evidence::Evidence ProcessObserver::describe_process(bool is_child) const {
   const auto active_count = std::ranges::count_if(
       threads_, [](const auto& entry) { return entry.second.tracker.is_active_program_thread(); });
   const bool has_traffic = has_received_data_ || shared_pages_.has_change();
@@ -164,6 +168,7 @@ evidence::Evidence ProcessObserver::describe_process() const {
         {.duration_ns = static_cast<uint64_t>(std::chrono::nanoseconds(duration_).count()),
          .novel_page_count = data_pages_.get_novel_page_count(),
          .has_other_active_thread = active_count > (is_active ? 1 : 0),
+         .is_child = is_child,
          .is_main_thread = observed.index == 0,
          .has_traffic = has_traffic,
          .has_library_change = library_pages_.get_novel_page_count() > 0}));

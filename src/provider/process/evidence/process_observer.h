@@ -16,13 +16,14 @@ class ProcessObserver {
   // Does not block. Does nothing but ask while names are missing and `queries` has not expired.
   void finish_round(QueryContext& queries);
   // Of the last round, for all rounds so far. Omits the idle threads of libraries.
-  evidence::Evidence describe_process() const;
+  evidence::Evidence describe_process(bool is_child = false) const;
 
  private:
   struct ObservedThread {
     ThreadTracker tracker;
     size_t index = 0;
     uint64_t caused_wake_count = 0;
+    uint64_t thread_pointer = 0;
     uint32_t last_round = 0;
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;

@@ -151,6 +151,7 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(std::optional<p
     SampledThread& thread = threads.emplace_back(
         SampledThread{snapshot.thread_id, index, snapshot.registers[unwind::kStackPointer].value_or(0)});
     thread.sample.has_all_registers = snapshot.thread_pointer.has_value();
+    thread.thread_pointer = snapshot.thread_pointer.value_or(0);
     thread.was_woken = snapshot.thread_pointer && snapshot.blocked_context;
     describe_wait(snapshot.blocked_context, thread);
     python_.insert_frames(captured);

@@ -12,6 +12,7 @@ struct SampledThread {
   pid_t thread_id = 0;
   size_t index = 0;
   uint64_t stack_pointer = 0;
+  uint64_t thread_pointer = 0;  // 0 unless the thread was stopped.
   uint64_t received_byte_count = 0;
   bool was_woken = false;  // Sampling interrupted its sleep.
   ThreadSample sample;

@@ -15,6 +15,7 @@ constexpr size_t kMaxLoopLocationCount = 8;
 constexpr double kMinRecurrence = 0.25;
 // Less is a retry loop's messages, or its reads of a small file.
 constexpr uint64_t kMinProgressIoBytes = 16 << 10;
+constexpr uint64_t kMaxLogLineBytes = 400;
 constexpr size_t kMinNovelPageCount = 2;
 // An interpreter's reference counts and free lists change this many pages without any progress.
 constexpr size_t kMinInterpreterNovelPageCount = 64;
@@ -154,6 +155,17 @@ bool ThreadTracker::is_sleeping_poller(const ProcessActivity& process) const {
          last_counters_.wake_count > first_counters_.wake_count && !is_busy(process);
 }
 
+bool ThreadTracker::has_moved_data(const ProcessActivity& process) const {
+  const uint64_t read_count = last_counters_.read_byte_count - first_counters_.read_byte_count;
+  const uint64_t written_count = last_counters_.written_byte_count - first_counters_.written_byte_count;
+  if (receiving_round_count_ > 1 || read_count + written_count >= kMinProgressIoBytes) return true;
+  if (tests_condition_ || written_count == 0 || last_counters_.wake_count <= first_counters_.wake_count)
+    return false;
+  // A worker process takes a task and returns a result.
+  return (process.is_child && read_count > 0) ||
+         written_count / (last_counters_.wake_count - first_counters_.wake_count) > kMaxLogLineBytes;
+}
+
 bool ThreadTracker::has_recurred() const {
   return history_.compute_recurrence(round_count_ - 1) >= kMinRecurrence;
 }
@@ -166,10 +178,8 @@ Activity ThreadTracker::classify_activity(const ProcessActivity& process) const 
     return Activity::kIdle;
   if (blocking_call_count_ > 0) return classify_blocking_calls(process);
 
-  const bool has_moved_data =
-      receiving_round_count_ > 1 ||
-      last_counters_.io_byte_count - first_counters_.io_byte_count >= kMinProgressIoBytes;
-  if (has_moved_data && !has_recurred()) return Activity::kAdvances;
+  const bool has_data = has_moved_data(process);
+  if (has_data && !has_recurred()) return Activity::kAdvances;
   // A loop around a test of a request waits, although it may count its attempts.
   if (is_sleeping_poller(process)) return Activity::kRepeats;
   if (poll_call_count_ > 0 && 2 * computing_count_ < sample_count_ && untimed_wait_count_ == 0 &&
@@ -177,7 +187,7 @@ Activity ThreadTracker::classify_activity(const ProcessActivity& process) const 
     return Activity::kRepeats;
   }
   const Activity activity = is_busy(process) ? classify_busy_loop(process) : classify_sleeping_loop(process);
-  return activity == Activity::kRepeats && has_moved_data ? Activity::kChanges : activity;
+  return activity == Activity::kRepeats && has_data ? Activity::kChanges : activity;
 }
 
 Activity ThreadTracker::classify_blocking_calls(const ProcessActivity& process) const {

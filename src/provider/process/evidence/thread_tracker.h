@@ -37,7 +37,8 @@ struct ThreadSample {
 struct ThreadCounters {
   uint64_t cpu_time_ns = 0;
   uint64_t wake_count = 0;  // Its voluntary context switches, without those that sampling caused.
-  uint64_t io_byte_count = 0;
+  uint64_t read_byte_count = 0;
+  uint64_t written_byte_count = 0;
   uint64_t received_byte_count = 0;  // Of the sockets that it waits for.
 };
 
@@ -46,6 +47,7 @@ struct ProcessActivity {
   uint64_t duration_ns = 0;
   size_t novel_page_count = 0;
   bool has_other_active_thread = false;  // It may have changed the variables and pages.
+  bool is_child = false;
   bool is_main_thread = false;
   bool has_traffic = false;
   bool has_library_change = false;  // In the variables of an MPI library.
@@ -84,6 +86,7 @@ class ThreadTracker {
   bool is_busy(const ProcessActivity& process) const;
   // Whether it sleeps between calls of a communication library that are too brief to be sampled.
   bool is_sleeping_poller(const ProcessActivity& process) const;
+  bool has_moved_data(const ProcessActivity& process) const;
   bool has_run() const;
   bool has_recurred() const;
 
