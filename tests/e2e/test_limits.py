@@ -5,10 +5,12 @@ import errno
 import json
 import os
 import re
+from pathlib import Path
 
 import psutil
 import pytest
 
+import tgfs
 from tgfs_testing import BUILD_DIRECTORY, generate_workload, parse_rank_set, raises_errno, wait_until
 from tgfs_testing.session import is_process_alive
 
@@ -123,3 +125,35 @@ def test_stacks_shows_more_distinct_stacks_than_one_result_holds(session, tmp_pa
     assert process.returncode == 0, process.stderr
     innermost_frames = re.findall(r";(tile_\d+) 1$", process.stdout, re.MULTILINE)
     assert sorted(innermost_frames) == sorted(f"tile_{rank}" for rank in range(3000))
+
+
+def test_large_writes_of_many_clients_share_a_budget(start_cluster, tmp_path):
+    cluster = start_cluster(generate_workload(1), "--export", f"data={tmp_path}:rw", mount=False)
+    content = bytes(40 * MEBIBYTE)
+
+    def write_file(index):
+        with tgfs.Session(cluster.session_directory) as session:
+            session.write_bytes(f"nodes/sim0/files/data/{index}", content)
+        path = tmp_path / str(index)
+        size = path.stat().st_size
+        path.unlink()
+        return size
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        assert list(executor.map(write_file, range(8))) == 8 * [len(content)]
+    [front_end] = cluster.get_daemons("front_end")
+    peak_kib = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{front_end.pid}/status").read_text())[1]
+    assert int(peak_kib) < 256 << 10
+
+
+def test_directory_with_too_many_name_bytes_is_refused(small_cluster, tmp_path):
+    # Hard links need no inodes, but a file has at most 65,000.
+    for index in range(32 * MEBIBYTE // 255 + 1):
+        target = tmp_path / f"target{index % 4}"
+        if index < 4:
+            target.touch()
+        os.link(target, f"{tmp_path}/data/{index:0255}")
+    process = small_cluster.run("ls", "nodes/sim0/files/data", check=False)
+    assert process.returncode == 1
+    assert "33554432 bytes of names" in process.stderr
+    assert small_cluster.run("read", f"nodes/sim0/files/data/{0:0255}").returncode == 0

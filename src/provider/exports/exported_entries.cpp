@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "provider/entry/basic_entries.h"
 
@@ -10,6 +11,10 @@ namespace tgfs {
 namespace {
 
 using Listing = std::vector<DirectoryEntry>;
+
+// They bound the memory of one listing.
+constexpr size_t kMaxEntryCount = size_t{1} << 20;
+constexpr size_t kMaxNameBytes = size_t{32} << 20;
 
 struct TreeSettings {
   std::string node_name;
@@ -56,13 +61,20 @@ class ExportedDirectory final : public Entry {
 
   Result<Listing> list_children(Blocking blocking) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    dirent** items = nullptr;
-    const int item_count = scandirat(location_->inode->get_descriptor(), ".", &items, nullptr, nullptr);
-    if (item_count < 0) return make_system_error(location_->name);
+    FileDescriptor descriptor(
+        openat(location_->inode->get_descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor ? fdopendir(descriptor.get()) : nullptr,
+                                                        closedir);
+    if (!directory) return make_system_error(location_->name);
+    descriptor.release();
     const Attributes file_attributes =
         settings_.make_file({.is_writable = settings_.is_writable, .target = location_})->get_attributes();
     Listing listing;
-    for (dirent* item : std::span(items, item_count)) {
+    for (size_t name_byte_count = 0;;) {
+      errno = 0;
+      const dirent* item = readdir(directory.get());
+      if (item == nullptr && errno != 0) return make_system_error(location_->name);
+      if (item == nullptr) break;
       if (item->d_type == DT_REG) {
         listing.push_back({item->d_name, file_attributes});
       } else if (item->d_type == DT_DIR) {
@@ -70,9 +82,12 @@ class ExportedDirectory final : public Entry {
       } else if (const Result<EntryPointer> child = find_child(item->d_name, blocking)) {
         listing.push_back({item->d_name, (*child)->get_attributes()});
       }
-      free(item);
+      name_byte_count += std::strlen(item->d_name);
+      if (listing.size() > kMaxEntryCount || name_byte_count > kMaxNameBytes) {
+        return make_error(E2BIG, "the directory '{}' has more than {} entries or {} bytes of names",
+                          location_->name, kMaxEntryCount, kMaxNameBytes);
+      }
     }
-    free(items);
     sort_listing(listing);
     return listing;
   }

@@ -11,8 +11,8 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
                                    std::function<void()> on_closed)
     : context_(context),
       stream_(
-          context.loop, std::move(socket), [this](std::string_view body) { dispatch_request(body); },
-          std::move(on_closed)) {}
+          context.loop, std::move(socket), context.request_budget,
+          [this](std::string_view body) { dispatch_request(body); }, std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
   // Another client may have removed a group already.

@@ -16,6 +16,7 @@ struct ServerContext {
   SessionService& session;
   std::function<void()> on_shut_down;
   uint64_t temporary_group_count = 0;
+  std::shared_ptr<MemoryBudget> request_budget = create_request_budget();
 };
 
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {

@@ -12,9 +12,21 @@ namespace tgfs {
 
 using client_protocol::FrameHeader;
 
-FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket,
+// A request of at most this size never waits for another.
+constexpr uint64_t kMaxSmallRequestBytes = uint64_t{1} << 20;
+constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
+
+std::shared_ptr<MemoryBudget> create_request_budget() {
+  // A reservation must leave a ninth of its budget free.
+  return std::make_shared<MemoryBudget>("the front end", client_protocol::kMaxRequestBytes / 8 * 9);
+}
+
+FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<MemoryBudget> request_budget,
                          std::function<void(std::string_view)> on_request, std::function<void()> on_closed)
-    : socket_(std::move(socket)), on_request_(std::move(on_request)) {
+    : socket_(std::move(socket)),
+      on_request_(std::move(on_request)),
+      request_memory_(std::move(request_budget)),
+      retry_timer_(loop.create_timer([this] { watch_->set_interest(true, !output_.empty()); })) {
   // A large result then takes few turns of the loop. The kernel clamps the size to net.core.wmem_max.
   const int send_buffer_bytes = 4 << 20;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &send_buffer_bytes, sizeof send_buffer_bytes);
@@ -30,11 +42,27 @@ FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket,
 bool FrameStream::receive_input() {
   std::array<char, 65536> buffer;
   while (input_.size() <= client_protocol::kMaxRequestBytes) {
+    if (!reserve_request_memory()) {
+      watch_->set_interest(false, !output_.empty());
+      retry_timer_->set_expiry(Clock::now() + kReservationRetryInterval);
+      return true;
+    }
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size <= 0) return size < 0 && errno == EAGAIN;
     input_.append(buffer.data(), size);
   }
   return false;
+}
+
+bool FrameStream::reserve_request_memory() {
+  FrameHeader header;
+  if (input_.size() < sizeof header) return true;
+  std::memcpy(&header, input_.data(), sizeof header);
+  const uint64_t size = std::min(header.body_size, client_protocol::kMaxRequestBytes);
+  if (size <= kMaxSmallRequestBytes) return true;
+  if (!request_memory_.resize(size)) return false;
+  input_.reserve(sizeof header + size);
+  return true;
 }
 
 bool FrameStream::deliver_request() {
@@ -56,6 +84,8 @@ bool FrameStream::deliver_request() {
 
 void FrameStream::send_reply(std::string frame, const Chunks& payload) {
   is_request_pending_ = false;
+  std::ignore = request_memory_.resize(0);
+  request_memory_.shrink_to_fit();
   output_.push_back(make_bytes(std::move(frame)));
   output_.insert(output_.end(), payload.begin(), payload.end());
   flush_output();
