@@ -5,6 +5,10 @@
 namespace tgfs {
 namespace {
 
+constexpr size_t kMaxReadPathCount = 1024;
+// Holds the few stacks of a real node of a hung job. See journal/one-round-trip.md.
+constexpr uint64_t kMinAttachedBytes = 8 << 10;
+
 // A stack file is opened in order to be read, and a read that nobody uses changes no later one. A group
 // below `proc/` may include the caller, which a node recognizes only by the descriptor that it waits on.
 bool is_rank_stack_file(const Path& path) {
@@ -25,7 +29,19 @@ bool matches_membership(const FirstRead& read, const Membership& membership) {
 
 }  // namespace
 
+FirstReadRequest FirstRead::make_request(uint64_t target_count) const {
+  FirstReadRequest sent = request;
+  if (is_cold)
+    sent.max_attached_bytes =
+        std::max(kMinAttachedBytes, kMaxAttachedBytes / std::max<uint64_t>(target_count, 1));
+  return sent;
+}
+
 void FirstRead::add_result(FirstReadResult result) {
+  for (std::string& content : result.contents) {
+    const Digest digest = compute_digest(content);
+    if (!cache.find_content(digest)) cache.add_content(digest, make_bytes(std::move(content)));
+  }
   is_beyond_budget |= !memory.resize(memory.size() + (result.state ? result.state->size() : 0));
   if (!is_beyond_budget) results.push_back(widen_result(std::move(result)));
 }
@@ -51,7 +67,15 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
                     .node_deadline = node_deadline,
                     .epoch = coordinator_.get_session().epoch,
                     .write_count = is_requested ? std::nullopt : std::optional(write_count_),
-                    .memory = MemoryReservation(budget_)});
+                    .memory = MemoryReservation(resources_.budget),
+                    .cache = resources_.cache,
+                    .is_cold = record_path(path)});
+}
+
+bool FirstReads::record_path(const Path& path) {
+  if (read_paths_.size() == kMaxReadPathCount) read_paths_.clear();
+  return read_paths_.insert(compute_digest(format_components(path) + encode_value(path.options.filter)))
+      .second;
 }
 
 void FirstReads::store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,

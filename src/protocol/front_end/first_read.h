@@ -4,12 +4,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <unordered_set>
 #include <vector>
 
-#include "base/common/memory_budget.h"
 #include "base/selectors/path.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/membership.h"
+#include "protocol/front_end/read_resources.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -26,16 +27,19 @@ struct FirstRead {
   std::optional<uint64_t> write_count;
   std::vector<PartialResult> results;
   MemoryReservation memory;  // Counts `results`.
+  ContentCache& cache;
+  bool is_cold = false;  // The cache probably lacks the contents.
   bool is_beyond_budget = false;
 
+  FirstReadRequest make_request(uint64_t target_count) const;
   void add_result(FirstReadResult result);
   std::vector<PartialResult> take_results();
 };
 
 class FirstReads {
  public:
-  FirstReads(Coordinator& coordinator, std::shared_ptr<MemoryBudget> budget)
-      : coordinator_(coordinator), budget_(std::move(budget)) {}
+  FirstReads(Coordinator& coordinator, ReadResources& resources)
+      : coordinator_(coordinator), resources_(resources) {}
 
   // Returns null if an open of `path` carries no read. The caller passes any other result to `store_read` or
   // `discard_read`.
@@ -56,10 +60,13 @@ class FirstReads {
     Coordinator::TimerId expiry_timer;
   };
 
+  // Returns whether this is the first read of `path` with its filter.
+  bool record_path(const Path& path);
   std::shared_ptr<FirstRead> remove_read(GroupHandle handle);
 
   Coordinator& coordinator_;
-  std::shared_ptr<MemoryBudget> budget_;
+  ReadResources& resources_;
+  std::unordered_set<Digest, DigestHash> read_paths_;
   std::map<GroupHandle, StoredRead> stored_reads_;
   uint64_t write_count_ = 0;
   uint64_t pending_write_count_ = 0;

@@ -52,7 +52,7 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
                  std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes, memory)},
       lookup_(coordinator),
       queues_(coordinator),
-      first_reads_(coordinator, resources_.budget),
+      first_reads_(coordinator, resources_),
       rank_locations_(coordinator) {}
 
 Status GroupManager::check_capacity() const {

@@ -111,7 +111,7 @@ void start_open(Coordinator& coordinator, const OpenParameters& parameters, Call
       .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
       .on_done = std::move(report_group)};
   if (first_read) {
-    std::get<OpenOperation>(open.body).first_read = first_read->request;
+    std::get<OpenOperation>(open.body).first_read = first_read->make_request(context->targets.size());
     open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);
   }
   if (const auto index = find_long_selector(node_path)) {

@@ -16,6 +16,17 @@ PartialResult make_node_result(NodeId node, NodeResult result) {
           .state = std::move(result.state)};
 }
 
+// Returns all of `retained`, or nothing if it exceeds `max_bytes`.
+std::vector<std::string> copy_contents(std::span<const RetainedContent> retained, uint64_t max_bytes) {
+  std::vector<std::string> contents;
+  uint64_t byte_count = 0;
+  for (const RetainedContent& content : retained) {
+    if ((byte_count += content.bytes.view.size()) > max_bytes) return contents;
+  }
+  for (const RetainedContent& content : retained) contents.emplace_back(content.bytes.view);
+  return contents;
+}
+
 // Turns an error of the whole node into a failure of the result.
 NodeResult unwrap_result(NodeId node, Result<NodeResult> result) {
   if (result) return std::move(*result);
@@ -117,7 +128,8 @@ void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, 
   open.first_read_number = request.number;
   // Invariant: the read starts once. Its own request follows the open's reply, and so finds this entry.
   const OperationId id{open_id.first, request.number};
-  ledger_[id] = {.node = open.node, .open_number = open_id.second};
+  ledger_[id] = {
+      .node = open.node, .open_number = open_id.second, .max_attached_bytes = request.max_attached_bytes};
   runner_.run_operation({open.node, request.number, read_deadline},
                         ReadOperation{{open_id.second}, request.range, std::move(request.filter)},
                         std::bind_front(&NodeServer::finish_operation, this, id));
@@ -141,7 +153,8 @@ void NodeServer::reply_to_waiting_attempts(OperationId id) {
     PartialResult result =
         make_node_result(entry.node, {entry.result.value().failures, entry.result.value().state});
     if (first_read != nullptr && first_read->result)
-      result.first_read = {result.covered, first_read->result->failures, first_read->result->state};
+      result.first_read = {result.covered, first_read->result->failures, first_read->result->state,
+                           copy_contents(first_read->result->retained, first_read->max_attached_bytes)};
     send_message(get_environment(), link, Reply{attempt, std::move(result)});
   }
   entry.waiting_attempts.clear();

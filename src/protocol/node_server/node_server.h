@@ -29,6 +29,7 @@ class NodeServer final : public ChildDaemon {
     // These two link an open and its first read, whose epochs are equal.
     uint64_t first_read_number = 0;
     uint64_t open_number = 0;
+    uint32_t max_attached_bytes = 0;         // Of a first read.
     std::optional<TimePoint> hold_deadline;  // Set while an open's reply waits for its first read.
   };
 

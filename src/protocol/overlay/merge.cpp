@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <unordered_set>
 #include "protocol/overlay/invariant.h"
 #include "protocol/overlay/open_state.h"
 
@@ -51,6 +52,22 @@ PartialResult merge_own_results(const OperationBody& operation, std::vector<Part
   return merged;
 }
 
+// The front end fetches a content that does not fit.
+std::vector<std::string> merge_attached_contents(std::span<const PartialResult> results) {
+  std::vector<std::string> contents;
+  std::unordered_set<std::string_view> seen;
+  size_t byte_count = 0;
+  for (const PartialResult& result : results) {
+    if (!result.first_read) continue;
+    for (const std::string& content : result.first_read->contents) {
+      if (byte_count + content.size() > kMaxAttachedBytes || !seen.insert(content).second) continue;
+      byte_count += content.size();
+      contents.push_back(content);
+    }
+  }
+  return contents;
+}
+
 }  // namespace
 
 const FilterSpec* find_filter(const OperationBody& operation) {
@@ -63,6 +80,7 @@ PartialResult merge_results(const OperationBody& operation, std::vector<PartialR
                             const Result<std::shared_ptr<Filter>>& filter) {
   if (!std::holds_alternative<OpenOperation>(operation))
     return merge_own_results(operation, std::move(results), filter);
+  std::vector<std::string> contents = merge_attached_contents(results);
   std::vector<PartialResult> first_reads;
   first_reads.reserve(results.size());
   for (PartialResult& result : results) {
@@ -71,7 +89,8 @@ PartialResult merge_results(const OperationBody& operation, std::vector<PartialR
   PartialResult merged = merge_own_results(operation, std::move(results), nullptr);
   if (first_reads.empty()) return merged;
   PartialResult read = merge_own_results(operation, std::move(first_reads), filter);
-  merged.first_read = {std::move(read.covered), std::move(read.failures), std::move(read.state)};
+  merged.first_read = {std::move(read.covered), std::move(read.failures), std::move(read.state),
+                       std::move(contents)};
   return merged;
 }
 

@@ -63,9 +63,10 @@ struct FirstReadRequest {
   uint64_t number = 0;
   Duration budget{};  // From the receipt of the open.
   ByteRange range;
-  FilterSpec filter;  // Never one that may block.
+  FilterSpec filter;                // Never one that may block.
+  uint32_t max_attached_bytes = 0;  // A node whose distinct contents total at most this attaches them.
 
-  TGFS_FIELDS(number, budget, range, filter)
+  TGFS_FIELDS(number, budget, range, filter, max_attached_bytes)
 };
 
 // State: see open_state.h. A node's argument, if any, replaces `path`.

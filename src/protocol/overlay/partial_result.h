@@ -20,13 +20,18 @@ struct Failure {
   TGFS_FIELDS(outcome, error, nodes, members)
 };
 
+// For the `contents` of one FirstReadResult.
+inline constexpr uint32_t kMaxAttachedBytes = 256 << 10;
+
 // The result of a FirstReadRequest on some of the nodes that the open's result covers.
 struct FirstReadResult {
   RangeSet covered;
   std::vector<Failure> failures;
   std::optional<std::string> state;
+  std::vector<std::string>
+      contents;  // Some of those that `state` names by digest, for the front end's cache.
 
-  TGFS_FIELDS(covered, failures, state)
+  TGFS_FIELDS(covered, failures, state, contents)
 };
 
 struct PartialResult {

@@ -60,6 +60,11 @@ void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
   if (result.state) request.buffered_bytes += result.state->size();
   if (result.first_read && result.first_read->state)
     request.buffered_bytes += result.first_read->state->size();
+  if (result.first_read) {
+    // Attached contents bypass the front end's window, so a relay passes on a bounded amount.
+    for (const std::string& content : result.first_read->contents) request.attached_bytes += content.size();
+    if (request.attached_bytes > kMaxBufferedBytes) result.first_read->contents.clear();
+  }
   request.results.push_back(std::move(result));
   if (is_last || request.buffered_bytes >= kMaxBufferedBytes) {
     flush_results(gather, request);

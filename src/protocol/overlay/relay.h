@@ -29,6 +29,7 @@ class Relay final : public ChildDaemon {
     Operation operation;
     std::vector<PartialResult> results;  // Not yet sent to the parent.
     size_t buffered_bytes = 0;
+    size_t attached_bytes = 0;  // Of all first reads' contents so far.
     TimePoint flush_time;
     TimePoint deadline;
     bool has_flushed = false;

@@ -1,5 +1,6 @@
 #include "tgfs/stacks/prefix_tree.h"
 
+#include <numeric>
 #include <utility>
 
 #include "base/common/prefix_tree.h"
@@ -16,8 +17,18 @@ std::vector<PrefixNode> build_frame_tree(const std::vector<StackClass>& classes)
   for (const StackClass& stack_class : classes)
     texts.push_back(fmt::format("{}\n", fmt::join(stack_class.frames, "\n")));
   const std::vector<std::string_view> stacks(texts.begin(), texts.end());
-  return tgfs::build_prefix_tree(stacks, [&classes](std::span<const uint32_t> indexes) {
-    if (indexes.size() == 1) return classes[indexes.front()].ranks.size();
+  // After one sample of one thread, the classes are disjoint and their sizes add up.
+  RangeUnion all_ranks;
+  std::vector<uint64_t> sizes;
+  for (const StackClass& stack_class : classes) {
+    all_ranks.add_set(stack_class.ranks);
+    sizes.push_back(stack_class.ranks.size());
+  }
+  const bool are_disjoint = all_ranks.take_set().size() == std::reduce(sizes.begin(), sizes.end());
+  return tgfs::build_prefix_tree(stacks, [&](std::span<const uint32_t> indexes) {
+    if (are_disjoint)
+      return std::transform_reduce(indexes.begin(), indexes.end(), uint64_t{0}, std::plus(),
+                                   [&](uint32_t index) { return sizes[index]; });
     RangeUnion ranks;
     for (const uint32_t index : indexes) ranks.add_set(classes[index].ranks);
     return ranks.take_set().size();

@@ -21,6 +21,12 @@ TEST_F(FirstReadTest, OpenAndReadSampleOnceAndLaterReadsAreFresh) {
   EXPECT_EQ(count_samples(), 3);
 }
 
+TEST_F(FirstReadTest, ColdReadNeedsNoTripForItsContents) {
+  const Operation& read = recorder_.read_group(open_group(kStackSpec));
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+  EXPECT_EQ(get_latency(read), 0ms);
+}
+
 TEST_F(FirstReadTest, LateReadIsFresh) {
   Group& group = open_group(kStackSpec);
   scheduler_.run_for(11ms);
