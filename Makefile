@@ -18,10 +18,10 @@ build_packages = cpack --config $(1)/CPackConfig.cmake -B dist && rm -rf dist/_C
 .PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 dist-aarch64 clean
 .NOTPARALLEL:
 
-# Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin.
+# Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin, for this system's glibc.
 all:
 	scripts/install-packages build
-	$(configure)
+	$(configure) -DTGFS_GLIBC_SYSROOT=
 	cmake --build $(BUILD_DIRECTORY)
 
 # Shows a hung job on a simulated cluster of NODES node servers (default: sized to the machine).

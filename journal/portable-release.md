@@ -19,7 +19,8 @@ glibc's structure layouts do not change, so an object is valid for any glibc tha
 checks exactly that. The old glibc itself supplies the moved functions, and its `libc_nonshared.a` supplies `stat`. What
 remained of today's source was `gettid`, `tgkill`, `closefrom`, `sigabbrev_np`, `strerrorname_np`, `pthread_cond_clockwait` and the variable
 `__libc_single_threaded`. The linker cannot see a newer constant, such as the `sysconf` name behind `SIGSTKSZ`, so a test
-also runs the main job with the old loader and libraries.
+also runs the main job with the old loader and libraries. Once, the other end-to-end tests ran that way too: 670 passed.
+The 4 that failed load Debian's `libdebuginfod.so`, which itself needs glibc 2.34.
 
 Since only the link differs, `make test` tests the released programs, and a new call of a newer function fails CI. The
 same method serves aarch64, with Debian's cross compiler and its arm64 packages unpacked into the build directory.
