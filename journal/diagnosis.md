@@ -54,3 +54,6 @@ which skipped the call, or the only rank that made it; the rules name the minori
 
 We considered tracing the system calls of one iteration of a sleeping loop, to see whether they fail. It would decide retry
 loops in C, but holds a tracer on the job for up to a second, and we did not build it.
+
+Twelve more programs aimed at these rules gave 6 right and none wrong. We rejected taking a Python `for` loop whose iterator
+moves for progress: a retry loop over `range(1000000)` around the user's own predicate would be called progressing.

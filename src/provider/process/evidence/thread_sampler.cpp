@@ -38,7 +38,7 @@ bool is_condition_test(std::string_view name) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"exists", "lexists", "isfile", "isdir", "is_file", "is_dir", "FileNotFoundError", "FileExistsError",
        "O_EXCL", "LOCK_NB", "BlockingIOError", "ConnectionRefusedError", "ConnectionError",
-       "create_connection", "connect_ex"});
+       "create_connection", "connect_ex", "Empty"});
   return std::ranges::count(kNames, name) > 0;
 }
 
