@@ -6,6 +6,7 @@
 #include "provider/process/capture/user_mode_timer.h"
 #include "provider/process/provider.h"
 #include "provider/process/stop_record.h"
+#include "tgfsd/anchored_start.h"
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/joining_daemon.h"
 #include "tgfsd/node_name_lock.h"
@@ -31,7 +32,6 @@ void open_standard_streams() {
 Status run_daemon(const DaemonOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond `ulimit -f` then fails with EFBIG.
-  open_standard_streams();
   raise_descriptor_limit();
   Startup startup;
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
@@ -70,6 +70,11 @@ Status run_daemon(const DaemonOptions& options) {
 int main(int argument_count, char** arguments) {
   const auto options = tgfs::parse_daemon_arguments(argument_count, arguments);
   if (!options) return options.error();
+  tgfs::open_standard_streams();
+  if (options->mode == tgfs::DaemonMode::kNode) {
+    if (const auto exit_status = tgfs::run_below_anchor({arguments + 1, arguments + argument_count}))
+      return *exit_status;
+  }
   const tgfs::Status status = tgfs::run_daemon(*options);
   if (!status) tgfs::print_error(status.error().message);
   return status ? EXIT_SUCCESS : EXIT_FAILURE;

@@ -22,7 +22,7 @@ std::vector<char*> build_argument_array(const std::vector<std::string>& argument
 std::vector<char*> build_environment_array(const std::string& added_variable) {
   const std::string prefix = added_variable.substr(0, added_variable.find('=')) + '=';
   std::vector<char*> pointers;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
+  for (char** variable = environ; variable != nullptr && *variable != nullptr; ++variable) {
     if (!std::string_view(*variable).starts_with(prefix)) pointers.push_back(*variable);
   }
   if (!added_variable.empty()) pointers.push_back(const_cast<char*>(added_variable.c_str()));
@@ -48,6 +48,10 @@ std::vector<char*> build_environment_array(const std::string& added_variable) {
   const int code = errno;
   std::ignore = write(error_pipe, &code, sizeof code);
   _exit(EXIT_FAILURE);
+}
+
+Error make_execution_error(const std::vector<std::string>& arguments, int code) {
+  return {code, fmt::format("cannot run {}: {}", arguments.front(), std::strerror(code))};
 }
 
 }  // namespace
@@ -79,7 +83,12 @@ Result<pid_t> start_program(const std::vector<std::string>& arguments, const Pro
   int code = 0;
   if (TEMP_FAILURE_RETRY(read(error_pipe->first.get(), &code, sizeof code)) <= 0) return pid;
   wait_for_child(*pid);
-  return make_error(code, "cannot run {}: {}", arguments.front(), std::strerror(code));
+  return tl::unexpected(make_execution_error(arguments, code));
+}
+
+Error replace_program(const std::vector<std::string>& arguments) {
+  execvp(arguments.front().c_str(), build_argument_array(arguments).data());
+  return make_execution_error(arguments, errno);
 }
 
 int wait_for_child(pid_t pid) {

@@ -31,6 +31,9 @@ struct ProgramOptions {
 // inherits no other descriptor and no blocked signal; with its own session, no ignored signal either.
 Result<pid_t> start_program(const std::vector<std::string>& arguments, const ProgramOptions& options = {});
 
+// Runs `arguments` in this process, which keeps its descriptors and signal state. Returns only on failure.
+Error replace_program(const std::vector<std::string>& arguments);
+
 // Reaps `pid`, and returns its status as waitpid(2) does.
 int wait_for_child(pid_t pid);
 

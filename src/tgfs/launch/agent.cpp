@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "base/common/lines.h"
+#include "provider/process/anchor/protocol.h"
 #include "provider/process/capture/yama.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
@@ -137,6 +138,7 @@ std::string get_relay_name(const std::string& host) { return "relay-" + host; }
 std::string explain_ptrace_restriction() {
   const uint64_t scope = process::read_ptrace_scope();
   if (scope == 0 || (scope != process::kNoAttachPtraceScope && geteuid() == 0)) return "";
+  if (scope == process::kRelationalPtraceScope && process::connect_to_anchor()) return "";
   return process::explain_ptrace_scope(scope);
 }
 

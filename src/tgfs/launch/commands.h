@@ -12,12 +12,15 @@ void add_session_commands(CommandLine& command_line);
 void add_status_commands(CommandLine& command_line);
 // Adds `sim start` and `sim join`.
 void add_simulation_commands(CommandLine& command_line);
+// Adds `allow-tracing` and the hidden `anchor`.
+void add_tracing_commands(CommandLine& command_line);
 
 inline void add_launch_commands(CommandLine& command_line) {
   add_up_command(command_line);
   add_session_commands(command_line);
   add_status_commands(command_line);
   add_simulation_commands(command_line);
+  add_tracing_commands(command_line);
 }
 
 }  // namespace tgfs

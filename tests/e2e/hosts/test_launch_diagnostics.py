@@ -41,7 +41,7 @@ def test_yama_restriction(network):
         network.run_command("sh", "-c", script, host="cn6")
         errors = network.run_command(*UP_COMMAND).stderr
     assert "cn6: Yama" in errors
-    assert "PR_SET_PTRACER" in errors
+    assert "tgfs allow-tracing" in errors
 
 
 def test_missing_fuse(network):

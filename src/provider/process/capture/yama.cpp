@@ -13,7 +13,10 @@ std::string explain_ptrace_scope(uint64_t scope) {
   return fmt::format(
       "Yama denies reads of stacks and registers (kernel.yama.ptrace_scope is {}); {}ask the administrator "
       "to set it to 0{}",
-      scope, scope == 1 ? "make the job call prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY), or " : "",
+      scope,
+      scope == kRelationalPtraceScope
+          ? "start each rank as `tgfs allow-tracing PROGRAM` and the session after the job, or "
+          : "",
       scope == kNoAttachPtraceScope ? ", which needs a reboot" : "");
 }
 

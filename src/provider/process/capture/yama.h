@@ -9,6 +9,8 @@ namespace tgfs::process {
 // Returns kernel.yama.ptrace_scope, or 0 if the kernel has no Yama.
 uint64_t read_ptrace_scope();
 
+// A process may trace its descendants, and those that have named it or its ancestor with PR_SET_PTRACER.
+inline constexpr uint64_t kRelationalPtraceScope = 1;
 // Only this scope also restricts root, and only a reboot lowers it.
 inline constexpr uint64_t kNoAttachPtraceScope = 3;
 

@@ -1,0 +1,38 @@
+#include "tgfsd/anchored_start.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+
+#include "provider/process/anchor/protocol.h"
+#include "tgfsd/process_setup.h"
+
+namespace tgfs {
+
+std::optional<int> run_below_anchor(std::vector<std::string> arguments) {
+  const auto anchor = process::connect_to_anchor();
+  if (!anchor || anchor->pid == getppid()) return std::nullopt;
+  std::error_code error;
+  process::AnchorRequest request{std::move(arguments), {}, std::filesystem::current_path(error)};
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    request.environment.emplace_back(*variable);
+  if (const Status sent = process::send_anchor_request(*anchor, request); !sent) {
+    print_error(sent.error().message);
+    return std::nullopt;
+  }
+
+  // The caller may wait for the end of the output, which the node server closes when it is ready.
+  const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.get(), stream);
+  const FileDescriptor signals = open_signal_descriptor({}).value_or(FileDescriptor());
+  std::array<pollfd, 2> events = {{{anchor->connection.get(), POLLIN}, {signals.get(), POLLIN}}};
+  while (poll(events.data(), events.size(), -1) < 0 || events[0].revents == 0) {
+    if (read_signal(signals) != 0) shutdown(anchor->connection.get(), SHUT_WR);
+  }
+  const std::optional<int> status = process::receive_anchor_reply(*anchor);
+  return status && WIFEXITED(*status) ? WEXITSTATUS(*status) : EXIT_FAILURE;
+}
+
+}  // namespace tgfs

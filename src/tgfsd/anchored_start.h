@@ -1,0 +1,15 @@
+// The start of a node server below the tracing anchor (provider/process/anchor/protocol.h).
+#pragma once
+
+#include <optional>
+
+#include <string>
+#include <vector>
+
+namespace tgfs {
+
+// If the ranks of this host have an anchor, has it run the node server with `arguments`, and returns that
+// one's exit status. Returns nothing if this process should be the node server itself.
+std::optional<int> run_below_anchor(std::vector<std::string> arguments);
+
+}  // namespace tgfs
