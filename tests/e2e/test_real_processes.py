@@ -45,7 +45,7 @@ def test_stopped_process_stays_stopped(session):
         process.suspend()
         wait_until(lambda: get_thread_states(process) == {psutil.STATUS_STOPPED})
         directory = session.mount / get_process_list_path(session) / str(process.pid)
-        for name, expected in [("stack", "main"), ("thread_stacks", "spin_forever"), ("registers", "rip")]:
+        for name, expected in [("stack", "main"), ("thread_stacks", "spin_forever"), ("registers", "sp: 0x")]:
             assert expected in (directory / name).read_text()
             assert get_thread_states(process) == {psutil.STATUS_STOPPED}
         session.run("down")
@@ -176,4 +176,4 @@ def test_read_does_not_fail_a_connect_with_a_timeout(session):
         path = session.mount / get_process_list_path(session) / f"{process.pid}/registers"
         for _ in range(2):
             wait_until(lambda: process.status() in (psutil.STATUS_SLEEPING, psutil.STATUS_ZOMBIE))
-            assert "rip" in path.read_text()
+            assert "sp: 0x" in path.read_text()

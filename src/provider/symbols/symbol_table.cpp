@@ -1,6 +1,7 @@
 #include "provider/symbols/symbol_table.h"
 
 #include <algorithm>
+#include <map>
 
 namespace tgfs::symbols {
 namespace {
@@ -40,6 +41,21 @@ uint32_t get_priority(const Elf64_Sym& symbol) {
   if (binding == STB_WEAK) return 2;
   // An untyped local label may be a mapping symbol of Arm (`$x`), at the start of a function.
   return ELF64_ST_TYPE(symbol.st_info) == STT_NOTYPE ? 0 : 1;
+}
+
+// On aarch64, the labels `$x` and `$d` mark where code and data start. Linkers merge their names.
+void erase_mapping_symbols(std::vector<Elf64_Sym>& entries, std::span<const Section> sections,
+                           const std::function<std::string(uint32_t)>& read_name,
+                           std::map<uint32_t, bool>& verdicts) {
+  std::erase_if(entries, [&](const Elf64_Sym& entry) {
+    if (entry.st_info != ELF64_ST_INFO(STB_LOCAL, STT_NOTYPE) || entry.st_size != 0 ||
+        !is_code_symbol(entry, sections)) {
+      return false;
+    }
+    const auto [position, is_new] = verdicts.try_emplace(entry.st_name);
+    if (is_new) position->second = read_name(entry.st_name).starts_with('$');
+    return position->second;
+  });
 }
 
 void append_symbols(std::span<const Elf64_Sym> entries, std::span<const Section> sections,
@@ -112,10 +128,13 @@ void SymbolTable::visit_symbols(const std::function<void(std::span<const Symbol>
   for (const auto& [file, header, table_index] : unloaded_sections_) {
     const size_t count = std::min(header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
     if (should_keep) symbols_.reserve(symbols_.size() + count);
-    for (size_t index = 0; index < count; index += entries.size()) {
+    std::map<uint32_t, bool> mapping_names;
+    for (size_t index = 0; index < count; index += kSymbolsPerRead) {
       entries.resize(std::min(kSymbolsPerRead, count - index));
       file->read_bytes(header.sh_offset + index * sizeof(Elf64_Sym),
                        {reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Elf64_Sym)});
+      if (elf64_getehdr(file->get_handle())->e_machine == EM_AARCH64)
+        erase_mapping_symbols(entries, file->get_sections(), name_readers_[table_index], mapping_names);
       part.clear();
       append_symbols(entries, file->get_sections(), table_index, should_keep ? symbols_ : part);
       visit(part);

@@ -180,10 +180,11 @@ std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFil
 std::optional<Cursor> CallerFinder::make_caller_at(const Cursor& cursor, uint64_t slot,
                                                    std::optional<uint64_t> stack_pointer) {
   const uint64_t return_address = stack_.read_return_address(slot);
+  const auto frame_pointer = stack_.read_value<uint64_t>(slot - kReturnAddressOffset);
   auto caller = stack_pointer ? Cursor::make_caller(return_address, *stack_pointer)
-                              : search_caller_frame(return_address, slot + kWordBytes);
+                              : search_caller_frame(return_address, slot + kWordBytes, frame_pointer);
   if (caller && cursor.registers[kFramePointer] == slot - kReturnAddressOffset) {
-    caller->registers[kFramePointer] = stack_.read_value<uint64_t>(slot - kReturnAddressOffset);
+    caller->registers[kFramePointer] = frame_pointer;
   }
   return caller;
 }
@@ -195,7 +196,7 @@ CallerFinder::CallVerdict CallerFinder::judge_call(const Cursor& callee, uint64_
   if (!kHasLinkRegister) verdict.frame_address = slot + kCallStackBytes;
   const auto state = judge_call_path(callee, stack_.read_return_address(slot), verdict);
   if (!state) return verdict;
-  if (!state->return_address_height) return {};
+  if (!state->return_address_height) return state->is_dynamic ? verdict : CallVerdict();
   const uint64_t entry_stack_pointer = slot + *state->return_address_height;
   const uint64_t excess = entry_stack_pointer - callee.get_stack_pointer() - state->height;
   if (!state->is_dynamic && excess > static_cast<uint64_t>(state->alignment_slack)) return {};

@@ -81,7 +81,8 @@ class CallerFinder {
   std::optional<Step> try_calls_of(uint64_t entry, const Cursor& leaf, std::optional<uint64_t> leaf_start,
                                    uint64_t frame_address, uint64_t slot);
   std::optional<bool> check_return_slot(const Cursor& cursor, uint64_t slot);
-  std::optional<Cursor> search_caller_frame(uint64_t return_address, uint64_t min_stack_pointer);
+  std::optional<Cursor> search_caller_frame(uint64_t return_address, uint64_t min_stack_pointer,
+                                            std::optional<uint64_t> frame_pointer);
 
   Memory& stack_;
   CodeMap& code_map_;

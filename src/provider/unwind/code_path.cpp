@@ -160,6 +160,9 @@ class PathTracer {
       const auto instruction = decode_instruction(std::span(bytes).first(size), address);
       has_unknown_exit_ |= !instruction;
       if (!instruction) return;
+      // A function saves the link register before it calls, so this guessed target is an exception handler.
+      if (is_guessing_targets_ && instruction->is_call() && !state.return_address_height)
+        state.is_dynamic = visits_[address].state.is_dynamic = true;
       visits_[address].end = address + instruction->size;
       address += instruction->size;
       apply_stack_effect(*instruction, state);

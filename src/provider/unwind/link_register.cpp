@@ -26,7 +26,7 @@ std::optional<Step> CallerFinder::try_link_register(const Cursor& cursor,
   const bool is_proven = verdict.fit == Fit::kProven || location;
   const auto caller =
       !is_proven
-          ? search_caller_frame(return_address, stack_pointer)
+          ? search_caller_frame(return_address, stack_pointer, cursor.registers[kFramePointer])
           : Cursor::make_caller(return_address,
                                 stack_pointer + (location ? location->caller_stack_offset : state->height));
   if (!caller || judge_chain(*caller, false, {}) == ChainVerdict::kInvalid) return std::nullopt;
@@ -54,7 +54,8 @@ std::optional<Step> CallerFinder::find_caller_of_leaf(const Cursor& leaf, std::o
       continue;
     // The leaf's caller may have been called through a pointer. The value may also be stale, so the search
     // goes on up to the frame that it would return to.
-    if (const auto caller = search_caller_frame(return_address, slot + sizeof(slot))) {
+    const auto frame_pointer = stack_.read_value<uint64_t>(slot - kReturnAddressOffset);
+    if (const auto caller = search_caller_frame(return_address, slot + sizeof(slot), frame_pointer)) {
       skipping_step = Step{.caller = *caller, .is_inferred = true, .skips_frame = true};
       end = caller->get_stack_pointer();
     }
@@ -102,9 +103,27 @@ std::optional<bool> CallerFinder::check_return_slot(const Cursor& cursor, uint64
 }
 
 // A function may save its return address anywhere in its frame, so the slot does not give the caller's stack
-// pointer. Returns the lowest frame for `return_address` whose own callers fit.
-std::optional<Cursor> CallerFinder::search_caller_frame(uint64_t return_address, uint64_t min_stack_pointer) {
+// pointer. Returns the frame for `return_address` that contains the frame record at `frame_pointer`, or else
+// the lowest one, whose own callers fit.
+std::optional<Cursor> CallerFinder::search_caller_frame(uint64_t return_address, uint64_t min_stack_pointer,
+                                                        std::optional<uint64_t> frame_pointer) {
   const uint64_t start = (min_stack_pointer + kStackAlignment - 1) / kStackAlignment * kStackAlignment;
+  const uint64_t record = frame_pointer.value_or(0);
+  if (record >= start && record - start < kMaxLeafCallerFrameBytes) {
+    const LoadedFilePointer file = code_map_.find_file(return_address - 1);
+    const auto rules = code_map_.find_rules(file, return_address - 1);
+    const uint64_t next_address = stack_.read_return_address(record + kReturnAddressOffset);
+    const uint64_t top = record - record % kStackAlignment;
+    for (uint64_t offset = 0; offset <= std::min(kMaxSmallFrameBytes, top - start);
+         offset += kStackAlignment) {
+      const Cursor caller = Cursor::make_caller(return_address, top - offset);
+      const auto next = find_exact_caller(caller, file.get(), *rules);
+      if (next && next->get_stack_pointer() > record && next->registers[kProgramCounter] == next_address &&
+          judge_chain(*next, false, {}) != ChainVerdict::kInvalid) {
+        return caller;
+      }
+    }
+  }
   for (uint64_t offset = 0; offset <= kMaxSmallFrameBytes; offset += kStackAlignment) {
     const Cursor caller = Cursor::make_caller(return_address, start + offset);
     if (judge_chain(caller, true, {}) == ChainVerdict::kValid) return caller;

@@ -9,6 +9,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -106,27 +107,45 @@ FRAME void fill_huge_array(void) {
   sink = 0;
 }
 
+#ifdef __aarch64__
+#define SPIN "sub sp, sp, #528\n1: yield\nb 1b"
+#define POLL                                                                                            \
+  "sub sp, sp, #528\nadrp x0, is_running\n1: ldr w1, [x0, :lo12:is_running]\ncbnz w1, 1b\nadd sp, sp, " \
+  "#528\nret"
+#define CALL_ON_STACK                                                                              \
+  "stp x29, x30, [sp, #-16]!\n.cfi_def_cfa_offset 16\n.cfi_offset x29, -16\n.cfi_offset x30, -8\n" \
+  "mov x29, sp\n.cfi_def_cfa_register x29\nmov sp, x1\nblr x0\nbrk #0"
+// stp x29, x30, [sp, #-32]!; mov x29, #0; mov x30, #0; sub sp, sp, #1024; b .
+static const uint32_t generated_code[] = {0xa9be7bfd, 0xd280001d, 0xd280001e, 0xd11003ff, 0x14000000};
+#else
+#define SPIN "sub $520, %rsp\n1: pause\njmp 1b"
+#define POLL "sub $520, %rsp\n1: cmpl $0, is_running(%rip)\njne 1b\nadd $520, %rsp\nret"
+#define CALL_ON_STACK                                                                                      \
+  "push %rbp\n.cfi_def_cfa_offset 16\n.cfi_offset %rbp, -16\nmov %rsp, %rbp\n.cfi_def_cfa_register %rbp\n" \
+  "mov %rsi, %rsp\ncall *%rdi\nud2"
+// push %rbp; xor %ebp, %ebp; sub $1024, %rsp; jmp .
+static const uint8_t generated_code[] = {0x55, 0x31, 0xed, 0x48, 0x81, 0xec, 0, 4, 0, 0, 0xeb, 0xfe};
+#endif
+#define DEFINE_FUNCTION(name, body)                                                                       \
+  __asm__(".pushsection .text\n.balign 4\n.type " #name ", @function\n" #name ":\n" body "\n.size " #name \
+          ", . - " #name "\n.popsection")
+
 // Has no call frame information, and leaves the frame pointer of its caller in place.
 void spin_without_rules(void);
-__asm__(
-    ".pushsection .text\n.type spin_without_rules, @function\nspin_without_rules:\n"
-    "sub $520, %rsp\n1: pause\njmp 1b\n.size spin_without_rules, . - spin_without_rules\n.popsection");
+DEFINE_FUNCTION(spin_without_rules, SPIN);
 void (*volatile assembly_function)(void) = spin_without_rules;
 
 // The same, with a path to its return.
 void poll_without_rules(void);
-__asm__(
-    ".pushsection .text\n.type poll_without_rules, @function\npoll_without_rules:\n"
-    "sub $520, %rsp\n1: cmpl $0, is_running(%rip)\njne 1b\nadd $520, %rsp\nret\n"
-    ".size poll_without_rules, . - poll_without_rules\n.popsection");
+DEFINE_FUNCTION(poll_without_rules, POLL);
 void (*volatile polling_function)(void) = poll_without_rules;
 
 FRAME void call_generated_code(void) {
-  // push %rbp; xor %ebp, %ebp; sub $1024, %rsp; jmp .
-  static const uint8_t code[] = {0x55, 0x31, 0xed, 0x48, 0x81, 0xec, 0, 4, 0, 0, 0xeb, 0xfe};
-  void* memory = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  char* memory = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memcpy(memory, generated_code, sizeof(generated_code));
+  __builtin___clear_cache(memory, memory + sizeof(generated_code));
   leave_stale_frames();
-  ((void (*)(void))memcpy(memory, code, sizeof(code)))();
+  ((void (*)(void))memory)();
   sink = 0;
 }
 
@@ -146,10 +165,7 @@ FRAME void start_coroutine(void) {
 
 // Runs `function` on another stack, with correct call frame information.
 void call_on_stack(void (*function)(void), char* stack_top);
-__asm__(
-    ".pushsection .text\n.type call_on_stack, @function\ncall_on_stack:\n.cfi_startproc\n"
-    "push %rbp\n.cfi_def_cfa_offset 16\n.cfi_offset %rbp, -16\nmov %rsp, %rbp\n.cfi_def_cfa_register %rbp\n"
-    "mov %rsi, %rsp\ncall *%rdi\nud2\n.cfi_endproc\n.size call_on_stack, . - call_on_stack\n.popsection");
+DEFINE_FUNCTION(call_on_stack, ".cfi_startproc\n" CALL_ON_STACK "\n.cfi_endproc");
 
 static _Alignas(16) char low_stack[1 << 16];
 char* high_stack_top;
@@ -168,12 +184,36 @@ FRAME void switch_to_high_stack(void) {
 // Replaces the program's pages up to the end of its code with a copy, as a move to huge pages does.
 FRAME void remap_code(void) {
   extern char __executable_start[], etext[];
-  const size_t size = (etext - __executable_start + 4095) & ~4095UL;
+  const size_t size = (etext - __executable_start + getpagesize() - 1) & -getpagesize();
   char* copy = mmap(0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   memcpy(copy, __executable_start, size);
   mprotect(copy, size, PROT_READ | PROT_EXEC);
   mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, __executable_start);
 }
+
+// On aarch64, `syscall` keeps its return address in a register that /proc does not show. No stop may reveal
+// it, since a stop can change the result of `read`.
+FRAME void read_in_leaf(void) {
+  char text[2000];
+  syscall(SYS_read, STDIN_FILENO, sink = text, 1);
+  sink = 0;
+}
+void (*volatile reading_function)(void) = read_in_leaf;
+
+// A stop does not change this call.
+FRAME void wait_in_leaf(void) {
+  static int word;
+  syscall(SYS_futex, &word, 0, 0, 0);
+  sink = 0;
+}
+void (*volatile waiting_function)(void) = wait_in_leaf;
+
+FRAME void spin_in_handler(int signal_number) {
+  while (is_running) {
+  }
+}
+
+FRAME void fault_in_leaf(void) { *(volatile int*)sink = 1; }
 
 // Loads each library, and calls its `run_library`, which waits for a line of input.
 FRAME void load_libraries(char** paths) {
@@ -198,6 +238,10 @@ FRAME void run_mode(const char* mode, char** arguments) {
   if (!strcmp(mode, "returning-assembly")) leave_stale_frames(), polling_function();
   if (!strcmp(mode, "generated")) call_generated_code();
   if (!strcmp(mode, "null")) signal(SIGSEGV, handle_fault), null_function();
+  if (!strcmp(mode, "leaf")) leave_stale_frames(), read_in_leaf();
+  if (!strcmp(mode, "indirect-leaf")) leave_stale_frames(), reading_function();
+  if (!strcmp(mode, "resumable-leaf")) leave_stale_frames(), waiting_function();
+  if (!strcmp(mode, "leaf-handler")) signal(SIGSEGV, spin_in_handler), fault_in_leaf();
   if (!strcmp(mode, "coroutine")) start_coroutine();
   if (!strcmp(mode, "stacks")) call_on_stack(switch_to_high_stack, low_stack + sizeof(low_stack));
   if (!strcmp(mode, "remap")) remap_code(), wait_for_input();

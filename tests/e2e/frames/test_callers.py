@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import platform
 import re
 import shutil
 import signal
@@ -15,15 +16,19 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 SOURCE = Path(__file__).with_name("callers.c")
 MARK = "[inferred callers]"
+IS_AARCH64 = platform.machine() == "aarch64"
+BRANCH_PROTECTION = "-mbranch-protection=standard" if IS_AARCH64 else "-fcf-protection"
+# On aarch64, `pause` saves the frame pointer of its caller.
+ARRAY_MARK = [] if IS_AARCH64 else [MARK]
 # The frames after `main` and `run_mode`.
 EXPECTED_FRAMES = {
     "plain": ["wait_for_input", "pause"],
     "switch": ["pass_stack_arguments", "use_switch", "pause"],
     "large": ["use_large_frame", "pause"],
     "aligned": ["use_aligned_frame", "pause"],
-    "alloca": [MARK, "use_alloca", "pause"],
-    "indirect-alloca": [MARK, "use_alloca", "pause"],
-    "arrays": ["recurse_with_arrays", "recurse_with_arrays", MARK, "recurse_with_arrays", "pause"],
+    "alloca": [*ARRAY_MARK, "use_alloca", "pause"],
+    "indirect-alloca": [*ARRAY_MARK, "use_alloca", "pause"],
+    "arrays": ["recurse_with_arrays", "recurse_with_arrays", *ARRAY_MARK, "recurse_with_arrays", "pause"],
     "assembly": ["spin_without_rules"],
     "indirect-assembly": [MARK, "spin_without_rules"],
     "returning-assembly": ["poll_without_rules"],
@@ -33,6 +38,10 @@ EXPECTED_FRAMES = {
         *["call_on_stack", "switch_to_high_stack", "call_on_stack"],
         *["wait_with_frame_pointer", "wait_for_input", "pause"],
     ],
+    "leaf": ["read_in_leaf", "syscall"],
+    "indirect-leaf": ["[unknown function]", MARK, "syscall"] if IS_AARCH64 else ["read_in_leaf", "syscall"],
+    "resumable-leaf": ["wait_in_leaf", "syscall"],
+    "leaf-handler": ["fault_in_leaf", "[signal frame]", "spin_in_handler"],
     "remap": ["wait_for_input", "pause"],
 }
 LIBRARY_SOURCE = """
@@ -71,7 +80,8 @@ def wait_for_frames(session, process, last_frames):
 
 
 def wait_until_reading_input(process):
-    wait_until(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith("0 0x0 "), "the read")
+    call = "63 0x0 " if IS_AARCH64 else "0 0x0 "
+    wait_until(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith(call), "the read")
 
 
 def get_inner_frames(frames):
@@ -84,11 +94,11 @@ def get_inner_frames(frames):
     [
         "gcc -O0",
         "gcc -O2",
-        "gcc -O2 -fno-omit-frame-pointer -fstack-clash-protection -fcf-protection",
+        f"gcc -O2 -fno-omit-frame-pointer -fstack-clash-protection {BRANCH_PROTECTION}",
         "gcc -O2 -fno-omit-frame-pointer -fno-plt -no-pie -Wl,--build-id=none",
         "gcc -O1 -fno-omit-frame-pointer -static -Wl,--eh-frame-hdr",
         "clang -O0",
-        "clang -O2 -fno-omit-frame-pointer",
+        f"clang -O2 -fno-omit-frame-pointer {BRANCH_PROTECTION}",
     ],
 )
 def test_callers(session, tmp_path, command):
@@ -126,13 +136,14 @@ def test_callers_are_found_beyond_an_array_of_40_megabytes(session, tmp_path):
     session.start(mount=False)
     with run_target("prlimit", f"--stack={64 << 20}", compile_program(tmp_path), "huge") as process:
         frames = wait_for_frames(session, process, ["pause"])
-    assert get_inner_frames(frames) == ["main", "run_mode", MARK, "fill_huge_array", "pause"]
+    assert get_inner_frames(frames) == ["main", "run_mode", *ARRAY_MARK, "fill_huge_array", "pause"]
 
 
 def test_coroutine_has_no_callers_from_the_enclosing_stack(session, tmp_path):
     session.start(mount=False)
     with run_target(compile_program(tmp_path), "coroutine") as process:
-        assert wait_for_frames(session, process, ["pause"]) == ["__start_context", "wait_for_input", "pause"]
+        entry = "__startcontext" if IS_AARCH64 else "__start_context"
+        assert wait_for_frames(session, process, ["pause"]) == [entry, "wait_for_input", "pause"]
 
 
 def test_unnamed_function_has_the_offset_of_its_start(session, tmp_path):
@@ -250,4 +261,5 @@ def test_maps_differs_only_for_another_library_version(session, tmp_path):
     assert contents[0] == contents[1] == sorted(contents[0])
     assert set(contents[0]) ^ set(contents[2]) == {f"{library} aa11", f"{library} bb22"}
     names = {Path(line.split()[0]).name for line in contents[0]}
-    assert names == {"program", "library.so", "libc.so.6", "ld-linux-x86-64.so.2"}
+    loader = "ld-linux-aarch64.so.1" if IS_AARCH64 else "ld-linux-x86-64.so.2"
+    assert names == {"program", "library.so", "libc.so.6", loader}

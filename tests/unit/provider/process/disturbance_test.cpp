@@ -9,7 +9,6 @@ namespace tgfs::process {
 namespace {
 
 using testing::HasSubstr;
-using testing::StartsWith;
 
 class DisturbanceTest : public ProviderTest {
  protected:
@@ -26,15 +25,18 @@ TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
        {std::pair{"write", 1 << 22}, {"recv", 2}, {"epoll_wait", 1}, {"select", 1}}) {
     SCOPED_TRACE(call);
     Target target = start_program(BLOCKING_PROGRAM, call);
+    // Only a prefix of the name: on aarch64, epoll_wait jumps to epoll_pwait.
     ASSERT_TRUE(wait_until(kTestTimeout, [&, call = call] {
-      return target.get_state() == 'S' && read_path(target.get_path("stack")).find(call) != std::string::npos;
+      return target.get_state() == 'S' &&
+             read_path(target.get_path("stack")).find(call, 0, std::min<size_t>(std::strlen(call), 6)) !=
+                 std::string::npos;
     }));
     const uint64_t sleep_count = read_main_status(target).sleep_count;
     for (const char* name : {"stack", "stack_source", "thread_stacks"})
       EXPECT_THAT(read_path(target.get_path(name)), HasSubstr("main"));
     const std::string registers = read_path(target.get_path("registers"));
-    EXPECT_THAT(registers, StartsWith("rip: 0x"));
-    EXPECT_EQ(find_field(registers, "rbp"), std::nullopt);
+    EXPECT_THAT(registers, testing::ContainsRegex("^(rip|pc): 0x"));
+    EXPECT_THAT(registers, testing::Not(testing::ContainsRegex("\n(rbp|x29): ")));
     EXPECT_EQ(read_main_status(target).sleep_count, sleep_count);
     kill(target.get_pid(), SIGUSR1);
     EXPECT_EQ(target.read_number(), expected_result);
@@ -44,7 +46,7 @@ TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
 TEST_F(DisturbanceTest, ReadsAllRegistersInCallThatResumesExactly) {
   const Target target = start_target("sleep");
   read_until_suffix(target.get_path("stack"), "pause\n");
-  EXPECT_THAT(read_path(target.get_path("registers")), HasSubstr("\nrbp: 0x"));
+  EXPECT_THAT(read_path(target.get_path("registers")), testing::ContainsRegex("\n(rbp|x29): 0x"));
 }
 
 TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {

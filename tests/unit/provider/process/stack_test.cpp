@@ -196,7 +196,7 @@ TEST_F(StackTest, LeavesStoppedProcessStopped) {
   kill(target.get_pid(), SIGSTOP);
   ASSERT_TRUE(target.wait_for_state('T'));
   const std::string registers = read_path(target.get_path("registers"));
-  EXPECT_THAT(registers, StartsWith("rip: 0x"));
+  EXPECT_THAT(registers, ContainsRegex("^(rip|pc): 0x"));
   for (int iteration = 0; iteration < 50; ++iteration) {
     ASSERT_THAT(read_path(target.get_path("stack")), HasSubstr("spin_forever"));
     ASSERT_EQ(read_path(target.get_path("registers")), registers);

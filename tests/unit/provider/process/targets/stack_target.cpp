@@ -23,7 +23,13 @@ extern "C" {
 
 // Has neither call frame information nor a frame.
 void spin_in_assembly();
-asm(".pushsection .text\nspin_in_assembly: jmp spin_in_assembly\n"
+#ifdef __aarch64__
+#define JUMP "b"
+#else
+#define JUMP "jmp"
+#endif
+asm(".pushsection .text\nspin_in_assembly: " JUMP
+    " spin_in_assembly\n"
     ".size spin_in_assembly, . - spin_in_assembly\n.popsection");
 
 [[gnu::noinline]] void spin_forever() {
