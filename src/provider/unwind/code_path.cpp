@@ -101,7 +101,8 @@ class PathTracer {
     follow_paths(entry_, {});
     if (table_state_ && function_end_) follow_table_targets();
     std::ranges::sort(return_addresses_);
-    return_addresses_.erase(std::ranges::unique(return_addresses_).begin(), return_addresses_.end());
+    return_addresses_.erase(std::unique(return_addresses_.begin(), return_addresses_.end()),
+                            return_addresses_.end());
     return std::move(return_addresses_);
   }
 
