@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
 
 // Calls that are prepared together start alone after this time, so that one that blocks costs the others no
-// more.
-constexpr Duration kJointJobTimeout = std::chrono::milliseconds(50);
+// more. That repeats their work, so it exceeds the time that a job takes on an oversubscribed core.
+constexpr Duration kJointJobTimeout = std::chrono::milliseconds(500);
 // On a saturated host, a thread that outlasts its time slice waits several milliseconds for the next. So
 // small jobs on several threads finish sooner than one large job, although they use more CPU time
 // (journal/busy-node.md).
