@@ -104,7 +104,8 @@ class AnswerCache {
 // again.
 class QueryContext {
  public:
-  // Follows the rules of Entry::read, with the ordering key of the entry.
+  // Follows the rules of Entry::read, with the ordering key of the entry. But a call that must not block can
+  // overlap with a later read of that key.
   using Continuation = std::function<Result<Bytes>(QueryContext& queries, Blocking blocking)>;
 
   struct MissingQuestion {

@@ -54,10 +54,15 @@ Status start_round(ProcessObserver& observer, const Process& process, const Evid
                               make_peer_resolver(process, sources.scanner), queries, read_time);
 }
 
-// Calls `format_content` now, and again whenever names have arrived.
+// Calls `format_content` now, and again whenever names have arrived. The caller holds `mutex`, which protects
+// the observers: a continuation on the event loop can overlap with a later read on a worker thread.
 Bytes format_with_names(const ByteRange& range, QueryContext& queries,
+                        const std::shared_ptr<std::mutex>& mutex,
                         const std::function<std::string(QueryContext&)>& format_content) {
-  queries.set_continuation([=](QueryContext& later_queries, Blocking /*blocking*/) -> Result<Bytes> {
+  queries.set_continuation([=](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
+    std::unique_lock lock(*mutex, std::try_to_lock);
+    if (!lock && blocking == Blocking::kForbidden) return make_would_block_error();
+    if (!lock) lock.lock();
     return select_range(make_bytes(format_content(later_queries)), range);
   });
   return select_range(make_bytes(format_content(queries)), range);
@@ -103,19 +108,23 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
   if (!stat) return forward_error(stat);
   // The counters need no permission to trace, so they are shown also if sampling fails.
   const TimePoint read_time = Clock::now();
-  auto observer = baselines_.find_value(process.get_key());
-  if (observer && !start_round(*observer, process, sources, queries, read_time)) observer = nullptr;
-  const auto baseline = std::make_shared<ProcessObserver>();
-  baselines_.store_value(process.get_key(),
-                         start_round(*baseline, process, sources, queries, read_time) ? baseline : nullptr);
+  auto previous = baselines_.find_value(process.get_key());
+  const auto baseline =
+      std::make_shared<Baseline>(Baseline{previous ? previous->mutex : std::make_shared<std::mutex>()});
+  const std::lock_guard lock(*baseline->mutex);
+  if (previous && !start_round(previous->observer, process, sources, queries, read_time)) previous = nullptr;
+  baselines_.store_value(
+      process.get_key(),
+      start_round(baseline->observer, process, sources, queries, read_time) ? baseline : nullptr);
 
   return format_with_names(
-      range, queries, [=, counters = format_counters(process, *stat)](QueryContext& context) {
-        baseline->finish_round(context);
+      range, queries, baseline->mutex,
+      [=, counters = format_counters(process, *stat)](QueryContext& context) {
+        baseline->observer.finish_round(context);
         auto activity = evidence::Activity::kUnknown;
-        if (observer) {
-          observer->finish_round(context);
-          for (const evidence::Thread& thread : observer->describe_process().threads)
+        if (previous) {
+          previous->observer.finish_round(context);
+          for (const evidence::Thread& thread : previous->observer.describe_process().threads)
             activity = std::max(activity, thread.activity);
         }
         const std::string has_changed = activity == evidence::Activity::kUnknown
@@ -129,6 +138,7 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
 Result<Bytes> EvidenceReader::read_evidence(const Process& process, const EvidenceSources& sources,
                                             const ByteRange& range, QueryContext& queries) {
   const TimePoint read_time = Clock::now();
+  const std::lock_guard lock(*mutex_);
   if (const Status status = start_round(observer_, process, sources, queries, read_time); !status)
     return forward_error(status);
   const auto descendants = sources.scanner.list_descendants(process);
@@ -142,7 +152,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, const Eviden
       children[descendant.get_key()] = {index, status.has_value(), std::move(child.observer)};
   }
   children_ = std::move(children);
-  return format_with_names(range, queries, [reader = shared_from_this()](QueryContext& context) {
+  return format_with_names(range, queries, mutex_, [reader = shared_from_this()](QueryContext& context) {
     return reader->finish_round(context);
   });
 }

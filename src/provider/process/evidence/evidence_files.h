@@ -23,8 +23,13 @@ class ProgressTracker {
                               QueryContext& queries);
 
  private:
+  struct Baseline {
+    std::shared_ptr<std::mutex> mutex;  // Shared with the previous baseline, which the same read uses.
+    ProcessObserver observer;
+  };
+
   // By process key. The reads of one process do not overlap.
-  LruCache<uint64_t, ProcessObserver> baselines_{256};
+  LruCache<uint64_t, Baseline> baselines_{256};
 };
 
 // One open `evidence` file. It observes a process and its descendants from its first read on.
@@ -42,6 +47,7 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
 
   std::string finish_round(QueryContext& queries);
 
+  const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   ProcessObserver observer_;
   std::map<uint64_t, Child> children_;  // By process key, which is the order of their start.
 };
