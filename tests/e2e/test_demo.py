@@ -6,6 +6,8 @@ import subprocess
 import pytest
 
 from tgfs_testing import SOURCE_DIRECTORY, is_fuse_available, run_docs_page
+from tgfs_testing.mpi import MPI_ENVIRONMENT
+from tgfs_testing.processes import run_in_pid_namespace
 
 
 def run_benchmark(*arguments):
@@ -35,8 +37,11 @@ def test_demo_shows_the_hung_job_and_cleans_up(session, allows_mount):
     assert list(session.directory.iterdir()) == []
 
 
-def test_readme_commands_run(session, require_fuse):
+@run_in_pid_namespace
+def test_readme_commands_run(session, require_fuse, tmp_path):
+    session.environment |= MPI_ENVIRONMENT | {"TMPDIR": str(tmp_path)}
     output = run_docs_page("README.md", session, {"--simulate 1024": "--simulate 40"})
+    assert "Rank 1 has not left exchange_halo at ring.c:42" in output
     assert "complete" in output
     assert "partial" not in output
 
