@@ -19,6 +19,8 @@ void configure_allocator(Role role) {
   ::mallopt(M_TRIM_THRESHOLD, 2 * mmap_threshold_bytes);
 }
 
+void enlarge_new_arenas() { ::mallopt(M_TOP_PAD, 1 << 20); }
+
 void trim_allocator(uint64_t reserved_bytes) {
   constexpr uint64_t kMaxUntrimmedBytes = uint64_t{192} << 20;
   const std::string page_counts = read_file("/proc/self/statm").value_or("");

@@ -10,6 +10,10 @@ namespace tgfs {
 // Call it before the first thread starts.
 void configure_allocator(Role role);
 
+// Lets a thread's arena start with 1 MiB. Beyond its initial size, it grows by one mprotect call for each
+// page.
+void enlarge_new_arenas();
+
 // Returns the allocator's free pages to the kernel if they and `reserved_bytes` could together make the
 // process large. Thread-safe.
 void trim_allocator(uint64_t reserved_bytes);

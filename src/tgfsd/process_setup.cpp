@@ -66,6 +66,11 @@ int read_signal(const FileDescriptor& signal_descriptor) {
   return static_cast<int>(information.ssi_signo);
 }
 
+void reserve_descriptors(int descriptor_count) {
+  const int64_t highest_descriptor = std::min<int64_t>(descriptor_count, sysconf(_SC_OPEN_MAX)) - 1;
+  const FileDescriptor copy(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(highest_descriptor)));
+}
+
 void request_short_time_slice() {
   // `struct sched_attr`, which glibc declares only from version 2.41 on.
   struct {

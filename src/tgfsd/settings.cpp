@@ -7,6 +7,7 @@
 #include "runtime/session/host_logs.h"
 #include "runtime/transport/host_address.h"
 #include "runtime/transport/key_grant.h"
+#include "tgfsd/allocator.h"
 
 namespace tgfs {
 namespace {
@@ -157,6 +158,11 @@ class SettingsLoader {
 }  // namespace
 
 Result<DaemonSettings> load_settings(const DaemonOptions& options, Startup& startup) {
+  // The thousands of daemons of a simulation share one machine's memory.
+  if (options.mode != DaemonMode::kSimulation) {
+    reserve_descriptors(4096);  // A node server holds about ten for each rank.
+    enlarge_new_arenas();
+  }
   return SettingsLoader(options, startup).load();
 }
 

@@ -105,6 +105,8 @@ class ProcessProvider {
 
   // Returns the directory that holds `proc/` and `jobs/`.
   virtual EntryPointer get_root() = 0;
+  // Starts work that the first request would otherwise wait for. Does not block.
+  virtual void prepare_first_request() {}
   // Resumes every process that a `stop` through this provider left stopped. Does not block.
   virtual void resume_stopped_processes() = 0;
   // Ensures that no later provider resumes those processes.

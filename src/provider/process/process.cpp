@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <climits>
 #include <csignal>
 #include <filesystem>
 
@@ -66,6 +67,21 @@ Result<std::string> Process::read_thread_file(pid_t thread_id, std::string_view 
   return read_file(fmt::format("task/{}/{}", thread_id, name));
 }
 
+Result<std::string> Process::read_thread_file(pid_t thread_id, ThreadFile file) const {
+  constexpr std::array kNames = {"status", "statm", "syscall"};
+  const auto index = static_cast<size_t>(file);
+  if (thread_id != pid_) return read_thread_file(thread_id, kNames[index]);
+  return main_thread_files_[index]
+      .read_content(fmt::format("task/{}/{}", pid_, kNames[index]).c_str(), directory_.get())
+      .map_error(translate_error);
+}
+
+std::string Process::read_link(const std::string& name) const {
+  std::array<char, PATH_MAX> target;
+  const ssize_t size = readlinkat(directory_.get(), name.c_str(), target.data(), target.size());
+  return {target.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
 Result<ProcessStat> Process::read_stat() const { return read_file("stat").and_then(parse_process_stat); }
 
 Result<std::vector<pid_t>> Process::list_threads() const {
@@ -92,13 +108,9 @@ Status Process::send_signal(int signal_number) const {
 }
 
 bool Process::is_in_other_pid_namespace() const {
-  const auto read_link = [](const std::string& path) {
-    std::error_code error;
-    return std::filesystem::read_symlink(path, error);
-  };
-  static const auto own_namespace = read_link("/proc/self/ns/pid");
-  if (!is_in_own_pid_namespace_)
-    is_in_own_pid_namespace_ = read_link(get_pinned_path("ns/pid")) == own_namespace;
+  std::error_code error;
+  static const std::string own_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
+  if (!is_in_own_pid_namespace_) is_in_own_pid_namespace_ = read_link("ns/pid") == own_namespace;
   return !is_in_own_pid_namespace_;
 }
 

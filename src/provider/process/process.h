@@ -1,16 +1,21 @@
 // A pinned process.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 
 #include "provider/entry/basic_entries.h"
+#include "provider/process/polled_file.h"
 #include "provider/process/procfs.h"
 
 namespace tgfs::process {
 
 class Process;
 using ProcessPointer = std::shared_ptr<const Process>;
+
+// The files of a thread that each read of its stack needs.
+enum class ThreadFile : uint8_t { kStatus, kMemorySizes, kSystemCall };
 
 // Holds a descriptor of /proc/PID, which is also a pidfd. Files read and signals sent through it never reach
 // a later process with the same PID: they fail with ESRCH.
@@ -30,6 +35,10 @@ class Process {
   Result<FileDescriptor> open_file(const std::string& name) const;
   Result<std::string> read_file(const std::string& name) const;
   Result<std::string> read_thread_file(pid_t thread_id, std::string_view name) const;
+  // Keeps the files of the main thread open.
+  Result<std::string> read_thread_file(pid_t thread_id, ThreadFile file) const;
+  // Returns the target of the symbolic link `name`, or an empty string.
+  std::string read_link(const std::string& name) const;
   Result<ProcessStat> read_stat() const;
   // The main thread comes first.
   Result<std::vector<pid_t>> list_threads() const;
@@ -46,6 +55,7 @@ class Process {
   pid_t pid_ = 0;
   uint64_t key_ = 0;
   FileDescriptor directory_;
+  mutable std::array<PolledFile, 3> main_thread_files_;        // By ThreadFile.
   mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.
 };
 

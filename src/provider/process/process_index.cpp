@@ -56,7 +56,7 @@ class JobDirectory : public Directory {
     const auto rank = parse_numeric_name(name);
     const auto found = rank ? job_.rank_pids.find(*rank) : job_.rank_pids.end();
     if (found != job_.rank_pids.end())
-      return make_child(state_, name, snapshot_->open_process(found->second), snapshot_);
+      return make_child(state_, name, state_->scanner.open_rank(*snapshot_, found->second), snapshot_);
     // An ambiguous rank may well exist, so it is not "not found".
     for (const AbsentRank& absent : job_.description.absent_ranks) {
       if (absent.rank == rank && absent.cause.code == ENOTUNIQ) return tl::unexpected(absent.cause);

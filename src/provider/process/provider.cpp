@@ -16,6 +16,11 @@ class ProcfsProvider : public RealProcessProvider {
                                  {"proc", process::make_process_list_directory(state_)}});
   }
 
+  // Later scans read only the processes that have changed.
+  void prepare_first_request() override {
+    threads_.submit_job([state = state_] { std::ignore = state->scanner.scan_processes(); });
+  }
+
   void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }
   void leave_processes_stopped() override { state_->controller.leave_processes_stopped(); }
   void attach_stop_record(std::string_view server_id) override {
@@ -24,6 +29,7 @@ class ProcfsProvider : public RealProcessProvider {
 
  private:
   std::shared_ptr<process::ProviderState> state_;
+  ThreadPool threads_{{.idle_timeout = {}}};
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 
 namespace tgfs::unwind {
 
@@ -12,7 +13,7 @@ template <typename Key, typename Value>
 class AddressCache {
  public:
   std::optional<Value> find_value(const Key& key) const {
-    const std::lock_guard lock(mutex_);
+    const std::shared_lock lock(mutex_);
     const auto found = values_.find(key);
     return found == values_.end() ? std::nullopt : std::optional<Value>(found->second);
   }
@@ -27,7 +28,7 @@ class AddressCache {
   // A value takes less than 1 KB.
   static constexpr size_t kMaxValueCount = 4096;
 
-  mutable std::mutex mutex_;
+  mutable std::shared_mutex mutex_;
   std::map<Key, Value> values_;
 };
 

@@ -50,7 +50,7 @@ AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache&
 CodeLayout& AddressSpace::get_layout() {
   if (layout_) return *layout_;
   // `statm` has the pages in all mappings first, and those in data and stack sixth.
-  const std::string sizes = process_.read_thread_file(thread_id_, "statm").value_or("");
+  const std::string sizes = process_.read_thread_file(thread_id_, ThreadFile::kMemorySizes).value_or("");
   if (const auto fields = split_fields(sizes, ' '); fields.size() > 5) {
     fixed_page_count_ = parse_leading_number(fields[0]) - parse_leading_number(fields[5]);
   }

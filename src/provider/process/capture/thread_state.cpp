@@ -10,9 +10,8 @@ namespace {
 // Uses only /proc: stat or statfs on the descriptor would wait for its file server.
 bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
   // The name of a pipe or socket is no path, and `mountinfo` is slow to generate.
-  char first_character = 0;
-  const std::string link = process.get_pinned_path(fmt::format("fd/{}", descriptor));
-  if (readlink(link.c_str(), &first_character, 1) == 1 && first_character != '/') return false;
+  const std::string target = process.read_link(fmt::format("fd/{}", descriptor));
+  if (!target.empty() && !target.starts_with('/')) return false;
   const auto descriptor_info = process.read_file(fmt::format("fdinfo/{}", descriptor));
   if (!descriptor_info) return false;
   const std::string line_prefix = fmt::format("{} ", find_field(*descriptor_info, "mnt_id").value_or(""));
@@ -26,7 +25,7 @@ bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
 }  // namespace
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id) {
-  const auto text = process.read_thread_file(thread_id, "status");
+  const auto text = process.read_thread_file(thread_id, ThreadFile::kStatus);
   if (!text) return forward_error(text);
   // Takes the fields in the order of the file, so that the text is scanned once.
   std::string_view remainder = *text;
@@ -60,16 +59,13 @@ std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thre
 
 std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
                                                    Duration polling_time) {
-  const auto file = process.open_file(fmt::format("task/{}/syscall", thread_id));
-  if (!file) return std::nullopt;
   // The text is `running`, `-1 SP PC`, or `NUMBER ARGUMENT... SP PC`.
-  std::array<char, 256> text{};
-  ssize_t size = 0;
+  std::string text;
   const TimePoint deadline = Clock::now() + polling_time;
   do {
-    size = pread(file->get(), text.data(), text.size(), 0);
-  } while (size > 0 && text[0] == 'r' && Clock::now() < deadline);
-  const auto fields = split_fields(std::string_view(text.data(), std::max<ssize_t>(size, 0)), ' ');
+    text = process.read_thread_file(thread_id, ThreadFile::kSystemCall).value_or("");
+  } while (text.starts_with('r') && Clock::now() < deadline);
+  const auto fields = split_fields(text, ' ');
   if (fields.size() < 3) return std::nullopt;
   BlockedContext context;
   context.registers[unwind::kStackPointer] = parse_leading_number(fields[fields.size() - 2], 16);

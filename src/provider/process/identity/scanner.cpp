@@ -72,6 +72,8 @@ Result<SnapshotPointer> ProcessScanner::scan_processes() {
     snapshot = std::move(next);
   }
   const std::lock_guard snapshot_lock(snapshot_mutex_);
+  if (*has_changed)
+    std::erase_if(open_ranks_, [&](const auto& rank) { return !contains_process(*snapshot, *rank.second); });
   scan_start_time_ = start_time;
   return snapshot_ = snapshot;
 }
@@ -82,6 +84,19 @@ Result<ProcessPointer> ProcessScanner::open_process(pid_t pid) {
   }
   return scan_processes().and_then(
       [&](const SnapshotPointer& snapshot) { return snapshot->open_process(pid); });
+}
+
+Result<ProcessPointer> ProcessScanner::open_rank(const ProcessSnapshot& snapshot, pid_t pid) {
+  const uint64_t key = snapshot.tree.find_process(pid)->get_key();
+  std::unique_lock lock(snapshot_mutex_);
+  const auto found = open_ranks_.find(key);
+  ProcessPointer process = found != open_ranks_.end() ? found->second : nullptr;
+  lock.unlock();
+  if (process && process->has_thread(pid)) return process;
+  return snapshot.open_process(pid).map([&](const ProcessPointer& opened) {
+    lock.lock();
+    return open_ranks_[key] = opened;
+  });
 }
 
 std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {

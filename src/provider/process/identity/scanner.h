@@ -35,6 +35,8 @@ class ProcessScanner {
   Result<SnapshotPointer> scan_processes();
   // Unlike Process::open, does not block on a process that is stuck in exec, and takes no thread's ID.
   Result<ProcessPointer> open_process(pid_t pid);
+  // As `snapshot.open_process`, but all calls for one process share an object, and so its open files.
+  Result<ProcessPointer> open_rank(const ProcessSnapshot& snapshot, pid_t pid);
   // Returns nothing unless `process` is a rank. Reuses a recent snapshot that includes the process.
   std::optional<RankIdentity> find_rank(const Process& process);
   // As ProcessSnapshot::list_descendants, after a scan.
@@ -50,6 +52,7 @@ class ProcessScanner {
   std::mutex snapshot_mutex_;  // Guards the members below, and is not held during a scan.
   SnapshotPointer snapshot_;
   TimePoint scan_start_time_;
+  std::map<uint64_t, ProcessPointer> open_ranks_;  // By key. A scan removes those that have exited.
 };
 
 }  // namespace tgfs::process

@@ -1,0 +1,28 @@
+// A file under /proc that stays open between reads, because opening it costs more than reading it.
+#pragma once
+
+#include <atomic>
+
+#include "base/common/file_descriptor.h"
+
+namespace tgfs::process {
+
+// Suits only a file whose content the kernel generates from the thread at each read. `mem`, `maps` and
+// `pagemap` stay bound to the address space that they were opened in. Thread-safe.
+class PolledFile {
+ public:
+  PolledFile() = default;
+  PolledFile(const PolledFile&) = delete;
+  ~PolledFile();
+
+  // Reads the file at `path`, which must be the same in each call, relative to `directory_descriptor`. All
+  // objects together keep a quarter of RLIMIT_NOFILE at most; the others open their file for each read.
+  Result<std::string> read_content(const char* path, int directory_descriptor);
+
+ private:
+  void keep_file(FileDescriptor file);
+
+  std::atomic<int> descriptor_ = -1;
+};
+
+}  // namespace tgfs::process
