@@ -151,8 +151,14 @@ class TextRenderer {
 }  // namespace
 
 std::string format_counted_set(const Report& report, const RangeSet& ranks) {
+  // A terminal shows fewer ranges than these, so the others are not formatted.
+  constexpr size_t kMaxShownRangeCount = 32;
+  const std::span<const Range> ranges = ranks.get_ranges();
+  const bool is_cut = ranges.size() > kMaxShownRangeCount && isatty(STDOUT_FILENO) != 0;
+  const RangeSet start =
+      is_cut ? ranks & RangeSet::from_range(0, ranges[kMaxShownRangeCount].begin) : RangeSet();
   return fmt::format("{}: {}", format_rank_count(ranks.size()),
-                     tools::abbreviate_members(report.rank_names.format_set(ranks)));
+                     tools::abbreviate_members(report.rank_names.format_set(is_cut ? start : ranks)));
 }
 
 std::string format_verdict(const JobDiagnosis& diagnosis) {

@@ -1,5 +1,6 @@
 #include "tgfs/stacks/stacks_command.h"
 
+#include <malloc.h>
 #include <re2/re2.h>
 
 #include "base/selectors/options.h"
@@ -95,6 +96,11 @@ Result<ExitStatus> print_stacks(client::Session& session, const std::string& ses
 }
 
 Result<ExitStatus> run_stacks(const CommandContext& context, const Options& options) {
+  // The sets of scattered ranks take megabytes each. By default, each would be a new mapping, with page
+  // faults.
+  constexpr int kMaxHeapBlockBytes = 32 << 20;
+  ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 4 * kMaxHeapBlockBytes);
   if (!options.load_path.empty())
     return load_report(options.load_path).and_then([&](Report&& report) {
       return print_report(std::move(report), options);
