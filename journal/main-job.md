@@ -42,3 +42,5 @@ but not the open plus read target, and needs a hand-written, thread-safe global 
 
 It is two trips, each above the floor, so it cannot be under 2.5x unless each is under 1.25x. Reading during the open
 would make it one trip. That was rejected: a read must see the members as they are when it is called.
+
+[one-round-trip.md](one-round-trip.md) has the design that later replaced this decision.

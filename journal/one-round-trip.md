@@ -1,0 +1,82 @@
+# One round trip
+
+## Problem
+
+An open plus a read crossed the tree twice, and a cold one three times: 118 ms at 16,000 nodes, against a floor of 28 ms.
+[main-job.md](main-job.md) had rejected a read during the open, because a read must see the members as they are when it is
+called. That now holds to within 10 ms for a plain open of stacks, and a caller that reads at once says so with a flag.
+
+## Design
+
+The first read is a second operation with its own number, which the open's request names. Each node enters it in its
+ledger, so retries, the fetch of contents and symbol questions work as for any read. The open's reply waits at most 25 ms
+for it. The read call is then an ordinary read that starts with the results it has, and asks only the other nodes.
+
+One operation with two deadlines was not built: relays would have needed two covered sets that finish at different
+times. The cost of the chosen design is a second request for a node whose read is slow, where it matters least.
+
+The simulator found that the completing read must keep the first read's node deadline. Otherwise a symbol answer reached
+only some nodes in time and split a class. An end-to-end test found that a node no longer recognized `cat proc/@all/stack`
+as its own caller, which waits in `open` and has no descriptor yet. So a plain open samples only the stacks of ranks.
+
+## Each change by itself
+
+CPU time for an open plus a read, in us a node, of 1,000 simulated nodes: four clusters took turns, on a 32-core machine
+that ran other work, so only the CPU times are usable.
+
+| build | node server | relay | front end |
+| --- | --- | --- | --- |
+| c328a07 | 110.1 | 49.6 | 4.68 |
+| The open carries the read, and all other changes since c328a07, such as records in libssl | 79.4 | 32.3 | 3.62 |
+| Relays join the open's records | 77.7 | 32.6 | 3.38 |
+| Eight labels unpacked at a time; sets allocated once | 76.2 | 31.8 | 3.11 |
+
+The last two rows change only the front end; the other columns show the noise.
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| Labels and sets, as above | Front end's CPU for 512,000 members on 100 nodes | 7.0 ms | 6.0 ms |
+| Long sets bypass the JSON parser and the general range parser | CPU of `tgfs stacks --format folded`, 512,000 ranks | 88 ms | 35 ms |
+| A read of `system/version` at the end of the launch | CPU and page faults of a node in the first read (later: 83 us) | 237 us, 17 | 145 us, 7 |
+| Simulated nodes also map their stacks at the start | The same | 145 us, 7 | 115 us, 2 |
+
+The last two move work into the launch, and do not remove it: launch to first answer rose from 2.8-3.4 s to 3.5 s, with
+all other changes since c328a07. The folded format now asks for counts only, which was not measured by itself.
+
+## Cold contents
+
+Pushing every content had doubled the first read ([content-transfer.md](content-transfer.md)), because each simulated node
+has about 14 stacks of 4 KB. A real node of a hung job has two or three short ones. So the first read of a path lets a node
+attach its contents if they total at most 8 KiB, or its share of 256 KiB in a small session. The benchmark's workload is
+above that from five nodes on, and still fetches, from at most 40 nodes. The gain, one round trip, was not measured on a
+network; the simulator checks that the trip is gone.
+
+## Result
+
+Dedicated 32-core machine, simulated ranks, `bench/run interfaces --placement uneven`, seeds 700-702, c328a07 and ef5c580 in
+turn. Each cell is the range of three runs' medians, in ms.
+
+| 16,000 nodes | c328a07 | ef5c580 |
+| --- | --- | --- |
+| Floor | | 27.5-29.1 |
+| Open plus read on the mount | 118-122 | 85-91 |
+| The first one | 176-203 | 100-114 |
+| `tgfs stacks --no-cut --format folded` | 189-194 | 90-96 |
+| `tgfs stacks --no-cut`, 18 MB of text | 463-501 | 309-338 |
+| One rank ([rank-locations.md](rank-locations.md)) | 53-56 | 1.4-2.2 |
+
+## Why it misses twice the floor
+
+The daemons share the cores, so the latency is their total CPU time divided by 32. Twice the floor allows 112 us a node.
+The kernel's part of one message each way, which is nearly all of the floor's 56 us, is the same. A node server's profile
+is flat: 43% kernel, about 9% the expansion of the path, 7% `malloc` and `free`, 5% digests, and libssl spread over dozens
+of functions. Each is a cache or TLB miss in a process that last ran 16,000 processes ago. [daemon-cost.md](daemon-cost.md)
+has the changes that would gain 9-13% each, and why they are not kept. None of this is on the critical path of a cluster,
+where the nodes work in parallel.
+
+The front end's work is not overlapped with the replies. All subtrees share the cores and finish together, and a set can
+be folded only when every label is known. The work was shortened instead. Of what remains, folding is 29% and the copies
+into the caller's buffer are about 18%.
+
+`tgfs stacks` in the text format still takes a second trip for the stopped ranks, and without a job's name one for the
+listing. The state of a rank is in `status`, and a request reads one file of each member.
