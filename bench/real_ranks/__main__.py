@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
         if name in MACHINE_COMMANDS:
             add("--machine", type=int, required=True, help="this machine's index in --hostfile")
         if name in ("floor", "operations"):
-            add("--samples", type=int, default=200, help="for each figure; a fifth for stop and resume")
+            add("--samples", type=int, default=200, help="for each figure; a tenth for stop and resume")
         if name == "history":
             add("--duration", type=float, default=60, help="seconds to record")
             add("--interval", type=float, default=0.05, help="mean seconds between the calls of one client")

@@ -1,18 +1,21 @@
 """The commands that run on the first machine. Each answer is checked after its timer has stopped."""
 
+import errno
 import json
 import os
 import subprocess
+import sys
 import time
 
 import numpy as np
 
 from real_ranks.layout import CULPRIT_FRAME, JOB_NAME, Layout, list_frames
 from tgfs_bench.timed_client import summarize_latencies
-from tgfs_testing import GroupFile, JobModel, Json, Session, fold_ranges
-from tgfs_testing.model import check_equal
+from tgfs_testing import GroupFile, JobModel, Json, Session, expand_ranges, fold_ranges
+from tgfs_testing.model import check_equal, expand_all
 
 STACK_PATH = f"jobs/{JOB_NAME}/@all:cut=@communication:format=json/stack"
+MAX_FIRST_READ_COUNT = 5
 
 
 class JobChecker:
@@ -33,13 +36,32 @@ class JobChecker:
         job = {"name": JOB_NAME, "rank_count": layout.rank_count, "placement": "block", "stacks": stacks}
         self.model = JobModel({"node_count": layout.node_count, "jobs": [job]})
         self._checked_report: Json = {}
+        self.partial_result_count = 0
+
+    def get_accounting(self, report: Json) -> Json:
+        """Return the arguments of the model's checks. A partial result is counted, and must be consistent."""
+        if report["status"] == "complete":
+            return {}
+        self.partial_result_count += 1
+        print(f"partial result: {report['missing_nodes']:.200} {report['errors']!s:.400}", file=sys.stderr)
+        return {"absent": None, "missing": expand_ranges(report["missing_members"])}
 
     def check_stacks(self, data: bytes) -> None:
         """The job is hung, so a result that equals the previous one needs no second check."""
         report = json.loads(data) | {"operation": 0}
+        accounting = self.get_accounting(report)
         if report != self._checked_report:
-            self.model.check_stacks(report)
+            self.model.check_stacks(report, **accounting)
             self._checked_report = report
+
+    def check_states(self, write_report: Json, state_report: Json, state: str) -> None:
+        """Each rank that applied the write, and that the following read covers, must have `state`."""
+        written_ranks = self.model.check_accounting(write_report, **self.get_accounting(write_report))
+        self.model.check_accounting(state_report, **self.get_accounting(state_report))
+        others = (entry["members"] for entry in state_report["result"] if entry["content"].strip() != state)
+        check_equal(
+            f"the ranks not {state}", fold_ranges(np.intersect1d(expand_all(others), written_ranks)), ""
+        )
 
 
 class FrontEnd(Session):
@@ -61,7 +83,7 @@ class FrontEnd(Session):
         return checker
 
     def measure_launch(self) -> Json:
-        """Start the front end, on which the machines start their daemons, and read the stacks once."""
+        """Start the front end, on which the machines start their daemons, and read until complete."""
         self.mount.mkdir(exist_ok=True)
         command = [
             str(self.program.with_name("tgfsd")),
@@ -77,11 +99,18 @@ class FrontEnd(Session):
         status = self.run("status", "--wait", "90s")
         up_s = time.perf_counter() - start
         check_equal(f"the exit status of `tgfs status` ({status.stdout[-1000:]})", status.returncode, 0)
-        first_read_s, data = self.time_open_and_read()
-        self.create_checker(data)
+        reads = [self.time_open_and_read()]
+        while json.loads(reads[-1][1])["status"] != "complete" and len(reads) < MAX_FIRST_READ_COUNT:
+            reads.append(self.time_open_and_read())
+        launch_s = time.perf_counter() - start
+        checker = self.create_checker(data := reads[-1][1])
+        for _, partial_data in reads[:-1]:
+            checker.check_stacks(partial_data)
         return {
-            "launch_to_first_answer_s": round(up_s + first_read_s, 2),
-            "first_open_read_ms": round(first_read_s * 1000, 1),
+            "launch_to_all_up_s": round(up_s, 2),
+            "launch_to_first_answer_s": round(launch_s, 2),
+            "first_open_reads_ms": [round(elapsed_s * 1000, 1) for elapsed_s, _ in reads],
+            "partial_result_count": checker.partial_result_count,
             "executable_bytes": self.layout.rank_program.stat().st_size,
             "class_count": len(json.loads(data)["result"]),
         }
@@ -110,20 +139,21 @@ class FrontEnd(Session):
         control_file = self.open_group(f"jobs/{JOB_NAME}/@all:format=json/ctl")
         state_file = self.open_group(f"jobs/{JOB_NAME}/@all:format=json:field=state/status")
         state_file.read_bytes()
-        for command, state in [("stop", "stopped"), ("resume", "running")] * max(1, sample_count // 5):
+        for command, state in [("stop", "stopped"), ("resume", "running")] * max(1, sample_count // 10):
             start = time.perf_counter()
-            os.write(control_file.fileno(), f"{command}\n".encode())
+            try:
+                os.write(control_file.fileno(), f"{command}\n".encode())
+            except OSError as error:
+                if error.errno != errno.EIO:  # The report is partial.
+                    raise
             latencies_s[command].append(time.perf_counter() - start)
-            checker.model.check_accounting(control_file.read_json())
-            classes = [
-                (entry["content"].strip(), entry["count"]) for entry in state_file.read_json()["result"]
-            ]
-            check_equal(f"the states after {command}", classes, [(state, self.layout.rank_count)])
+            checker.check_states(control_file.read_json(), state_file.read_json(), state)
             if command == "resume":
                 elapsed_s, data = self.time_open_and_read()
                 latencies_s["open_read_after_resume"].append(elapsed_s)
                 checker.check_stacks(data)
-        return {name: summarize_latencies(values) for name, values in latencies_s.items()}
+        figures = {name: summarize_latencies(values) for name, values in latencies_s.items()}
+        return {**figures, "partial_result_count": checker.partial_result_count}
 
     def measure_diagnosis(self) -> Json:
         """`tgfs diagnose` from start to exit. Its only suspect must be the culprit."""

@@ -6,7 +6,6 @@ import os
 import shlex
 import signal
 import socket
-import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -123,8 +122,8 @@ def measure_machine(layout: Layout, machine: int) -> dict[str, Any]:
     ranks = [pid for pid in pids if Path(f"/proc/{pid}/exe").samefile(layout.rank_program)]
     if len(ranks) != layout.ranks_per_machine:
         raise RuntimeError(f"machine {machine} has {len(ranks)} ranks, expected {layout.ranks_per_machine}")
-    output = subprocess.check_output([layout.build_directory / "bench/tgfs_provider_bench", *ranks])
-    return figures | {"capture_p50_ms": round(statistics.median(json.loads(output)["read_ms"][1:]), 2)}
+    output = subprocess.check_output([layout.build_directory / "bench/tgfs_capture_bench", *ranks])
+    return figures | dict(json.loads(output))
 
 
 def run_floor(layout: Layout, machine: int, round_count: int) -> None:
