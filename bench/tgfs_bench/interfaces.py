@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable
 
 import tgfs
-
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
 from tgfs_testing import BUILD_DIRECTORY, Json
 from tgfs_testing.model import check_equal

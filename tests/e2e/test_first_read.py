@@ -4,7 +4,6 @@ import json
 import os
 
 import tgfs
-
 from tgfs_testing import generate_workload, parse_rank_set
 
 READ_AT_OPEN = 1 << 29

@@ -42,13 +42,13 @@ void FirstRead::add_result(FirstReadResult result) {
     const Digest digest = compute_digest(content);
     if (!cache.find_content(digest)) cache.add_content(digest, make_bytes(std::move(content)));
   }
-  is_beyond_budget |= !memory.resize(memory.size() + (result.state ? result.state->size() : 0));
+  is_beyond_budget |= !memory->resize(memory->size() + (result.state ? result.state->size() : 0));
   if (!is_beyond_budget) results.push_back(widen_result(std::move(result)));
 }
 
 std::vector<PartialResult> FirstRead::take_results() {
-  std::ignore = memory.resize(0);
-  memory.shrink_to_fit();
+  std::ignore = memory->resize(0);
+  memory->shrink_to_fit();
   return std::exchange(results, {});
 }
 
@@ -62,14 +62,14 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
   }
   const TimePoint node_deadline = coordinator_.compute_deadlines(options.timeout).node;
   const Duration budget = node_deadline - coordinator_.get_time();
-  return std::shared_ptr<FirstRead>(
-      new FirstRead{.request = {coordinator_.begin_operation(), budget, options.range, options.filter},
-                    .node_deadline = node_deadline,
-                    .epoch = coordinator_.get_session().epoch,
-                    .write_count = is_requested ? std::nullopt : std::optional(write_count_),
-                    .memory = MemoryReservation(resources_.budget),
-                    .cache = resources_.cache,
-                    .is_cold = record_path(path)});
+  return std::make_shared<FirstRead>(
+      FirstRead{.request = {coordinator_.begin_operation(), budget, options.range, options.filter},
+                .node_deadline = node_deadline,
+                .epoch = coordinator_.get_session().epoch,
+                .write_count = is_requested ? std::nullopt : std::optional(write_count_),
+                .memory = std::make_unique<MemoryReservation>(resources_.budget),
+                .cache = resources_.cache,
+                .is_cold = record_path(path)});
 }
 
 bool FirstReads::record_path(const Path& path) {

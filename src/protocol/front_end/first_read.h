@@ -26,7 +26,7 @@ struct FirstRead {
   // The count of writes at the start of the open. Empty if the caller has asked for a read at the open.
   std::optional<uint64_t> write_count;
   std::vector<PartialResult> results;
-  MemoryReservation memory;  // Counts `results`.
+  std::unique_ptr<MemoryReservation> memory;  // Counts `results`.
   ContentCache& cache;
   bool is_cold = false;  // The cache probably lacks the contents.
   bool is_beyond_budget = false;
