@@ -13,8 +13,8 @@ pause is the gap that it sees in its own time stamp counter.
 ## Design
 
 A job on a worker thread opens the address spaces of its ranks, stops them together, copies each, lets them run, and
-then unwinds and formats. It has no effect until it commits, so after 50 ms the scheduler can cancel it and read each
-rank alone. A rank that blocks therefore costs the others 50 ms, once.
+then unwinds and formats. It has no effect until it commits, so after 0.5 s the scheduler can cancel it and read each
+rank alone. A rank that blocks therefore costs the others 0.5 s, once. [many-machines.md](many-machines.md) says why 50 ms was too short.
 
 ## How many ranks a job takes
 
