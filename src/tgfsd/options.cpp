@@ -31,7 +31,7 @@ void visit_options(const Visitor& visit) {
   visit("--listen", &Options::listen_address, "HOST[:PORT]",
         "Default: 127.0.0.1 for the front end, else the address that reaches the front end.");
   visit("--network", &Options::network, "CIDR", "Listens on this host's address in that network.");
-  visit("--log-file", &Options::log_file, "FILE", "Receives the diagnostics once the daemon is ready.");
+  visit("--log-file", &Options::log_file, "FILE", "Receives the log once the daemon is ready.");
   visit("--plugin-directory", &Options::plugin_directory, "DIR",
         "The only directory from which filter plug-ins load.");
   visit("--join-timeout", &Options::join_timeout, "TIME",

@@ -9,8 +9,8 @@
 
 namespace tgfs::stacks {
 
-// A rank is its own value. A rank that two nodes claim is named `NODE/RANK`, and gets a value above all
-// ranks.
+// A rank is its own value. In a report that release 0.1.0 saved, a rank that two nodes claim is named
+// `NODE/RANK`, and gets a value above all ranks.
 class RankNames {
  public:
   RangeSet parse_set(const std::string& text);

@@ -136,9 +136,9 @@ void add_sampling_options(CLI::App& command, Options& options) {
                          ->check(check_pattern);
   command
       .add_flag_callback(
-          "--no-cut", [&options] { options.cut.clear(); }, "Shows the frames inside MPI calls.")
+          "--no-cut", [&options] { options.cut.clear(); }, "Shows the frames inside communication calls.")
       ->excludes(cut);
-  add_option("-n,--samples", "N", options.sample_count, "Reads N times, and reports which ranks moved.")
+  add_option("-n,--samples", "N", options.sample_count, "Reads N times, and adds the diagnosis.")
       ->check(CLI::Range(1U, kMaxSampleCount).description(""));
   add_duration_option(command, "--interval", options.interval,
                       fmt::format("The time between samples (default: {}ms).",
