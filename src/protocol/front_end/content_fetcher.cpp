@@ -33,6 +33,8 @@ ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resource
 
 void ContentFetcher::admit_new_contents(bool may_omit) {
   retry_parts(std::exchange(unassigned_parts_, {}));
+  // Later replies can still add members to a content, so a choice by size before `may_omit` could omit a
+  // large class.
   if (has_overflow_ && !may_omit) return;
   const std::span<ContentSlot> slots = collector_.get_contents();
   std::vector<uint32_t> indexes(slots.size() - decided_slot_count_);
@@ -51,6 +53,8 @@ void ContentFetcher::admit_new_contents(bool may_omit) {
 
 void ContentFetcher::admit_content(uint32_t slot_index) {
   ContentSlot& slot = collector_.get_contents()[slot_index];
+  // Invariant: `admitted_byte_count_` is at most `max_bytes`, and only admitted contents are fetched. Cached
+  // contents count too, so the omitted members do not depend on the cache.
   if (slot.size > parameters_.max_bytes - admitted_byte_count_) {
     slot.state = ContentState::kOmitted;
     return;
@@ -84,6 +88,7 @@ void ContentFetcher::send_batches() {
     uint32_t byte_count = 0;
     for (; !queue_.empty() && byte_count < batch_bytes; queue_.pop_front()) {
       Part part = queue_.front();
+      // A hedged batch may have delivered the part while its retry was queued.
       if (!is_needed(part)) continue;
       const ContentSlot& slot = collector_.get_contents()[part.slot_index];
       if (slot.holder != kNoNode) part.node = slot.holder;
@@ -94,6 +99,8 @@ void ContentFetcher::send_batches() {
   }
 }
 
+// Invariant: each batch leaves the window once. A hedged batch leaves early, so that a hung holder does not
+// occupy the window of all reads, and its completion then subtracts 0.
 void ContentFetcher::leave_window(Batch& batch) {
   resources_.transit_bytes -= batch.window_bytes;
   window_bytes_ -= std::exchange(batch.window_bytes, 0);
@@ -125,6 +132,7 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
     retry_parts(std::move(batch.parts));
     report_progress();
   };
+  // The exchange stays active, so the first holder's answer is used if it still comes first.
   const auto hedge_batch = [this, id] {
     leave_window(batches_.at(id));
     retry_parts(std::exchange(batches_.at(id).parts, {}));
@@ -155,6 +163,7 @@ Status ContentFetcher::store_parts(std::string_view state) {
 void ContentFetcher::store_part(const ContentPart& part, const std::shared_ptr<const void>& owner) {
   if (part.slot_index >= decided_slot_count_) throw DecodeError("part of a content that was not requested");
   ContentSlot& slot = collector_.get_contents()[part.slot_index];
+  // A batch and its hedge can both deliver a content, which must decrement `missing_content_count_` once.
   if (slot.state != ContentState::kMissing) return;
   if (part.offset + part.bytes.size() > slot.size) throw DecodeError("part exceeds its content");
   const bool should_cache = part.slot_index < kMaxCachedSlotCount;
@@ -172,6 +181,8 @@ std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, u
   Download& download = downloads_[part.slot_index];
   download.bytes.resize(content_size);
   std::ranges::copy(part.bytes, download.bytes.begin() + part.offset);
+  // A set of offsets, not a byte count, so that a part that arrives twice cannot complete a content with a
+  // gap.
   download.received.insert_range(part.offset, part.offset + part.bytes.size());
   if (download.received.size() < content_size) return std::nullopt;
   return make_bytes(std::move(downloads_.extract(part.slot_index).mapped().bytes));
@@ -179,6 +190,8 @@ std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, u
 
 void ContentFetcher::retry_parts(std::vector<Part> parts) {
   std::erase_if(parts, [this](const Part& part) { return !is_needed(part); });
+  // Invariant: `excluded_nodes_` only grows, so the retries of a content end once every holder has been
+  // asked.
   for (const Part& part : parts) excluded_nodes_.insert(part.node);
   if (!parts.empty())
     collector_.reassign_holders(excluded_nodes_ | coordinator_.get_roster().get_failed_daemons());

@@ -121,6 +121,8 @@ void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<
 }
 
 void GroupManager::open_on_all_nodes(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
+  // `plan_count` is that of the open's start, so a change of the tree during the open invalidates the
+  // locations.
   const auto first_read = begin_first_read(path, mode);
   start_open(coordinator_, {path, mode, first_read},
              [this, path, first_read, plan_count = coordinator_.get_plan_count(),
@@ -201,6 +203,8 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
 
 Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
   const GroupHandle id = next_handle_++;
+  // Retained before the checks, so that a refused handle releases a new group's members through
+  // `close_group`.
   queues_.retain_group(handle.files.group);
   Status status;
   if (!handle.memory) {
@@ -298,9 +302,12 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   if (const Status status = check_write(open_handle->path, request); !status)
     return on_done(forward_error(status));
   const GroupOptions& options = open_handle->path.options;
+  // Invariant: the deadline counts from the call, so the time behind earlier operations is part of the
+  // timeout.
   const Deadlines deadlines = coordinator_.compute_deadlines(options.timeout);
-  // Invariant: a group has one pending operation.
+  // Invariant: a group has one pending operation, and a stored first read is one.
   first_reads_.discard_stored_read(handle);
+  // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
   first_reads_.record_write_start();
   auto start = [this, membership = open_handle->membership,
                 write = WriteOperation{open_handle->files, std::move(request)}, deadlines,

@@ -90,6 +90,7 @@ struct PathLookup::Query {
 
   Result<Answer> build_answer(const Roster& roster, const Coverage& coverage) const {
     if (coverage.violation) return tl::unexpected(*coverage.violation);
+    // Invariant: "not found" needs the answer of every target, and a listing without one is partial.
     const Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
     if (!states.empty()) {
       return merge_states().map([&](std::vector<ListingEntry>&& entries) {
@@ -160,6 +161,8 @@ void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
   query_nodes(path, false, RangeSet::from_value(first_node),
               coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)),
               [this, path, targets, deadlines, report_status](Result<Answer> answer) {
+                // Invariant: a hint can save a trip, but cannot change the answer. One node cannot prove that
+                // a path is absent, or that no other node has the file.
                 if (answer && is_conclusive(path, answer->entries)) return report_status(std::move(answer));
                 query_nodes(path, false, targets, deadlines, report_status);
               });

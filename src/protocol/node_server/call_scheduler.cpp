@@ -52,6 +52,9 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
   Results results(calls->get_count());
   std::vector<size_t> deferred_indexes;
   for (size_t index = 0; index < results.size(); ++index) {
+    // Invariant: calls with one key run one at a time, in the order of their batches. A call that could run
+    // on the event loop would otherwise overtake an earlier one on a worker thread, such as a `resume` its
+    // `stop`.
     const bool must_wait = calls->get_delay(index) > Duration{} ||
                            (!queues_.empty() && queues_.contains(calls->get_ordering_key(index)));
     if (!must_wait) results[index] = calls->run_call(index, Blocking::kForbidden);
@@ -83,10 +86,13 @@ void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, siz
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);
   auto& queue = queues_[key];
+  // Invariant: a hung call holds one thread, and is awaited by one operation. Later calls with its key fail
+  // without starting, so a write among them is `failed`, not `unknown`.
   if (!queue.empty() && queue.front().batch->stuck_time <= now) {
     batch->results[index] = make_not_started_error();
     return;
   }
+  // The result if the deadline comes first.
   batch->results[index] = make_error(ETIMEDOUT, "blocked until the deadline");
   ++batch->pending_count;
   const Duration delay =
@@ -100,11 +106,14 @@ void CallScheduler::start_joint_job(const std::shared_ptr<PendingBatch>& batch,
   environment_.run_blocking(
       [calls = batch->calls, job] {
         const auto prepared_calls = calls->prepare_calls(job->indexes, job->is_canceled);
+        // After a cancellation the calls run alone, and completing them here too would run each twice.
         if (!job->commit()) return;
         for (const CallBatch::PreparedCall& call : prepared_calls)
           job->results.push_back(call ? std::optional(call()) : std::nullopt);
       },
       [this, batch, job] {
+        // The calls of a canceled job may have left their queues, whose first calls then belong to other
+        // batches.
         if (job->state != JointJob::State::kCommitted) return;
         finish_joint_job(*batch, *job);
         finish_batches();
@@ -127,6 +136,7 @@ void CallScheduler::run_queue(uint64_t key) {
   while (queues_.contains(key)) {
     QueuedCall& call = queues_.at(key).front();
     if (call.start_time > environment_.get_time()) return;
+    // A job that has committed on its thread owns the call, although its completion has not arrived yet.
     if (call.joint_job && !call.joint_job->cancel()) {
       call.start_time = kNever;
       return;
@@ -155,10 +165,12 @@ void CallScheduler::start_worker(uint64_t key, const QueuedCall& call) {
 void CallScheduler::finish_first_call(uint64_t key, Result<Bytes> result) {
   auto& queue = queues_.at(key);
   PendingBatch& batch = *queue.front().batch;
+  // Invariant: a call that returns after its deadline changes no result. Its batch has moved `results` away.
   if (batch.on_done) batch.results[queue.front().index] = std::move(result);
   --batch.pending_count;
   queue.pop_front();
-  // A call whose batch has already been reported is not started.
+  // Invariant: no call starts after its batch was reported. A write would otherwise take effect arbitrarily
+  // long after its operation has returned.
   while (!queue.empty() && !queue.front().batch->on_done) queue.pop_front();
   if (queue.empty()) queues_.erase(key);
 }
@@ -181,6 +193,7 @@ void CallScheduler::finish_batches() {
 void CallScheduler::fail_blocked_calls() {
   for (auto& [key, queue] : queues_) {
     if (queue.front().batch->stuck_time > environment_.get_time()) continue;
+    // The first call stays queued until it returns, so that no later call with its key runs beside it.
     for (; queue.size() > 1; queue.pop_back()) {
       PendingBatch& batch = *queue.back().batch;
       if (batch.on_done) batch.results[queue.back().index] = make_not_started_error();

@@ -117,6 +117,7 @@ void QueryClient::record_content(Member& member, Result<Bytes> content) {
 void QueryClient::collect_questions(PendingBatch& pending, QueryContext& queries) {
   for (auto& [subject, file] : queries.take_files()) resolver_.add_file(subject, std::move(file));
   for (auto& [key, missing] : queries.take_new_questions()) {
+    // One answer serves every member of the batch that waits for it.
     if (pending.open_questions.contains(key)) continue;
     // The answer may have arrived while the member was on its worker thread.
     if (const auto answer = cache_->find_answer(key)) {
@@ -144,6 +145,7 @@ void QueryClient::send_questions(PendingBatch& pending) {
 void QueryClient::repeat_questions(uint64_t operation_number) {
   for (const BatchPointer& pending : batches_) {
     if (pending->batch.operation_number != operation_number) continue;
+    // The new parent has not seen the questions, and the previous one may never answer them.
     pending->open_questions.clear();
     for (auto& [index, member] : pending->members) {
       if (!member.is_running) member.queries->renew_questions();
@@ -153,6 +155,8 @@ void QueryClient::repeat_questions(uint64_t operation_number) {
 
 void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
   for (const BatchPointer& pending : batches_) {
+    // Invariant: a batch takes answers only from its own operation. A timeout or a provisional answer holds
+    // for one operation, whose nodes must all show the same names.
     if (std::ranges::count(list_parents_(pending->batch.operation_number), Asker{link, reply.gather}) == 0) {
       continue;
     }
@@ -162,6 +166,7 @@ void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
       if (received.status <= AnswerStatus::kProvisional) answer = make_bytes(std::string(received.bytes));
       if (received.status == AnswerStatus::kFinal) cache_->add_answer(received.key, *answer);
       for (auto& [index, member] : pending->members) {
+        // A worker thread is using the member's context.
         if (member.is_running) continue;
         if (received.status == AnswerStatus::kTimedOut) member.queries->set_timeout(received.key);
         member.queries->set_answer(received.key, answer);
@@ -187,6 +192,8 @@ void QueryClient::finish_batch(PendingBatch& pending) {
 }
 
 void QueryClient::set_epoch(uint64_t epoch) {
+  // Invariant: all nodes have the answers of one front end. A new one may choose another resolver, with other
+  // names.
   if (std::exchange(epoch_, epoch) == epoch) return;
   batches_.clear();
   cache_->clear();

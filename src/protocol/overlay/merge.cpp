@@ -36,6 +36,8 @@ PartialResult merge_own_results(const OperationBody& operation, std::vector<Part
   std::vector<std::string_view> states;
   states.reserve(results.size());
   for (const auto& [lowest_node, result] : by_lowest_node) {
+    // Invariant: the covered sets are disjoint, so no member is merged twice. The router discards overlapping
+    // replies; an overlap here fails the operation.
     if (const Status status = add_covered_nodes(merged.covered, *result); !status) {
       add_failure(merged.failures, make_violation_failure(status.error()));
     }
@@ -47,6 +49,7 @@ PartialResult merge_own_results(const OperationBody& operation, std::vector<Part
   if (auto state = merge_states(operation, states, filter)) {
     merged.state = std::move(*state);
   } else {
+    // Invariant: the data comes from exactly the `ok` members. Without a state, every covered node fails.
     add_failure(merged.failures, {.error = state.error(), .nodes = merged.covered});
   }
   return merged;
@@ -81,6 +84,7 @@ PartialResult merge_results(const OperationBody& operation, std::vector<PartialR
   if (!std::holds_alternative<OpenOperation>(operation))
     return merge_own_results(operation, std::move(results), filter);
   std::vector<std::string> contents = merge_attached_contents(results);
+  // A first read has its own covered set: a node whose read is slow answers only the open.
   std::vector<PartialResult> first_reads;
   first_reads.reserve(results.size());
   for (PartialResult& result : results) {

@@ -6,6 +6,7 @@ namespace tgfs {
 
 void QueryRelay::handle_request(LinkId link, QueryRequest& request) {
   const std::optional<Asker> parent = find_parent_(request.gather);
+  // The request has ended or was canceled. A node repeats its questions to the parent of a retry.
   if (!parent) return;
   GatherState& gather = gathers_[request.gather];
   gather.parent = *parent;
@@ -22,6 +23,8 @@ void QueryRelay::handle_request(LinkId link, QueryRequest& request) {
       }
       is_waiting = true;
       std::set<LinkId>& links = gather.waiting_links[key];
+      // Invariant: a question goes up once for each gather, so the front end's load grows with its children,
+      // not with the nodes.
       if (links.empty()) subject.unsent.questions.push_back(std::move(question));
       links.insert(link);
     }
@@ -57,6 +60,8 @@ void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
       if (gather.parent != Asker{link, reply.gather}) continue;
       const auto waiting = gather.waiting_links.extract(received.key);
       if (waiting.empty()) continue;
+      // Invariant: only final answers are cached. A timeout or a provisional answer would hide a later,
+      // better one.
       if (received.status == AnswerStatus::kFinal) answers_.add_content(received.key, answer);
       for (const LinkId child : waiting.mapped())
         sender.add_answer({child, id}, received.key, received.status, answer);

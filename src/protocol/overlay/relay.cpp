@@ -25,6 +25,8 @@ Relay::Relay(Environment& environment, DaemonConfig config)
 RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference) {
   RoutePointer& route = parents_[link].route;
   if (reference && !reference->encoded.empty()) route = decode_route(reference->encoded).value_or(nullptr);
+  // Invariant: a request is routed with the route that its parent used. A lost or reordered message can leave
+  // another one here, which may name other incarnations of the nodes.
   if (reference && route && route->digest == reference->digest) return route;
   reject_link(link, {EPROTO, "unknown route"});
   return nullptr;
@@ -72,6 +74,7 @@ void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
     request.flush_time = std::min(request.flush_time, get_environment().get_time() + kBatchDelay);
   }
   request.has_last_result = is_last;
+  // A merge on a worker thread still has to send its nodes' reply.
   if (is_last && request.running_merge_count == 0) requests_.erase(gather);
 }
 
@@ -94,6 +97,7 @@ void Relay::start_merge(GatherId gather, ForwardedRequest& request, std::shared_
 // Replies cover disjoint nodes, so their order does not matter to the parent.
 void Relay::finish_merge(GatherId gather, PartialResult merged) {
   const auto position = requests_.find(gather);
+  // The request may have been canceled during the merge.
   if (position == requests_.end()) return;
   ForwardedRequest& request = position->second;
   send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
@@ -129,6 +133,7 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
   if (heartbeat.route) {
     RoutePointer route = resolve_route(link, heartbeat.route);
     if (!route) return;
+    // A delayed heartbeat of a previous parent must not restore an older plan.
     if (heartbeat.plan_version >= peers.get_plan_version())
       peers.set_route(std::move(route), heartbeat.plan_version);
   }
@@ -151,6 +156,7 @@ void Relay::release_link(LinkId link, const Error& error) {
 
 void Relay::reconcile_session() {
   queries_.set_epoch(get_session().epoch);
+  // Invariant: a relay retries only pending operations, so it stops sending a write that has returned.
   cancel_requests([this](const ForwardedRequest& request) {
     return !get_session().is_pending(request.operation.session.epoch, request.operation.number);
   });
