@@ -119,7 +119,7 @@ class FakeProcess : public unwind::Memory {
     const unsigned minor_version = interpreter.version.minor;
     const uint64_t code = add_object(code_type_, 208);
     write_value(code + layout.code_name, add_string(name));
-    write_value(code + layout.code_file, add_string("/work/train.py"));
+    write_value(code + layout.code_file, add_string("/home/train.py"));
     write_value(code + layout.code_first_line, kFirstLine, 4);
     write_value(code + layout.code_line_table, add_bytes(minor_version == 9    ? "\0\1"sv
                                                          : minor_version == 10 ? "\2\1"sv

@@ -1,6 +1,7 @@
 #include "runtime/transport/tls_stream.h"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -13,7 +14,9 @@ namespace {
 
 class TlsStreamTest : public testing::Test {
  protected:
-  TlsStreamTest() {
+  TlsStreamTest() { connect_streams(); }
+
+  void connect_streams() {
     DescriptorPair sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK).value();
     TlsNegotiation client(*context_, std::move(sockets.first), TlsSide::kClient);
     TlsNegotiation server(*context_, std::move(sockets.second), TlsSide::kServer);
@@ -35,6 +38,20 @@ class TlsStreamTest : public testing::Test {
   std::optional<TlsStream> reader_;
   TlsStream::ReadBuffer buffer_{};
 };
+
+TEST_F(TlsStreamTest, NegotiatesTls13WithX25519OnBothSides) {
+  static int handshake_count;
+  handshake_count = 0;
+  SSL_CTX_set_info_callback(context_->get_native(), [](const SSL* connection, int event, int /*value*/) {
+    if (event != SSL_CB_HANDSHAKE_DONE) return;
+    ++handshake_count;
+    EXPECT_EQ(SSL_version(connection), TLS1_3_VERSION);
+    EXPECT_EQ(SSL_get_negotiated_group(const_cast<SSL*>(connection)), NID_X25519);
+    EXPECT_STREQ(SSL_get_cipher_name(connection), "TLS_AES_128_GCM_SHA256");
+  });
+  connect_streams();
+  EXPECT_EQ(handshake_count, 2);
+}
 
 TEST_F(TlsStreamTest, LeavesNoRecordBehindAnEmptySocket) {
   std::mt19937 generator(1);
