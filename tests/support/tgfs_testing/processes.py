@@ -54,7 +54,8 @@ def run_in_pid_namespace(test: Callable[Parameters, None]) -> Callable[Parameter
         if subprocess.run([*unshare, "true"], check=False).returncode != 0:
             pytest.skip("PID namespaces are not available")
         test_id = os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)")
-        init = ["sh", "-c", '"$@"; exit', "sh"]  # The shell reaps orphans.
+        # Open MPI names its shared memory by PID, which repeats across namespaces. The shell reaps orphans.
+        init = ["sh", "-c", 'mount -t tmpfs tmpfs /dev/shm && "$@"; exit', "sh"]
         subprocess.run(
             [*unshare, *init, sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", test_id],
             cwd=SOURCE_DIRECTORY,
