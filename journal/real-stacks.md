@@ -13,7 +13,7 @@ under Open MPI. `eu-stack` runs once for each rank, in sequence.
 
 [Unwinding from memory](unwinding-from-memory.md) has since replaced the cache key and the lookup of mappings.
 
-- libdw decodes call frame information, and `src/unwind` evaluates it. Rules and names are cached by file and
+- libdw decodes call frame information, and `src/provider/unwind` evaluates it. Rules and names are cached by file and
   offset, for all processes.
 - The cache key is device and inode, checked against the modification time. A build ID would cost an open of each
   file on each read, and some files have none.

@@ -14,7 +14,7 @@ relays are.
 
 Only the second was built. A TLS handshake costs about 0.15 ms a side, so dialing 32 grandchildren on demand is far
 below a read's own time, and a standby link would buy nothing that could be measured. A node also needs no
-knowledge of the tree, and repair becomes a pure function of the roster (`src/overlay/tree_plan.h`).
+knowledge of the tree, and repair becomes a pure function of the roster (`src/protocol/overlay/tree_plan.h`).
 
 Relays send what they have merged every 100 ms. That one mechanism is the progress signal for hedging, keeps a
 slow node from costing its siblings, and lets the front end fetch contents while it waits.

@@ -120,6 +120,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     Accounting accounting(*parameters_.membership, coordinator_.get_roster(), coverage_.value(),
                           parameters_.deadlines.timeout, /*is_write=*/false);
     Status status = check_contributions(accounting);
+    // Invariant: the result has the content of every `ok` member. A node can reply, and die before the fetch.
     accounting.exclude_members(collector_->find_members(ContentState::kMissing), Outcome::kTimedOut,
                                {ETIMEDOUT, "the node replied, but its content did not arrive"});
     accounting.exclude_members(
@@ -169,6 +170,8 @@ void start_write(Coordinator& coordinator, const std::shared_ptr<const Membershi
   const uint64_t number = coordinator.begin_operation();
   auto finish_write = [&coordinator, membership, number, deadlines,
                        on_done = std::move(on_done)](const Coverage& coverage) {
+    // Invariant: the write leaves the pending set before its caller learns the outcome. Every later request
+    // then makes a node refuse a delayed copy of it.
     coordinator.end_operation(number);
     const auto account = [&](const Coverage& outcomes) {
       return Accounting(*membership, coordinator.get_roster(), outcomes, deadlines.timeout,

@@ -80,6 +80,7 @@ Status MembershipBuilder::add_records(std::string_view state) {
     add_members(node, record.members, /*may_extend=*/nodes_.size() > previous_size);
     add_record(node, record);
   });
+  // Invariant: the nodes of a malformed state have no members. `may_extend` kept them out of earlier entries.
   if (!status) nodes_.resize(previous_size);
   return status;
 }
@@ -121,6 +122,8 @@ void MembershipBuilder::add_record(NodeId node, const OpenRecord& record) {
   previous_scopes_ = record.scopes;
   for (const SelectorScope& scope : record.scopes) {
     SelectorScope& merged = scopes_[scope.selector_index][scope.prefix];
+    // Without a size, each node knows only its own highest rank. The maximum does not depend on the replies'
+    // order.
     merged.job_size = std::max(merged.job_size, scope.job_size);
     merged.is_size_known |= scope.is_size_known;
   }

@@ -28,6 +28,7 @@ Digest compute_provisional_key(const Digest& key, GatherId gather) { return {key
 void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   ++request_count_;
   const auto exchange = coordinator_.find_exchange(request.gather);
+  // The operation has ended, so no node waits for these answers.
   if (!exchange) return;
   if (subjects_.size() >= kMaxSubjectCount) evict_idle_subjects();
   const TimePoint now = coordinator_.get_time();
@@ -77,6 +78,8 @@ void QueryBroker::advance_subject(Subject& subject) {
     if (!is_stalled(subject, attempt->second)) return;
     begin_selection(subject);
   }
+  // Invariant: no answer is published before the resolver is chosen. A final answer holds for the session, so
+  // that of a node without the debug file would hide a better one.
   if (!advance_selection(subject)) return report_timeouts(subject);
   cancel_attempts(subject);
   subject.is_resolver_chosen = subject.quality != AnswerQuality::kNone;
@@ -211,6 +214,8 @@ void QueryBroker::finish_poll(Subject& subject, NodeId node, const Coverage& cov
   if (state && std::exchange(attempt.wait_count, state->wait_count) != state->wait_count) {
     attempt.progress_time = coordinator_.get_time();
   }
+  // A silent node may be paused in the middle of a long read, so it keeps its attempt. Only a node that
+  // refused, restarted or is unreachable stops being a holder.
   const bool is_silent = coverage.covered.empty() && coverage.unreachable.empty() && coverage.skipped.empty();
   if (state && state->has_result) {
     record_result(subject, node, std::move(*state));
@@ -264,6 +269,7 @@ void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool
   const AnswerStatus status = is_provisional ? AnswerStatus::kProvisional : AnswerStatus::kFinal;
   std::map<GatherId, bool> is_in_time;
   for (const auto& [key, answer] : answers) {
+    // Invariant: a question is answered once, so two resolvers cannot give nodes different names for it.
     const auto question = subject.questions.extract(key);
     if (question.empty()) continue;
     if (answer && !is_provisional) answers_.add_content(key, *answer);
@@ -314,6 +320,7 @@ void QueryBroker::schedule_tick() {
 }
 
 void QueryBroker::evict_idle_subjects() {
+  // The callback of an attempt holds a reference to its subject.
   std::erase_if(subjects_, [](const auto& entry) {
     return entry.second.questions.empty() && entry.second.attempts.empty();
   });

@@ -22,8 +22,6 @@ tl::unexpected<Error> make_not_started_error() {
   return make_error(kNotStartedCode, "still blocked in an earlier operation");
 }
 
-bool would_block(const Result<Bytes>& result) { return !result && result.error().code == EWOULDBLOCK; }
-
 }  // namespace
 
 // Calls that one worker thread prepares and completes. Each is the first of its queue. Exactly one of

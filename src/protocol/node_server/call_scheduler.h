@@ -19,6 +19,8 @@ namespace tgfs {
 // A call that has not returned at the deadline has ETIMEDOUT, and may still take effect.
 inline constexpr int kNotStartedCode = ETIME;
 
+inline bool would_block(const Result<Bytes>& result) { return !result && result.error().code == EWOULDBLOCK; }
+
 // Calls with the indexes below `get_count`. Worker threads may run several at once.
 class CallBatch {
  public:

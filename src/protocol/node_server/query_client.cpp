@@ -24,8 +24,6 @@ class ContinuationCall final : public CallBatch {
   std::shared_ptr<AnswerCache> cache_;  // `queries_` points to it, and the call may outlive the node server.
 };
 
-bool would_block(const Result<Bytes>& result) { return !result && result.error().code == EWOULDBLOCK; }
-
 }  // namespace
 
 Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRange& range,

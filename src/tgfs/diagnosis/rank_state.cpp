@@ -107,7 +107,8 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
 
 // Returns the state that `other`, the finding of another thread or child, gives a rank whose main thread has
 // the finding `own`. Returns nothing if it is irrelevant to the rank's progress.
-std::optional<State> weigh_other_thread(const Finding& own, const Finding& other, const JobContext& context) {
+std::optional<State> derive_state_from_thread(const Finding& own, const Finding& other,
+                                              const JobContext& context) {
   const Thread& thread = other.get_last_thread();
   const bool may_wait_for_it = own.state >= State::kPolls || own.state == State::kLoops ||
                                own.state == State::kAwaitsTimer || own.state == State::kChanges;
@@ -157,7 +158,7 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
   for (const Thread& thread : evidence.threads) {
     if (std::ranges::count(own.chain, &thread) > 0) continue;
     Finding other = follow_owners(evidence, thread, context);
-    const auto state = weigh_other_thread(own, other, context);
+    const auto state = derive_state_from_thread(own, other, context);
     if (!state) continue;
     // Of threads in one state, the deepest is the one that the others wait for, as in a team of OpenMP
     // threads.

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/common/text.h"
+#include "provider/process/evidence/call_types.h"
 
 namespace tgfs::process {
 namespace {
@@ -17,115 +18,6 @@ namespace {
 using evidence::Peer;
 using evidence::Wait;
 using evidence::WaitKind;
-
-// How the arguments of a system call name what it waits for.
-enum class Shape : uint8_t {
-  kDescriptor,
-  kPath,
-  kPathAt,
-  kPoll,
-  kSelect,
-  kFutex,
-  kFileLock,
-  kSleep,
-  kSignal,
-  kChild,
-  kCondition
-};
-enum class TimeoutUnit : uint8_t { kNone, kMilliseconds, kTimespec, kTimeval };
-
-struct CallType {
-  uint64_t number;
-  std::string_view name;
-  Shape shape;
-  TimeoutUnit timeout_unit = TimeoutUnit::kNone;
-  size_t timeout_index = 0;
-};
-
-#define TGFS_CALL(name, ...) \
-  { SYS_##name, #name, __VA_ARGS__ }
-constexpr auto kCallTypes = std::to_array<CallType>({
-#ifdef SYS_poll  // Newer architectures lack these.
-    TGFS_CALL(poll, Shape::kPoll, TimeoutUnit::kMilliseconds, 2),
-    TGFS_CALL(select, Shape::kSelect, TimeoutUnit::kTimeval, 4),
-    TGFS_CALL(epoll_wait, Shape::kDescriptor, TimeoutUnit::kMilliseconds, 3),
-    TGFS_CALL(pause, Shape::kSignal),
-    TGFS_CALL(vfork, Shape::kChild),
-    TGFS_CALL(open, Shape::kPath),
-    TGFS_CALL(creat, Shape::kPath),
-    TGFS_CALL(stat, Shape::kPath),
-    TGFS_CALL(lstat, Shape::kPath),
-    TGFS_CALL(access, Shape::kPath),
-    TGFS_CALL(mkdir, Shape::kPath),
-    TGFS_CALL(unlink, Shape::kPath),
-    TGFS_CALL(rename, Shape::kPath),
-#endif
-    TGFS_CALL(ppoll, Shape::kPoll, TimeoutUnit::kTimespec, 2),
-    TGFS_CALL(pselect6, Shape::kSelect, TimeoutUnit::kTimespec, 4),
-    TGFS_CALL(epoll_pwait, Shape::kDescriptor, TimeoutUnit::kMilliseconds, 3),
-    TGFS_CALL(futex, Shape::kFutex),
-    TGFS_CALL(nanosleep, Shape::kSleep, TimeoutUnit::kTimespec, 0),
-    TGFS_CALL(clock_nanosleep, Shape::kSleep, TimeoutUnit::kTimespec, 2),
-    TGFS_CALL(rt_sigsuspend, Shape::kSignal),
-    TGFS_CALL(rt_sigtimedwait, Shape::kSignal, TimeoutUnit::kTimespec, 2),
-    TGFS_CALL(wait4, Shape::kChild),
-    TGFS_CALL(waitid, Shape::kChild),
-    TGFS_CALL(clone, Shape::kChild),
-    TGFS_CALL(semop, Shape::kCondition),
-    TGFS_CALL(semtimedop, Shape::kCondition, TimeoutUnit::kTimespec, 3),
-    TGFS_CALL(flock, Shape::kFileLock),
-    TGFS_CALL(fcntl, Shape::kFileLock),
-    TGFS_CALL(openat, Shape::kPathAt),
-    TGFS_CALL(newfstatat, Shape::kPathAt),
-    TGFS_CALL(statx, Shape::kPathAt),
-    TGFS_CALL(faccessat, Shape::kPathAt),
-    TGFS_CALL(mkdirat, Shape::kPathAt),
-    TGFS_CALL(unlinkat, Shape::kPathAt),
-    TGFS_CALL(renameat, Shape::kPathAt),
-    TGFS_CALL(execve, Shape::kPath),
-    TGFS_CALL(statfs, Shape::kPath),
-    TGFS_CALL(read, Shape::kDescriptor),
-    TGFS_CALL(readv, Shape::kDescriptor),
-    TGFS_CALL(pread64, Shape::kDescriptor),
-    TGFS_CALL(preadv, Shape::kDescriptor),
-    TGFS_CALL(write, Shape::kDescriptor),
-    TGFS_CALL(writev, Shape::kDescriptor),
-    TGFS_CALL(pwrite64, Shape::kDescriptor),
-    TGFS_CALL(pwritev, Shape::kDescriptor),
-    TGFS_CALL(sendfile, Shape::kDescriptor),
-    TGFS_CALL(splice, Shape::kDescriptor),
-    TGFS_CALL(fsync, Shape::kDescriptor),
-    TGFS_CALL(fdatasync, Shape::kDescriptor),
-    TGFS_CALL(fstat, Shape::kDescriptor),
-    TGFS_CALL(getdents64, Shape::kDescriptor),
-    TGFS_CALL(ftruncate, Shape::kDescriptor),
-    TGFS_CALL(ioctl, Shape::kDescriptor),
-    TGFS_CALL(recvfrom, Shape::kDescriptor),
-    TGFS_CALL(recvmsg, Shape::kDescriptor),
-    TGFS_CALL(sendto, Shape::kDescriptor),
-    TGFS_CALL(sendmsg, Shape::kDescriptor),
-    TGFS_CALL(connect, Shape::kDescriptor),
-    TGFS_CALL(accept, Shape::kDescriptor),
-    TGFS_CALL(accept4, Shape::kDescriptor),
-});
-#undef TGFS_CALL
-
-constexpr uint64_t kMinAddress = 65536;
-
-// After a stop, a timed wait continues as restart_syscall with the arguments of the original call. Only
-// futex, poll and the sleeps do so, and their arguments differ in shape.
-uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
-  if (arguments[0] < kMinAddress && arguments[2] >= kMinAddress) return SYS_clock_nanosleep;
-  const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
-  if ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 ? command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET
-                                               : arguments[1] == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
-    return SYS_futex;
-  }
-#ifdef SYS_poll
-  if (arguments[0] == 0 || (arguments[1] > 0 && arguments[1] < kMinAddress)) return SYS_poll;
-#endif
-  return SYS_nanosleep;
-}
 
 // Ranks start their waits at different times, so a few steps keep their text equal.
 uint64_t round_up_timeout_ms(double milliseconds) {
@@ -157,9 +49,8 @@ Wait WaitInspector::describe_wait(char state, const std::optional<SystemCall>& c
 
 Wait WaitInspector::describe_system_call(const SystemCall& call) {
   const auto& arguments = call.arguments;
-  const uint64_t number = call.number == SYS_restart_syscall ? find_restarted_call(arguments) : call.number;
-  const auto* type = std::ranges::find(kCallTypes, number, &CallType::number);
-  if (type == kCallTypes.end()) return {.kind = WaitKind::kOther, .system_call = std::to_string(number)};
+  const CallType* type = find_call_type(call.number, arguments);
+  if (type == nullptr) return {.kind = WaitKind::kOther, .system_call = std::to_string(call.number)};
 
   Wait wait;
   switch (type->shape) {
@@ -204,7 +95,7 @@ Wait WaitInspector::describe_system_call(const SystemCall& call) {
     if (const auto time = memory_.read_value<timeval>(timeout))
       wait.timeout_ms = round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec + 1));
   } else if (type->timeout_unit == TimeoutUnit::kTimespec) {
-    const bool is_deadline = number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;
+    const bool is_deadline = type->number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;
     wait.timeout_ms =
         read_timeout_ms(timeout, is_deadline ? std::optional<clockid_t>(arguments[0]) : std::nullopt);
   }

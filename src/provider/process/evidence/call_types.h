@@ -1,0 +1,37 @@
+// The system calls in which a thread can wait, and the meaning of their arguments.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace tgfs::process {
+
+// How the arguments of a system call name what it waits for.
+enum class Shape : uint8_t {
+  kDescriptor,
+  kPath,
+  kPathAt,
+  kPoll,
+  kSelect,
+  kFutex,
+  kFileLock,
+  kSleep,
+  kSignal,
+  kChild,
+  kCondition
+};
+enum class TimeoutUnit : uint8_t { kNone, kMilliseconds, kTimespec, kTimeval };
+
+struct CallType {
+  uint64_t number;
+  std::string_view name;
+  Shape shape;
+  TimeoutUnit timeout_unit = TimeoutUnit::kNone;
+  size_t timeout_index = 0;
+};
+
+// Returns null for an unknown `number`. For restart_syscall, returns the type of the call that it continues.
+const CallType* find_call_type(uint64_t number, const std::array<uint64_t, 6>& arguments);
+
+}  // namespace tgfs::process
