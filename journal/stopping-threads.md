@@ -65,6 +65,10 @@ Three windows of microseconds remain even with the timer, and were not observed:
 that state. After an `execve` from another thread, the tracee has another ID. But the exit of the tracing thread
 detaches in any state. So tracers are threads of their own, and one exits whenever a target did not stop.
 
+The caller waits for that exit, and at first did so with the round's mutex locked, which the tracer takes once more. When
+the caller won that race, both waited for the caller's timeout of 1 s, and the next signal stopped the seized thread for
+the rest of it. Ranks that wake every 4-44 ms, under six readers, stood still for up to 1 s 53 times in 30 s.
+
 The caller copies the memory, not the tracer. A copy takes the target's mmap lock, which another of its threads may hold
 for as long as a file system hangs. The tracer then resumes the targets without waiting. The copy of a stack ends at the
 first page that is not resident, because the mapping above a thread's stack is often a file's.

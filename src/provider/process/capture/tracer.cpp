@@ -186,6 +186,9 @@ class TraceRound {
       stopped_indexes_.pop_front();
       if (stopped_indexes_.empty()) notify_other_thread(lock);
     }
+    // The tracer takes the mutex once more, and its abandoned threads stay seized until it has exited. It
+    // writes no member after `finished_tracees_`.
+    lock.unlock();
     if (exiting_thread_id_ != 0)
       wait_until(1s, [this] { return tgkill(getpid(), exiting_thread_id_, 0) != 0; });
     for (const Tracee& tracee : *finished_tracees_) tracee.wait_for_group_stop();
