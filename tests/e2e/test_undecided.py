@@ -136,6 +136,15 @@ def test_top_of_a_job_names_its_missing_ranks(cluster):
     assert "0,4-5: not found" in process.stderr
 
 
+def test_ranks_of_a_dead_node_are_not_reported_as_not_found(cluster):
+    kill_node(cluster, "sim2")
+    for tool in ("top", "stacks"):
+        process = cluster.run(tool, "sim")
+        assert process.returncode == 3
+        assert "on no node that answered" in process.stdout + process.stderr
+        assert "not found" not in process.stdout + process.stderr
+
+
 def test_write_succeeds_only_with_a_complete_report(cluster, library):
     kill_node(cluster, "sim2")
     for ranks in ("all", "0,4"):

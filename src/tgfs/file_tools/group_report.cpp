@@ -72,7 +72,11 @@ GroupReport make_report(nlohmann::json document) {
                         {report.get_members("omitted"), "EMSGSIZE", "omitted: the result exceeds max_bytes"});
   add_unexplained_names(report,
                         {report.document.at("missing_nodes"), "EHOSTUNREACH", "missing from the group"});
-  add_unexplained_names(report, {report.document.at("missing_members"), "ENOENT", "not found"});
+  // "Not found" needs the answer of every node.
+  const std::string missing_members = report.document.at("missing_members");
+  add_unexplained_names(report, report.document.value("missing_nodes", "").empty()
+                                    ? Problem{missing_members, "ENOENT", "not found"}
+                                    : Problem{missing_members, "EHOSTUNREACH", "on no node that answered"});
   return report;
 }
 
