@@ -72,11 +72,11 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
   TimePoint next_sample_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {
     std::this_thread::sleep_until(next_sample_time);
+    next_sample_time = Clock::now() + options.interval;
     progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
     auto result = tools::read_report(*file);
     if (!result) return forward_error(result);
     merger.add_sample(tools::read_omitted_members(session, std::move(*result), make_path));
-    next_sample_time = Clock::now() + options.interval;
     if (!observer || !*observer) continue;
     if (const Status status = (*observer)->take_sample(); !status) observer = forward_error(status);
   }

@@ -59,10 +59,15 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
   // A batch script can run further steps, and its end also ends this command.
   const bool awaits_later_jobs = requested_job.empty() && std::getenv("SLURM_JOB_ID") != nullptr;
   bool has_seen_job = false;
+  TimePoint next_window_time;
   std::string last_summary;
   while (true) {
     RankNames rank_names;
     const auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
+    if (job && Clock::now() < next_window_time) {
+      std::this_thread::sleep_for(get_interval(options));
+      continue;
+    }
     auto diagnosis = job.and_then([&](const std::string& name) {
       options.job = name;
       has_seen_job = true;
@@ -77,6 +82,9 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
     }
     if (diagnosis->verdict == diagnosis::Verdict::kHung || !diagnosis->suspects.empty())
       return report_hang(session, options, std::move(*diagnosis));
+    // Sampling slows a job, so one that advances is left alone for a while.
+    if (diagnosis->verdict == diagnosis::Verdict::kProgressing)
+      next_window_time = Clock::now() + options.hang_timeout / kIntervalsPerWindow;
     const bool is_undetermined = diagnosis->verdict == diagnosis::Verdict::kUndetermined;
     if (is_undetermined && std::exchange(last_summary, diagnosis->summary) != diagnosis->summary)
       print_diagnostic(format_verdict(*diagnosis) + ": " + diagnosis->summary);
