@@ -5,17 +5,18 @@ AARCH64_BUILD_DIRECTORY ?= build-aarch64
 AARCH64_TARGETS ?= libtgfs man_pages
 # The glibc that `make test` and `make dist` link against, for the architecture $(1). Empty: the system's.
 GLIBC_SYSROOT ?= $$(scripts/get-glibc-sysroot $(1))
+GUEST_DIRECTORY ?= build-guests
 PREFIX ?= /usr/local
 PYTEST_OPTIONS ?=
 PYTHON ?= /usr/bin/python3
-export BUILD_DIRECTORY
+export BUILD_DIRECTORY AARCH64_BUILD_DIRECTORY GUEST_DIRECTORY
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 configure_release = sysroot=$(call GLIBC_SYSROOT,$(shell uname -m)) && $(configure) -DTGFS_GLIBC_SYSROOT="$$sysroot"
 # Writes the packages of the build directory $(1) into dist/.
 build_packages = cpack --config $(1)/CPackConfig.cmake -B dist && rm -rf dist/_CPack_Packages dist/*.json
 
-.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 dist-aarch64 clean
+.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 dist-aarch64 guests test-emulated clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin, for this system's glibc.
@@ -77,5 +78,19 @@ dist-aarch64: aarch64
 	scripts/install-packages dist
 	$(call build_packages,$(AARCH64_BUILD_DIRECTORY))
 
+# Builds the emulated machines of scripts/run-in-guest, and the programs that they run.
+guests: build-tests
+	scripts/install-packages emulation
+	$(MAKE) aarch64 AARCH64_TARGETS=all CMAKE_OPTIONS="$(CMAKE_OPTIONS) -DBUILD_TESTING=ON"
+	scripts/create-guest amd64 $(GUEST_DIRECTORY)/amd64
+	scripts/create-guest arm64 $(GUEST_DIRECTORY)/arm64
+	scripts/build-guest-kernel $(GUEST_DIRECTORY)/kernel-64k
+
+# Runs the tests of real processes on Linux 6.1, on x86-64 and aarch64. See docs/platforms.md.
+test-emulated: guests
+	for machine in x86_64 aarch64 aarch64-64k; do \
+	  scripts/run-in-guest $$machine tests/emulation/run_tests $(PYTEST_OPTIONS) || exit; done
+	$(PYTHON) -m pytest tests/emulation/test_mixed_session.py
+
 clean:
-	rm -rf $(BUILD_DIRECTORY) $(AARCH64_BUILD_DIRECTORY) dist
+	rm -rf $(BUILD_DIRECTORY) $(AARCH64_BUILD_DIRECTORY) $(GUEST_DIRECTORY) dist

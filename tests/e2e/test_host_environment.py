@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import psutil
+import pytest
 
 from tgfs_testing import wait_until
 from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
@@ -40,7 +41,9 @@ def test_daemon_without_standard_input_ends_with_its_directory(session):
     wait_until(lambda: not is_process_alive(front_end.pid), "the front end's exit")
 
 
-def test_session_works_with_the_system_calls_of_linux_4_18(session, tmp_path):
+@pytest.mark.parametrize("openat2_error", ["ENOSYS", "EINVAL"])
+def test_session_works_with_the_system_calls_of_old_kernels(session, tmp_path, openat2_error):
+    session.environment["OPENAT2_ERROR"] = openat2_error
     script = Path(__file__).with_name("without_new_system_calls.py")
     wrapper = tmp_path / "wrapper"
     wrapper.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{script}" "{session.program}" "$@"\n')
@@ -52,6 +55,8 @@ def test_session_works_with_the_system_calls_of_linux_4_18(session, tmp_path):
     assert session.run("read", f"nodes/{node.name}/files/data/wrapper").stdout == wrapper.read_text()
     with run_target(STACK_TARGET_PROGRAM, "spin") as target:
         directory = f"nodes/{node.name}/proc/{target.pid}"
+        wait_until(lambda: session.run("read", f"{directory}/stack").stdout.endswith("main\nspin_forever\n"))
+        assert str(STACK_TARGET_PROGRAM) in session.run("read", f"{directory}/maps").stdout
         session.run("write", f"{directory}/ctl", stdin="stop\n")
         assert target.status() == psutil.STATUS_STOPPED
         assert "main" in session.run("read", f"{directory}/stack").stdout

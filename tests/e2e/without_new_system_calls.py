@@ -1,19 +1,37 @@
-"""Runs its arguments with ENOSYS for every system call that Linux 4.18 lacks."""
+"""Runs its arguments with the errors of Linux 4.18, and with perf_event_open refused as on Debian.
+
+With OPENAT2_ERROR=EINVAL, openat2 fails as in Linux 5.6 to 5.11, which lack RESOLVE_CACHED.
+"""
 
 import ctypes
+import errno
 import os
+import platform
 import struct
 import sys
 
 FIRST_MISSING_CALL = 424  # pidfd_send_signal, of Linux 5.1.
-LOAD_NUMBER, JUMP_IF_AT_LEAST, RETURN = 0x20, 0x35, 0x06
-FAIL_WITH_ENOSYS, ALLOW = 0x50026, 0x7FFF0000
+OPENAT2 = 437
+IOCTL, PERF_EVENT_OPEN = {"x86_64": (16, 298), "aarch64": (29, 241)}[platform.machine()]
+PROCMAP_QUERY = 0xC0686611
+LOAD, JUMP_IF_EQUAL, JUMP_IF_AT_LEAST, RETURN = 0x20, 0x15, 0x35, 0x06
+NUMBER_OFFSET, SECOND_ARGUMENT_OFFSET = 0, 24
+FAIL, ALLOW = 0x50000, 0x7FFF0000
 PR_SET_NO_NEW_PRIVS, PR_SET_SECCOMP, SECCOMP_MODE_FILTER = 38, 22, 2
 
+
+def fail_if(comparison, value, error_name):
+    return [(comparison, 0, 1, value), (RETURN, 0, 0, FAIL | getattr(errno, error_name))]
+
+
 instructions = [
-    (LOAD_NUMBER, 0, 0, 0),
-    (JUMP_IF_AT_LEAST, 0, 1, FIRST_MISSING_CALL),
-    (RETURN, 0, 0, FAIL_WITH_ENOSYS),
+    (LOAD, 0, 0, NUMBER_OFFSET),
+    *fail_if(JUMP_IF_EQUAL, OPENAT2, os.environ.get("OPENAT2_ERROR", "ENOSYS")),
+    *fail_if(JUMP_IF_AT_LEAST, FIRST_MISSING_CALL, "ENOSYS"),
+    *fail_if(JUMP_IF_EQUAL, PERF_EVENT_OPEN, "EACCES"),
+    (JUMP_IF_EQUAL, 0, 3, IOCTL),
+    (LOAD, 0, 0, SECOND_ARGUMENT_OFFSET),
+    *fail_if(JUMP_IF_EQUAL, PROCMAP_QUERY, "ENOTTY"),
     (RETURN, 0, 0, ALLOW),
 ]
 code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *fields) for fields in instructions))

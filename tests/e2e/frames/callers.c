@@ -14,6 +14,7 @@
 #include <unistd.h>
 
 #define FRAME __attribute__((noinline, used))
+#define LOCAL __attribute__((visibility("hidden")))
 
 volatile int is_running = 1;
 volatile size_t array_size = 20000;
@@ -126,17 +127,17 @@ static const uint32_t generated_code[] = {0xa9be7bfd, 0xd280001d, 0xd280001e, 0x
 // push %rbp; xor %ebp, %ebp; sub $1024, %rsp; jmp .
 static const uint8_t generated_code[] = {0x55, 0x31, 0xed, 0x48, 0x81, 0xec, 0, 4, 0, 0, 0xeb, 0xfe};
 #endif
-#define DEFINE_FUNCTION(name, body)                                                                       \
-  __asm__(".pushsection .text\n.balign 4\n.type " #name ", @function\n" #name ":\n" body "\n.size " #name \
-          ", . - " #name "\n.popsection")
+#define DEFINE_FUNCTION(name, body)                                                                        \
+  __asm__(".pushsection .text\n.balign 4\n.globl " #name "\n.type " #name ", @function\n" #name ":\n" body \
+          "\n.size " #name ", . - " #name "\n.popsection")
 
 // Has no call frame information, and leaves the frame pointer of its caller in place.
-void spin_without_rules(void);
+LOCAL void spin_without_rules(void);
 DEFINE_FUNCTION(spin_without_rules, SPIN);
 void (*volatile assembly_function)(void) = spin_without_rules;
 
 // The same, with a path to its return.
-void poll_without_rules(void);
+LOCAL void poll_without_rules(void);
 DEFINE_FUNCTION(poll_without_rules, POLL);
 void (*volatile polling_function)(void) = poll_without_rules;
 
@@ -164,7 +165,7 @@ FRAME void start_coroutine(void) {
 }
 
 // Runs `function` on another stack, with correct call frame information.
-void call_on_stack(void (*function)(void), char* stack_top);
+LOCAL void call_on_stack(void (*function)(void), char* stack_top);
 DEFINE_FUNCTION(call_on_stack, ".cfi_startproc\n" CALL_ON_STACK "\n.cfi_endproc");
 
 static _Alignas(16) char low_stack[1 << 16];

@@ -108,7 +108,10 @@ def test_callers(session, tmp_path, command):
     for mode, expected in EXPECTED_FRAMES.items():
         with run_target(program, mode) as process:
             actual[mode] = get_inner_frames(wait_for_frames(session, process, expected[-1:]))
-    assert actual == {mode: ["main", "run_mode", *frames] for mode, frames in EXPECTED_FRAMES.items()}
+    expected_frames = dict(EXPECTED_FRAMES)
+    if IS_AARCH64 and "-fno-plt" in command:  # The call of `syscall` goes through a register.
+        expected_frames["leaf"] = ["read_in_leaf", MARK, "syscall"]
+    assert actual == {mode: ["main", "run_mode", *frames] for mode, frames in expected_frames.items()}
 
 
 @pytest.mark.parametrize(
