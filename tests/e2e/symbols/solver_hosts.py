@@ -41,7 +41,8 @@ class SolverHosts(NamespaceHosts):
 
     def _count_waiting_ranks(self, index):
         ranks = self.find_processes(index, "solver")
-        return sum(Path(f"/proc/{rank.pid}/wchan").read_text().endswith("pause") for rank in ranks)
+        functions = [Path(f"/proc/{rank.pid}/wchan").read_text() for rank in ranks]
+        return sum("pause" in name or "poll" in name for name in functions)  # On aarch64, `pause` is ppoll.
 
     def read_classes(self, *options):
         """Return the frames of solver.c in each class, by the class's ranks."""
