@@ -45,6 +45,10 @@ pass the reply on without storing it. The page-cache read then arrives, is recog
 and fails with `EINVAL`. This relies on the kernel's behavior, not on a documented contract; a test covers `cat`,
 `cp`, `tail` and `shutil.copyfile`.
 
+On RHEL 8.5's kernel that size made `cp` and `cat FILE > COPY` of coreutils 9 copy 4,096 of 160,287 bytes: there,
+`copy_file_range` works between file systems, and stops at the inode's size. Older kernels splice without the page
+cache, so the inode now has that size only from FUSE protocol 7.38 (Linux 6.2) on.
+
 ## Listings
 
 The first version fetched a listing in READDIR. libfuse 3.14 never passes `FUSE_PARALLEL_DIROPS` to the kernel

@@ -16,7 +16,13 @@ namespace {
 constexpr unsigned kMaxTransferBytes = 1U << 20;
 static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
 
-void negotiate_features(void* /*state*/, fuse_conn_info* connection) {
+// From Linux 6.5 on, sendfile reads through the page cache. Up to 5.18, copy_file_range copies between file
+// systems, and stops at the inode's size. This protocol version, of Linux 6.2, lies between them.
+constexpr unsigned kCachedSpliceMinorVersion = 38;
+
+void negotiate_features(void* state, fuse_conn_info* connection) {
+  static_cast<fuse::MountState*>(state)->may_splice_from_cache =
+      connection->proto_minor >= kCachedSpliceMinorVersion;
   connection->max_write = kMaxTransferBytes;
   connection->want =
       connection->capable & (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |

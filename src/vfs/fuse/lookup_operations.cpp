@@ -122,7 +122,7 @@ void remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
 fuse_entry_param add_entry(MountState& state, std::string path, const FileStatus& status) {
   fuse_entry_param entry{.ino = state.inodes.add_lookup(std::move(path), status)};
   entry.attr = make_stat(state.inodes.get_inode(entry.ino));
-  if (is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
+  if (state.may_splice_from_cache && is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
   if (is_directory(status)) entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
   return entry;
 }

@@ -36,6 +36,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
+  bool may_splice_from_cache = false;  // See kGeneratedInodeSize.
   InodeTable inodes;
   InterruptMonitor interrupts;
   WalkTimer walk_timer;

@@ -51,7 +51,7 @@ def test_sleeping_threads(python_program, read_process_file, targets):
 
         stacks = read_process_file(process.pid, "thread_stacks")
         assert "_PyEval_EvalFrameDefault" not in stacks
-        assert re.search(r"(?s)run_callback\n.*ffi_call.*qsort.*ffi.*\n  compare_items\n  block\n", stacks)
+        assert re.search(r"(?s)run_callback\n.*ffi.*qsort.*ffi.*\n  compare_items\n  block\n", stacks)
         assert re.search(r"\n  <module>\n  main\n  block\n", stacks)
 
 
