@@ -1,6 +1,8 @@
 #include "tgfsd/settings.h"
 
+#include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "base/common/host_name.h"
 #include "filter/plugin/plugin_directory.h"
@@ -163,7 +165,10 @@ Result<DaemonSettings> load_settings(const DaemonOptions& options, Startup& star
     reserve_descriptors(4096);  // A node server holds about ten for each rank.
     enlarge_new_arenas();
   }
-  return SettingsLoader(options, startup).load();
+  auto settings = SettingsLoader(options, startup).load();
+  if (settings && options.mode == DaemonMode::kNode)
+    settings->worker_limits.burst_thread_count = std::clamp(std::thread::hardware_concurrency(), 4U, 8U);
+  return settings;
 }
 
 }  // namespace tgfs

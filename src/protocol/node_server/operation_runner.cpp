@@ -53,13 +53,15 @@ class MemberCalls final : public CallBatch {
                                           const std::atomic<bool>& is_canceled) override {
     std::vector<PreparedCall> calls(indexes.size());
     Entries files;
+    BatchSampler sampler = nullptr;
     for (const size_t index : indexes) {
       auto file = find_file(index, Blocking::kForbidden);
-      if (!file || (!files.empty() && (*file)->get_batch_sampler() != files[0]->get_batch_sampler()))
-        return calls;
+      const auto file_sampler = file ? (*file)->get_batch_sampler() : nullptr;
+      if (file_sampler == nullptr || (sampler != nullptr && file_sampler != sampler)) return calls;
+      sampler = file_sampler;
       files.push_back(std::move(*file));
     }
-    const Entries samples = files[0]->get_batch_sampler()(files, *answers_, is_canceled);
+    const Entries samples = sampler(files, *answers_, is_canceled);
     for (size_t position = 0; position < samples.size(); ++position) {
       if (!samples[position]) continue;
       calls[position] = [this, index = indexes[position], sample = samples[position]] {

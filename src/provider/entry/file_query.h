@@ -120,6 +120,12 @@ class QueryContext {
   std::optional<Bytes> find_answer(const QuerySubject& subject, std::string_view question,
                                    absl::FunctionRef<std::shared_ptr<QueryableFile>()> open_file);
   bool has_missing_answers() const { return !missing_questions_.empty(); }
+  // Content that was computed from answers is cached with them, and only if all answers so far came from the
+  // cache: the others may be provisional. `key` must cover all other inputs.
+  std::optional<Bytes> find_derived_content(const Digest& key) { return cache_->find_answer(key); }
+  void store_derived_content(const Digest& key, const Bytes& content) {
+    if (missing_questions_.empty() && received_answers_.empty()) cache_->add_answer(key, content);
+  }
   // Whether this is the last call, at the deadline, which cannot block.
   bool has_expired() const { return has_expired_; }
   void set_continuation(Continuation continuation) { continuation_ = std::move(continuation); }

@@ -129,19 +129,25 @@ class ProcessFile : public Entry {
     return make_call_key(*process_, type_.name);
   }
 
-  // The threads of one process are already stopped together.
+  // The threads of one process are already stopped together. A first capture takes milliseconds to load the
+  // mappings, and so gets a worker thread of its own.
   BatchSampler get_batch_sampler() const override {
-    return type_.stack_format && type_.stack_format->selection == ThreadSelection::kMain ? sample_stacks
-                                                                                         : nullptr;
+    const bool is_batched =
+        type_.stack_format && type_.stack_format->selection == ThreadSelection::kMain &&
+        state_->modules.code.layouts.find_value({process_->get_key(), process_->get_pid()});
+    return is_batched ? sample_stacks : nullptr;
   }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
     return read_with_local_answers(
         [&](QueryContext& queries) { return read_with_queries(range, blocking, queries); });
   }
 
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    if (blocking == Blocking::kForbidden)
+      return type_.stack_format ? read_unchanged_stack(make_stack_read(range), queries)
+                                : make_would_block_error();
     if (evidence_) return evidence_->read_evidence(*process_, state_->get_evidence_sources(), range, queries);
     if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
     if (type_.stack_format) {

@@ -90,8 +90,10 @@ bool ElfFile::read_bytes(uint64_t offset, std::span<char> buffer) {
   if (is_in_file && !descriptor_) return image_.copy(buffer.data(), buffer.size(), offset) == buffer.size();
   while (is_in_file && !buffer.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor_.get(), buffer.data(), buffer.size(), offset));
-    has_read_error_ |= count <= 0;
-    if (count <= 0) break;
+    if (count <= 0) {
+      has_read_error_ = true;
+      break;
+    }
     progress_->read_byte_count += count;
     offset += count;
     buffer = buffer.subspan(count);

@@ -66,7 +66,7 @@ class ElfFile {
   ProgressPointer progress_;
   Elf* handle_ = nullptr;
   std::vector<Section> sections_;
-  bool has_read_error_ = false;
+  std::atomic<bool> has_read_error_ = false;
 };
 
 std::string format_build_id(const void* bytes, size_t size);

@@ -1,6 +1,7 @@
 #include "provider/symbols/symbol_table.h"
 
 #include <algorithm>
+#include <future>
 #include <map>
 
 namespace tgfs::symbols {
@@ -9,6 +10,9 @@ namespace {
 using Symbol = SymbolTable::Symbol;
 
 constexpr size_t kSymbolsPerRead = 4096;
+// Threads share the first pass over a table, which takes about 1 ms for each 65,536 symbols.
+constexpr size_t kMinSliceSymbolCount = 65536;
+constexpr size_t kMaxSliceCount = 6;
 // Each takes 16 bytes.
 constexpr size_t kMaxSymbolCount = size_t{1} << 24;
 constexpr uint32_t kMaxSymbolSize = (1U << 28) - 1;
@@ -99,6 +103,22 @@ void add_to_intervals(std::span<const Symbol> symbols, std::span<const NameQuest
   }
 }
 
+// Of equal aliases the earlier one stays, so the result does not depend on the slices.
+void merge_intervals(std::span<Interval> intervals, std::span<const Interval> later_intervals) {
+  for (size_t index = 0; index < intervals.size(); ++index) {
+    Interval& interval = intervals[index];
+    const Interval& later = later_intervals[index];
+    select_later(interval.covering, later.covering);
+    select_later(interval.last, later.last);
+    interval.first_start = std::min(interval.first_start, later.first_start);
+    interval.first_sized_start = std::min(interval.first_sized_start, later.first_sized_start);
+  }
+}
+
+size_t count_symbols(const Elf64_Shdr& header) {
+  return std::min(header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
+}
+
 }  // namespace
 
 void SymbolTable::add_section(const ElfFilePointer& file, const Section& section) {
@@ -121,27 +141,32 @@ void SymbolTable::add_symbols(std::span<const Elf64_Sym> symbols, std::string na
   });
 }
 
-void SymbolTable::visit_symbols(const std::function<void(std::span<const Symbol>)>& visit) {
-  const bool should_keep = std::exchange(has_made_pass_, true);
+void SymbolTable::read_symbols(const UnloadedSection& section, size_t begin, size_t end,
+                               const std::function<void(std::span<const Symbol>)>& visit) const {
+  const auto& [file, header, table_index] = section;
   std::vector<Elf64_Sym> entries;
   std::vector<Symbol> part;
-  for (const auto& [file, header, table_index] : unloaded_sections_) {
-    const size_t count = std::min(header.sh_size / sizeof(Elf64_Sym), kMaxSymbolCount);
-    if (should_keep) symbols_.reserve(symbols_.size() + count);
-    std::map<uint32_t, bool> mapping_names;
-    for (size_t index = 0; index < count; index += kSymbolsPerRead) {
-      entries.resize(std::min(kSymbolsPerRead, count - index));
-      file->read_bytes(header.sh_offset + index * sizeof(Elf64_Sym),
-                       {reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Elf64_Sym)});
-      if (elf64_getehdr(file->get_handle())->e_machine == EM_AARCH64)
-        erase_mapping_symbols(entries, file->get_sections(), name_readers_[table_index], mapping_names);
-      part.clear();
-      append_symbols(entries, file->get_sections(), table_index, should_keep ? symbols_ : part);
-      visit(part);
-    }
+  std::map<uint32_t, bool> mapping_names;
+  for (size_t index = begin; index < end; index += kSymbolsPerRead) {
+    entries.resize(std::min(kSymbolsPerRead, end - index));
+    file->read_bytes(header.sh_offset + index * sizeof(Elf64_Sym),
+                     {reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Elf64_Sym)});
+    if (elf64_getehdr(file->get_handle())->e_machine == EM_AARCH64)
+      erase_mapping_symbols(entries, file->get_sections(), name_readers_[table_index], mapping_names);
+    part.clear();
+    append_symbols(entries, file->get_sections(), table_index, part);
+    visit(part);
   }
-  if (should_keep) unloaded_sections_.clear();
-  visit(symbols_);
+}
+
+void SymbolTable::load_sections() {
+  for (const UnloadedSection& section : std::exchange(unloaded_sections_, {})) {
+    const size_t count = count_symbols(section.header);
+    symbols_.reserve(symbols_.size() + count);
+    read_symbols(section, 0, count, [this](std::span<const Symbol> part) {
+      symbols_.insert(symbols_.end(), part.begin(), part.end());
+    });
+  }
 }
 
 std::string SymbolTable::read_name(const Symbol& symbol) const {
@@ -151,8 +176,25 @@ std::string SymbolTable::read_name(const Symbol& symbol) const {
 }
 
 std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion> questions) {
+  if (std::exchange(has_made_pass_, true)) load_sections();
   std::vector<Interval> intervals(questions.size() + 1);
-  visit_symbols([&](std::span<const Symbol> symbols) { add_to_intervals(symbols, questions, intervals); });
+  for (const UnloadedSection& section : unloaded_sections_) {
+    const auto scan_slice = [&](size_t begin, size_t end) {
+      std::vector<Interval> slice_intervals(intervals.size());
+      read_symbols(section, begin, end,
+                   [&](std::span<const Symbol> part) { add_to_intervals(part, questions, slice_intervals); });
+      return slice_intervals;
+    };
+    const size_t count = count_symbols(section.header);
+    const size_t slice_size = std::max(kMinSliceSymbolCount, count / kMaxSliceCount + 1);
+    std::vector<std::future<std::vector<Interval>>> later_slices;
+    // The default policy runs a slice on this thread if no other can start.
+    for (size_t begin = slice_size; begin < count; begin += slice_size)
+      later_slices.push_back(std::async(scan_slice, begin, std::min(count, begin + slice_size)));
+    merge_intervals(intervals, scan_slice(0, std::min(count, slice_size)));
+    for (auto& slice : later_slices) merge_intervals(intervals, slice.get());
+  }
+  add_to_intervals(symbols_, questions, intervals);
   for (size_t index = questions.size(); index-- > 0;) {
     Interval& interval = intervals[index];
     interval.first_start = std::min(interval.first_start, intervals[index + 1].first_start);

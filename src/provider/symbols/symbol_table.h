@@ -49,7 +49,10 @@ class SymbolTable {
     uint32_t table_index;
   };
 
-  void visit_symbols(const std::function<void(std::span<const Symbol>)>& visit);
+  // Visits the code symbols among the entries from `begin` to `end`, in parts. Thread-safe.
+  void read_symbols(const UnloadedSection& section, size_t begin, size_t end,
+                    const std::function<void(std::span<const Symbol>)>& visit) const;
+  void load_sections();
   std::string read_name(const Symbol& symbol) const;
 
   std::vector<Symbol> symbols_;

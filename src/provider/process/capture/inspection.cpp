@@ -133,6 +133,19 @@ Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
   }
 }
 
+Result<Bytes> read_unchanged_stack(const StackRead& read, QueryContext& queries) {
+  const SleepingStacks::Lookup lookup = find_sleeping_stack(read);
+  if (!lookup.threads) return make_would_block_error();
+  // The counters identify the sleep, and so the frames.
+  const Digest key =
+      compute_digest(fmt::format("stack {} {} {} {}{}", lookup.key.first, static_cast<int>(read.view),
+                                 static_cast<int>(read.style), lookup.counters, encode_value(read.range)));
+  if (auto content = queries.find_derived_content(key)) return *content;
+  Bytes content = format_captured_stacks(read, lookup.threads, queries);
+  queries.store_derived_content(key, content);
+  return content;
+}
+
 std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,
                                                     const std::atomic<bool>& is_canceled) {
   std::vector<ThreadsPointer> results(reads.size());

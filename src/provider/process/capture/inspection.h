@@ -23,6 +23,9 @@ struct StackRead : StackFormat {
 // May block. The continuation only names the captured frames, unless call frame information has arrived.
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries);
 
+// Does not block. Returns EWOULDBLOCK unless the main thread has slept since its last capture.
+Result<Bytes> read_unchanged_stack(const StackRead& read, QueryContext& queries);
+
 // Captures the threads of several reads together. Returns nothing for a read that needs `read_stacks`: one
 // that has failed, or that lacks call frame information or consistent Python frames.
 std::vector<ThreadsPointer> capture_stacks_together(std::span<const StackRead> reads, AnswerCache& answers,

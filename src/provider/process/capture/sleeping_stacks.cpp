@@ -15,7 +15,7 @@ SleepingStacks::Lookup SleepingStacks::find_stack(const Process& process, Interp
   if (record && !record->was_sleeping) return lookup;  // A spinning thread costs no further system call.
   // The thread's CPU time, its time in a run queue, and how often it was given a CPU. The last grows before
   // the thread executes anything. All are 0 in a kernel that keeps no scheduler statistics.
-  lookup.counters = process.read_file("schedstat").value_or("");
+  lookup.counters = process.read_thread_file(process.get_pid(), ThreadFile::kSchedulerCounters).value_or("");
   if (lookup.counters.ends_with(" 0\n")) lookup.counters.clear();
   if (record && !lookup.counters.empty() && record->counters == lookup.counters)
     lookup.threads = record->threads;
