@@ -1,4 +1,5 @@
 #include "fixture.h"
+#include "provider/entry/file_query.h"
 
 namespace tgfs::process {
 namespace {
@@ -27,6 +28,29 @@ TEST_F(SleepingStacksTest, CapturesAgainOnlyAfterTheThreadHasRun) {
   const uint64_t unchanged_count = count_read_calls(path);
   ASSERT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
   EXPECT_GE(count_read_calls(path), unchanged_count + 4);
+}
+
+TEST_F(SleepingStacksTest, ReadsOnlyAnUnchangedStackWithoutBlocking) {
+  const Target target = start_target("sleep");
+  ASSERT_TRUE(target.wait_for_state('S'));
+  if (target.read_proc_file("schedstat").ends_with(" 0\n")) GTEST_SKIP() << "no scheduler statistics";
+  const EntryPointer file = open_path(target.get_path("stack")).value();
+  AnswerCache cache;
+  const auto read_without_blocking = [&](QueryContext& queries) {
+    return file->read_with_queries({}, Blocking::kForbidden, queries);
+  };
+  QueryContext first_queries(cache);
+  EXPECT_EQ(read_without_blocking(first_queries).error().code, EWOULDBLOCK);
+  for (int index = 0; index < 3; ++index) EXPECT_TRUE(file->read({}, Blocking::kAllowed));
+  EXPECT_THAT(read_with_local_answers(read_without_blocking).value().view, HasSubstr("\nsleep_forever\n"));
+  // A text that lacks names must not be cached.
+  for (int index = 0; index < 2; ++index) {
+    QueryContext queries(cache);
+    EXPECT_TRUE(read_without_blocking(queries));
+    EXPECT_TRUE(queries.needs_continuation());
+  }
+  ASSERT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
+  EXPECT_EQ(read_without_blocking(first_queries).error().code, EWOULDBLOCK);
 }
 
 TEST_F(SleepingStacksTest, ShowsTheNextSleepOfAThread) {
