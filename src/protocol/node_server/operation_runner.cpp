@@ -3,98 +3,13 @@
 #include <algorithm>
 
 #include "filter/predicate.h"
+#include "protocol/node_server/member_calls.h"
 #include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 namespace {
 
-using Entries = std::vector<EntryPointer>;
-
-// Reads or writes one file of each member.
-class MemberCalls final : public CallBatch {
- public:
-  using Access = std::variant<MemberReader, WriteRequest>;
-
-  MemberCalls(std::shared_ptr<const Entries> members, std::vector<std::string> relative_path, Access access,
-              std::shared_ptr<AnswerCache> answers = nullptr)
-      : members_(std::move(members)),
-        relative_path_(std::move(relative_path)),
-        access_(std::move(access)),
-        answers_(answers),
-        suspended_reads_(std::move(answers)) {}
-
-  static std::shared_ptr<SuspendedReads> get_suspended_reads(const std::shared_ptr<MemberCalls>& calls) {
-    return {calls, &calls->suspended_reads_};
-  }
-
-  size_t get_count() const override { return members_->size(); }
-  Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
-
-  uint64_t get_ordering_key(size_t index) const override {
-    const EntryPointer& member = (*members_)[index];
-    const uint64_t key = member->get_call_key(relative_path_);
-    return key != 0 ? key : std::hash<EntryPointer>{}(member);
-  }
-
-  Result<Bytes> run_call(size_t index, Blocking blocking) override {
-    if (relative_path_.empty()) return access_file(index, *(*members_)[index], blocking);
-    return find_file(index, blocking).and_then([&](const EntryPointer& file) {
-      return access_file(index, *file, blocking);
-    });
-  }
-
-  bool can_prepare_call(size_t index) const override {
-    if (!answers_) return false;
-    const auto file = find_file(index, Blocking::kForbidden);
-    return file && (*file)->get_batch_sampler() != nullptr;
-  }
-
-  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
-                                          const std::atomic<bool>& is_canceled) override {
-    std::vector<PreparedCall> calls(indexes.size());
-    Entries files;
-    BatchSampler sampler = nullptr;
-    for (const size_t index : indexes) {
-      auto file = find_file(index, Blocking::kForbidden);
-      const auto file_sampler = file ? (*file)->get_batch_sampler() : nullptr;
-      if (file_sampler == nullptr || (sampler != nullptr && file_sampler != sampler)) return calls;
-      sampler = file_sampler;
-      files.push_back(std::move(*file));
-    }
-    const Entries samples = sampler(files, *answers_, is_canceled);
-    for (size_t position = 0; position < samples.size(); ++position) {
-      if (!samples[position]) continue;
-      calls[position] = [this, index = indexes[position], sample = samples[position]] {
-        return access_file(index, *sample, Blocking::kAllowed);
-      };
-    }
-    return calls;
-  }
-
- private:
-  Result<EntryPointer> find_file(size_t index, Blocking blocking) const {
-    Result<EntryPointer> file = (*members_)[index];
-    for (const std::string& name : relative_path_) {
-      if (file) file = (*file)->find_child(name, blocking);
-    }
-    return file;
-  }
-
-  Result<Bytes> access_file(size_t index, Entry& file, Blocking blocking) {
-    if (const auto* reader = std::get_if<MemberReader>(&access_)) {
-      return (*reader)(suspended_reads_, index, file, blocking);
-    }
-    const auto& request = std::get<WriteRequest>(access_);
-    if (!has_data(request.mode) && !file.get_size()) return Bytes{};
-    return file.write(request, blocking).map([] { return Bytes{}; });
-  }
-
-  std::shared_ptr<const Entries> members_;
-  std::vector<std::string> relative_path_;
-  Access access_;
-  std::shared_ptr<AnswerCache> answers_;
-  SuspendedReads suspended_reads_;
-};
+using Entries = MemberCalls::Entries;
 
 // One walk of a path. Walks of one path run in order, so a hung mount holds one thread, not one for each
 // walk.
@@ -136,6 +51,8 @@ std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results&
     Failure failure{.error = results[index].error(),
                     .members = RangeSet::from_value(pack_member_id({node, index}))};
     const int code = failure.error.code;
+    // Invariant: a write is `failed` only if it never takes effect. A call that has started may complete
+    // after the deadline, so it is `unknown`; `code` still tells the two apart.
     if (code == kNotStartedCode) failure.error.code = ETIMEDOUT;
     if (is_write && (code == ETIMEDOUT || code == EINPROGRESS)) failure.outcome = Outcome::kUnknown;
     if (!is_write && failure.error.code == ETIMEDOUT) failure.outcome = Outcome::kTimedOut;
@@ -170,6 +87,8 @@ void apply_predicate(const Predicate& predicate, const CallScheduler::Results& c
     for (uint32_t offset = 0; offset < run.count; ++offset, ++index) {
       const bool is_member = contents[index] && predicate.matches(contents[index]->view);
       if (is_member) matches.push_back(candidates[index]);
+      // Invariant: a match whose file could not be read is neither a member nor excluded, so the result is
+      // partial.
       if (!contents[index]) {
         add_undecided_match(record, get_name(run, offset), contents[index].error());
         continue;
@@ -218,6 +137,8 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   if (!path) return on_done(forward_error(path));
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
   if (!predicate) return on_done(forward_error(predicate));
+  // The group exists before the walk returns. If it is closed meanwhile, the walk fills a list that nothing
+  // else holds, and does not open the group again.
   const auto members = groups_[context.number] = std::make_shared<Members>();
 
   auto walk = [tree = tree_, path = std::move(*path),
@@ -294,6 +215,8 @@ void OperationRunner::run_operation(const OperationContext& context, WriteOperat
 Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_members(
     uint64_t group, std::string_view argument) const {
   const auto position = groups_.find(group);
+  // Invariant: only an open creates members. Expanding the path again could select a process that started
+  // later.
   if (position == groups_.end())
     return make_error(ESTALE, "the node server restarted after the group was opened");
   if (argument.empty()) return position->second;

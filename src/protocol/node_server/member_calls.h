@@ -1,0 +1,49 @@
+// The calls that read or write one file of each member of a group.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/node_server/node_read.h"
+
+namespace tgfs {
+
+class MemberCalls final : public CallBatch {
+ public:
+  using Entries = std::vector<EntryPointer>;
+  using Access = std::variant<MemberReader, WriteRequest>;
+
+  MemberCalls(std::shared_ptr<const Entries> members, std::vector<std::string> relative_path, Access access,
+              std::shared_ptr<AnswerCache> answers = nullptr)
+      : members_(std::move(members)),
+        relative_path_(std::move(relative_path)),
+        access_(std::move(access)),
+        answers_(answers),
+        suspended_reads_(std::move(answers)) {}
+
+  static std::shared_ptr<SuspendedReads> get_suspended_reads(const std::shared_ptr<MemberCalls>& calls) {
+    return {calls, &calls->suspended_reads_};
+  }
+
+  size_t get_count() const override { return members_->size(); }
+  Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
+  uint64_t get_ordering_key(size_t index) const override;
+  Result<Bytes> run_call(size_t index, Blocking blocking) override;
+  bool can_prepare_call(size_t index) const override;
+  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
+                                          const std::atomic<bool>& is_canceled) override;
+
+ private:
+  Result<EntryPointer> find_file(size_t index, Blocking blocking) const;
+  Result<Bytes> access_file(size_t index, Entry& file, Blocking blocking);
+
+  std::shared_ptr<const Entries> members_;
+  std::vector<std::string> relative_path_;
+  Access access_;
+  std::shared_ptr<AnswerCache> answers_;
+  SuspendedReads suspended_reads_;
+};
+
+}  // namespace tgfs
