@@ -10,6 +10,9 @@ import pytest
 from tgfs_testing import generate_workload
 from tgfs_testing.processes import run_target, wait_until_blocked_in_mount
 
+# Makes a use of freed memory crash the front end.
+POISON_FREED_MEMORY = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165"
+
 # Calls the C library, because Python repeats a call after EINTR.
 READ_SCRIPT = """
 import ctypes, os, signal, sys
@@ -49,8 +52,7 @@ def test_second_signal_ends_a_read(start_cluster, signal_number, expected_status
 
 
 def test_signal_during_a_deferred_lookup_keeps_the_front_end_running(start_cluster, tmp_path, monkeypatch):
-    # Makes a use of freed memory crash the front end.
-    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165")
+    monkeypatch.setenv("GLIBC_TUNABLES", POISON_FREED_MEMORY)
     (tmp_path / "log").write_text("content")
     cluster = start_cluster(generate_workload(1, 1), "--export", f"data={tmp_path}:rw")
     path = cluster.mount / "nodes/sim0/files/data/log"
@@ -64,3 +66,26 @@ def test_signal_during_a_deferred_lookup_keeps_the_front_end_running(start_clust
         cluster.resume_daemons()
     cluster.wait_until_healthy()
     assert path.read_text() == ""
+
+
+# The alarms are spread over the duration of an open, whose second half truncates the files.
+OPEN_SCRIPT = """
+import os, signal, sys, time
+signal.signal(signal.SIGALRM, lambda *_: None)
+for index in range(200):
+    start = time.monotonic()
+    os.close(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
+    signal.setitimer(signal.ITIMER_REAL, (time.monotonic() - start) * (index % 20 + 1) / 20)
+    os.close(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
+    signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+
+
+def test_signal_during_a_truncating_open_keeps_the_front_end_running(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("GLIBC_TUNABLES", POISON_FREED_MEMORY)
+    (tmp_path / "log").write_text("content")
+    cluster = start_cluster(generate_workload(1, 1), "--export", f"data={tmp_path}:rw")
+    subprocess.run(
+        [sys.executable, "-c", OPEN_SCRIPT, cluster.mount / "nodes/@all/files/data/log"], check=True
+    )
+    assert (tmp_path / "log").read_text() == ""

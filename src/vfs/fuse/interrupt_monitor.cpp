@@ -28,6 +28,14 @@ bool has_interrupting_signal(pid_t thread_id) {
 
 }  // namespace
 
+bool InterruptMonitor::Watch::release_request() {
+  if (request == nullptr) return false;
+  // libfuse keeps the pointer to this watch until the reply, which a further step of the request can defer
+  // beyond the watch's destruction.
+  fuse_req_interrupt_func(std::exchange(request, nullptr), nullptr, nullptr);
+  return true;
+}
+
 std::shared_ptr<InterruptMonitor::Watch> InterruptMonitor::watch_request(fuse_req_t request) {
   auto watch = std::make_shared<Watch>();
   watch->monitor = this;

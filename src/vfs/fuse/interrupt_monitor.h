@@ -16,12 +16,15 @@ class InterruptMonitor {
  public:
   struct Watch : std::enable_shared_from_this<Watch> {
     InterruptMonitor* monitor = nullptr;
-    fuse_req_t request = nullptr;  // Whoever answers the request sets it to null.
+    fuse_req_t request = nullptr;  // Null once it has been released or has failed with EINTR.
+
+    // Ends the monitoring. Returns false if the request has failed with EINTR, and must not be used.
+    bool release_request();
   };
 
   explicit InterruptMonitor(EventLoop& loop) : timer_(loop.create_timer([this] { check_requests(); })) {}
 
-  // The caller keeps the watch until the request is answered.
+  // The caller keeps the watch until it has released the request.
   std::shared_ptr<Watch> watch_request(fuse_req_t request);
 
  private:

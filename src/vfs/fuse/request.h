@@ -65,7 +65,7 @@ Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Hand
   auto watch = on_interrupt == OnInterrupt::kFail ? state.interrupts.watch_request(request) : nullptr;
   return [request, watch = std::move(watch), weak_state = state.weak_from_this(),
           on_value = std::move(on_value)](Result<Value> result) {
-    if (weak_state.expired() || (watch && std::exchange(watch->request, nullptr) == nullptr)) return;
+    if (weak_state.expired() || (watch && !watch->release_request())) return;
     if (!result) return reply_status(request, forward_error(result));
     if constexpr (std::is_void_v<Value>) {
       on_value();
