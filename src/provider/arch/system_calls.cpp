@@ -8,12 +8,13 @@ namespace tgfs::arch {
 namespace {
 
 // `select` and `pselect6` are absent: they restart with a relative timeout, which the stop would lengthen.
+// `rt_sigsuspend` is absent: the kernel restores the original mask before the restart, and delivers the
+// pending signals that only the temporary mask blocked.
 constexpr auto kResumableSystemCalls = std::to_array<uint64_t>({
 #ifdef SYS_poll  // On aarch64, glibc uses ppoll for both.
     SYS_pause, SYS_poll,
 #endif
-    SYS_clock_nanosleep, SYS_futex, SYS_nanosleep, SYS_restart_syscall, SYS_rt_sigsuspend, SYS_wait4,
-    SYS_waitid});
+    SYS_clock_nanosleep, SYS_futex, SYS_nanosleep, SYS_restart_syscall, SYS_wait4, SYS_waitid});
 
 }  // namespace
 

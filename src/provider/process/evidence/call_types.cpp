@@ -87,6 +87,9 @@ uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
                                                : arguments[1] == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
     return SYS_futex;
   }
+  // Only the bit set distinguishes a shared futex with a monotonic deadline from a poll of 9 descriptors.
+  if (arguments[1] == FUTEX_WAIT_BITSET && static_cast<uint32_t>(arguments[5]) == FUTEX_BITSET_MATCH_ANY)
+    return SYS_futex;
 #ifdef SYS_poll
   if (arguments[0] == 0 || (arguments[1] > 0 && arguments[1] < kMinAddress)) return SYS_poll;
 #endif

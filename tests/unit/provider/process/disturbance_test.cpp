@@ -1,4 +1,6 @@
 // A read does not change what a process does.
+#include <sys/syscall.h>
+
 #include <deque>
 
 #include "fixture.h"
@@ -17,6 +19,11 @@ class DisturbanceTest : public ProviderTest {
   }
   static ThreadStatus read_main_status(const Target& target) {
     return read_thread_status(*Process::open(target.get_pid()).value(), target.get_pid()).value();
+  }
+  static bool wait_until_in_call(const Target& target, int system_call) {
+    return wait_until(kTestTimeout, [&] {
+      return target.read_proc_file("syscall").starts_with(fmt::format("{} ", system_call));
+    });
   }
 };
 
@@ -47,6 +54,25 @@ TEST_F(DisturbanceTest, ReadsAllRegistersInCallThatResumesExactly) {
   const Target target = start_target("sleep");
   read_until_suffix(target.get_path("stack"), "pause\n");
   EXPECT_THAT(read_path(target.get_path("registers")), testing::ContainsRegex("\n(rbp|x29): 0x"));
+}
+
+TEST_F(DisturbanceTest, KeepsSignalMaskOfSigsuspend) {
+  const Target target = start_program(BLOCKING_PROGRAM, "sigsuspend");
+  ASSERT_TRUE(wait_until_in_call(target, SYS_rt_sigsuspend));
+  ASSERT_EQ(tgkill(target.get_pid(), target.get_pid(), SIGUSR2), 0);  // Fatal under the original mask.
+  const ThreadStatus status = read_main_status(target);
+  EXPECT_THAT(read_path(target.get_path("registers")), testing::ContainsRegex("^(rip|pc): 0x"));
+  EXPECT_EQ(read_main_status(target), status);
+}
+
+TEST_F(DisturbanceTest, DescribesSharedFutexEquallyAfterStop) {
+  const Target target = start_program(BLOCKING_PROGRAM, "futex");
+  ASSERT_TRUE(wait_until_in_call(target, SYS_futex));
+  const auto is_futex_wait = HasSubstr("waits_for: condition\n  system_call: futex\n  timeout_ms: 3600000\n");
+  EXPECT_THAT(read_path(target.get_path("wait")), is_futex_wait);
+  read_path(target.get_path("registers"));
+  ASSERT_TRUE(wait_until_in_call(target, SYS_restart_syscall));
+  EXPECT_THAT(read_path(target.get_path("wait")), is_futex_wait);
 }
 
 TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {

@@ -1,13 +1,16 @@
 // Blocks in the call that its argument names, and writes that call's result. SIGUSR1 lets the call complete.
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/select.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <cstdint>
 #include <cstdio>
 #include <string_view>
 #include <thread>
@@ -56,6 +59,19 @@ int main(int /*argument_count*/, char** arguments) {
   if (mode == "recv") result = recv(sockets[0], buffer.data(), 2, MSG_WAITALL);
   if (mode == "epoll_wait") result = epoll_wait(epoll_descriptor, &event, 1, 1000000);
   if (mode == "select") result = select(sockets[0] + 1, &descriptors, nullptr, nullptr, &timeout);
+  if (mode == "sigsuspend") {
+    sigset_t temporary_mask;
+    sigfillset(&temporary_mask);
+    result = sigsuspend(&temporary_mask);
+  }
+  if (mode == "futex") {
+    // As sem_clockwait with CLOCK_MONOTONIC on a semaphore that processes share.
+    timespec deadline{};
+    clock_gettime(CLOCK_MONOTONIC, &deadline);
+    deadline.tv_sec += 1000;
+    uint32_t word = 0;
+    result = syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, 0, &deadline, nullptr, FUTEX_BITSET_MATCH_ANY);
+  }
   dprintf(STDOUT_FILENO, "%zd\n", result);
   return 0;
 }
