@@ -1,5 +1,6 @@
 """Arguments, locals and globals of C, C++ and Fortran."""
 
+import platform
 from pathlib import Path
 
 import pytest
@@ -47,6 +48,8 @@ def test_variables_of_cpp(hosts, tmp_path, options):
     if options != "-O0":  # Nothing uses `this` after the call.
         assert variables.pop("ocean.Grid.relax.this") in MARKS
         del expected["ocean.Grid.relax.this"]
+        if platform.machine() == "aarch64":  # It is in a callee-saved vector register.
+            expected["ocean.Grid.relax.tolerance"] = "<unavailable>"
     assert variables == expected
 
     expected_globals = {
