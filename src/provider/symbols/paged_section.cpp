@@ -18,7 +18,8 @@ constexpr size_t kMaxIdleBytes = size_t{1} << 20;
 constexpr size_t kMaxIdleLoadCount = 16;
 
 thread_local PagedSections* active_sections = nullptr;
-struct sigaction previous_action;
+struct sigaction previous_segv_action;
+struct sigaction previous_bus_action;
 
 size_t get_page_size() { return static_cast<size_t>(getpagesize()); }
 
@@ -27,13 +28,26 @@ void* reserve_pages(void* address, size_t size) {
   return mmap(address, size, PROT_NONE, flags, -1, 0);
 }
 
+// libdw itself maps `.dwo` files, which raise SIGBUS beyond their end once they are truncated. Zeros decode
+// as a unit without entries.
+bool replace_page_with_zeros(void* address) {
+  void* page = static_cast<char*>(address) - reinterpret_cast<uintptr_t>(address) % get_page_size();
+  return mmap(page, get_page_size(), PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED;
+}
+
+bool resolve_fault(const siginfo_t& info) {
+  if (active_sections == nullptr) return false;
+  if (info.si_signo == SIGBUS) return info.si_code == BUS_ADRERR && replace_page_with_zeros(info.si_addr);
+  return std::ranges::any_of(*active_sections,
+                             [&](const auto& section) { return section->load_page(info.si_addr); });
+}
+
 // The fault is synchronous, in code that reads a section. That is never the allocator or a SectionReader, so
 // the handler may call both.
 void handle_fault(int number, siginfo_t* info, void* context) {
   const int saved_errno = errno;
-  if (active_sections != nullptr && std::ranges::any_of(*active_sections, [info](const auto& section) {
-        return section->load_page(info->si_addr);
-      })) {
+  const struct sigaction& previous_action = number == SIGBUS ? previous_bus_action : previous_segv_action;
+  if (resolve_fault(*info)) {
     errno = saved_errno;
   } else if ((previous_action.sa_flags & SA_SIGINFO) != 0) {
     previous_action.sa_sigaction(number, info, context);
@@ -47,7 +61,8 @@ bool install_handler() {
   struct sigaction action {};
   action.sa_sigaction = handle_fault;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
-  return sigaction(SIGSEGV, &action, &previous_action) == 0;
+  return sigaction(SIGSEGV, &action, &previous_segv_action) == 0 &&
+         sigaction(SIGBUS, &action, &previous_bus_action) == 0;
 }
 
 }  // namespace
