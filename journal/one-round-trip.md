@@ -19,6 +19,9 @@ The simulator found that the completing read must keep the first read's node dea
 only some nodes in time and split a class. An end-to-end test found that a node no longer recognized `cat proc/@all/stack`
 as its own caller, which waits in `open` and has no descriptor yet. So a plain open samples only the stacks of ranks.
 
+A node first counted the read's budget from the receipt of the open. A member that took 0.6 s for `where` and 0.6 s for the
+read then timed out under `timeout=1s`, which 0.1.0 read completely. The budget now starts when the node has its members.
+
 ## Each change by itself
 
 CPU time for an open plus a read, in us a node, of 1,000 simulated nodes: four clusters took turns, on a 32-core machine

@@ -21,7 +21,7 @@ inline constexpr Duration kMaxFirstReadDelay = std::chrono::milliseconds(10);
 // A pending operation, which some of the group's nodes have answered already.
 struct FirstRead {
   FirstReadRequest request;
-  TimePoint node_deadline;
+  TimePoint node_deadline;  // The earliest of any node.
   uint64_t epoch = 0;
   // The count of writes at the start of the open. Empty if the caller has asked for a read at the open.
   std::optional<uint64_t> write_count;

@@ -106,9 +106,8 @@ void NodeServer::start_operation(OperationId id, const OperationContext& context
 }
 
 void NodeServer::start_open(OperationId id, const OperationContext& context, OpenOperation& open) {
-  const TimePoint read_deadline = get_environment().get_time() + open.first_read.value().budget;
   runner_.run_operation(context, open,
-                        [this, id, open_deadline = context.deadline, read_deadline,
+                        [this, id, open_deadline = context.deadline,
                          request = std::move(open.first_read.value())](Result<NodeResult> result) mutable {
                           const auto position = ledger_.find(id);
                           if (position == ledger_.end() || !result || !runner_.has_members(id.second) ||
@@ -116,12 +115,11 @@ void NodeServer::start_open(OperationId id, const OperationContext& context, Ope
                             return finish_operation(id, std::move(result));
                           }
                           position->second.result = std::move(*result);
-                          start_first_read(id, open_deadline, read_deadline, std::move(request));
+                          start_first_read(id, open_deadline, std::move(request));
                         });
 }
 
-void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, TimePoint read_deadline,
-                                  FirstReadRequest request) {
+void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, FirstReadRequest request) {
   LedgerEntry& open = ledger_.at(open_id);
   const TimePoint now = get_environment().get_time();
   open.hold_deadline = now + std::min(kMaxOpenHoldTime, (open_deadline - now) / 4);
@@ -130,7 +128,8 @@ void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, 
   const OperationId id{open_id.first, request.number};
   ledger_[id] = {
       .node = open.node, .open_number = open_id.second, .max_attached_bytes = request.max_attached_bytes};
-  runner_.run_operation({open.node, request.number, read_deadline},
+  // The read call follows the open's reply, so this deadline is no later than that of a separate read.
+  runner_.run_operation({open.node, request.number, now + request.budget},
                         ReadOperation{{open_id.second}, request.range, std::move(request.filter)},
                         std::bind_front(&NodeServer::finish_operation, this, id));
 }

@@ -43,8 +43,7 @@ class NodeServer final : public ChildDaemon {
 
   void start_operation(OperationId id, const OperationContext& context, OperationBody& body);
   void start_open(OperationId id, const OperationContext& context, OpenOperation& open);
-  void start_first_read(OperationId open_id, TimePoint open_deadline, TimePoint read_deadline,
-                        FirstReadRequest request);
+  void start_first_read(OperationId open_id, TimePoint open_deadline, FirstReadRequest request);
   void finish_operation(OperationId id, Result<NodeResult> result);
   Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
   void reply_to_waiting_attempts(OperationId id);

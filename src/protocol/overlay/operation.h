@@ -61,7 +61,7 @@ struct ListingEntry {
 // request. A ReadOperation with its number obtains the result from a node that had none for the open's reply.
 struct FirstReadRequest {
   uint64_t number = 0;
-  Duration budget{};  // From the receipt of the open.
+  Duration budget{};  // From the end of the node's own open.
   ByteRange range;
   FilterSpec filter;                // Never one that may block.
   uint32_t max_attached_bytes = 0;  // A node whose distinct contents total at most this attaches them.

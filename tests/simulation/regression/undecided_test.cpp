@@ -62,6 +62,11 @@ TEST_F(UndecidedTest, MemberWithoutAnAnswerForWhereIsNamedAndCountsAgainstTheQuo
               HasSubstr("15 of 16 members"));
 }
 
+TEST_F(UndecidedTest, SlowWhereLeavesTheFirstReadItsWholeTimeout) {
+  get_process(5).delay = 3s;
+  EXPECT_THAT(read_file(open_file("jobs/sim/@all:where=stack~main/stack").value()), StartsWith("complete"));
+}
+
 TEST_F(UndecidedTest, GapInAJobWithoutASizeIsMissing) {
   model_.job_ranks = {};
   EXPECT_THAT(read_file(open_file("jobs/sim/@all/stack").value()), StartsWith("complete"));
