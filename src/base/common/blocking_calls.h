@@ -34,11 +34,12 @@ class BlockingCalls {
 
   // If a call with `key` has not returned yet, returns that one and drops `function`.
   PendingCall<Value> start_call(const Key& key, std::function<Value()> function) {
-    const std::lock_guard lock(table_->mutex);
+    std::unique_lock lock(table_->mutex);
     const auto [position, is_new] = table_->calls.try_emplace(key);
     if (!is_new) return position->second;
     const auto promise = std::make_shared<std::promise<Value>>();
-    position->second = {promise->get_future().share(), Clock::now()};
+    PendingCall<Value> call = position->second = {promise->get_future().share(), Clock::now()};
+    lock.unlock();  // The woken thread may preempt this one.
     threads_.submit_job([table = table_, position = position, promise, function = std::move(function)] {
       Value value = function();
       // Erasing first ensures that a caller who has this result starts a new call the next time.
@@ -47,7 +48,7 @@ class BlockingCalls {
       table_lock.unlock();
       promise->set_value(std::move(value));
     });
-    return position->second;
+    return call;
   }
 
   std::optional<Value> run_call(const Key& key, Duration timeout, std::function<Value()> function) {

@@ -28,14 +28,15 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
   }
 
   bool retry_thread_creation() {
-    const std::lock_guard lock(mutex_);
-    if (!jobs_.empty() && idle_thread_count_ == 0) start_thread();
-    return !jobs_.empty();
+    std::unique_lock lock(mutex_);
+    if (jobs_.empty()) return false;
+    if (idle_thread_count_ == 0) start_thread(lock);
+    return true;
   }
 
   bool reserve_thread() {
-    const std::lock_guard lock(mutex_);
-    return idle_thread_count_ > jobs_.size() || start_thread();
+    std::unique_lock lock(mutex_);
+    return idle_thread_count_ > jobs_.size() || start_thread(lock);
   }
 
   void close() {
@@ -46,23 +47,29 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
   }
 
  private:
-  // Releases `lock` before the notification, because the woken thread may preempt this one.
+  // Releases `lock` first, because the woken or new thread may preempt this one.
   void provide_idle_thread(std::unique_lock<std::mutex>& lock) {
-    const bool has_idle_thread = idle_thread_count_ > 0;
-    if (!has_idle_thread) start_thread();
-    lock.unlock();
-    if (has_idle_thread) job_available_.notify_one();
+    if (idle_thread_count_ == 0) {
+      start_thread(lock);
+    } else {
+      lock.unlock();
+      job_available_.notify_one();
+    }
   }
 
-  // Returns false at the limit, and if the host is out of PIDs or memory.
-  bool start_thread() {
-    if (start_times_.size() + idle_thread_count_ >= limits_.max_thread_count) return false;
+  // Releases `lock`. Returns false at the limit, and if the host is out of PIDs or memory.
+  bool start_thread(std::unique_lock<std::mutex>& lock) {
+    const bool is_below_limit = start_times_.size() + idle_thread_count_ < limits_.max_thread_count;
+    if (is_below_limit) ++idle_thread_count_;
+    lock.unlock();
+    if (!is_below_limit) return false;
     try {
       std::thread(&SharedState::run_worker, shared_from_this()).detach();
     } catch (const std::system_error&) {
+      const std::lock_guard failure_lock(mutex_);
+      --idle_thread_count_;
       return false;
     }
-    ++idle_thread_count_;
     return true;
   }
 

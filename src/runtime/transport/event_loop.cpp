@@ -97,8 +97,9 @@ class LibevLoop final : public EventLoop {
   }
 
   void post_task(std::function<void()> task) override {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
+    lock.unlock();  // The loop's thread often preempts this one, and must not find the mutex locked.
     ev_async_send(loop_, &task_watcher_);
   }
 

@@ -1,13 +1,14 @@
 #include "runtime/transport/worker_pool.h"
 
 #include <mutex>
+#include <shared_mutex>
 
 namespace tgfs {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(5);
 
 struct WorkerPool::LoopReference {
-  std::mutex mutex;
+  std::shared_mutex mutex;    // A worker that is preempted while it wakes the loop must not block the others.
   EventLoop* loop = nullptr;  // Null once the pool is destroyed.
 };
 
@@ -26,7 +27,7 @@ WorkerPool::~WorkerPool() {
 void WorkerPool::submit_job(std::function<void()> work, std::function<void()> on_done) {
   threads_.submit_job([reference = loop_, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
-    const std::lock_guard lock(reference->mutex);
+    const std::shared_lock lock(reference->mutex);
     if (reference->loop == nullptr) return;
     reference->loop->post_task([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
   });
