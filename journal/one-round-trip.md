@@ -68,6 +68,23 @@ turn. Each cell is the range of three runs' medians, in ms.
 | `tgfs stacks --no-cut`, 18 MB of text | 463-501 | 309-338 |
 | One rank ([rank-locations.md](rank-locations.md)) | 53-56 | 1.4-2.2 |
 
+Block placement, seeds 800-802, the baseline 4612f9e and ef5c580 in turn, with 11 and 101 opens a run (7 reads). The floor
+is from another series on a machine of the same kind: 6.6-7.3 ms at 4,096 nodes, and 26.7-28.5 ms (p99 29.6-31.8) at 16,000.
+
+| ms, 4612f9e -> ef5c580 | 1,024 nodes | 4,096 | 16,000 |
+| --- | --- | --- | --- |
+| Open plus read, p50 | 12.2-12.6 -> 7.3-7.9 | 39-42 -> 24-25 | 139-153 -> 86-93 |
+| Its p99, ef5c580 only | 8.4-9.0 | 26-30 | 95-100 |
+| The first one | 17-19 -> 11 | 55-62 -> 28-32 | 207-220 -> 125-154 |
+| Read of an open group, p50 | 6.1-6.5 -> 5.8-6.5 | 21-22 -> 19-21 | 73-82 -> 72-80 |
+
+Here the first one takes 1.5-1.7 times the later ones, and so misses 1.3. A later read is no faster than the baseline's.
+
+Tuned MRNet ran in turn with tgfs only on a machine with 40-125 other runnable processes, where both took 4-15 times as
+long as on an idle one. tgfs's open plus read was ahead in 5 of 8 pairs at 1,024 nodes and in 4 of 6 at 4,096, which decides
+nothing. On idle machines MRNet's read had taken 4.7 and 17.6 ms, not side by side with the figures above, so tgfs is probably
+still 1.6 and 1.4 times slower.
+
 ## Why it misses twice the floor
 
 The daemons share the cores, so the latency is their total CPU time divided by 32. Twice the floor allows 112 us a node.
