@@ -37,6 +37,10 @@ void measure_captures(std::span<char*> pids) {
     files.push_back(
         find_descendant(provider->get_root(), TreePath{"proc", pid, "stack"}, Blocking::kAllowed).value());
   AnswerCache answers;
+  for (const EntryPointer& file : files) {  // A file has no batch sampler before its first read.
+    QueryContext queries(answers);
+    file->read_with_queries({}, Blocking::kAllowed, queries).value();
+  }
   const double unchanged_ms =
       measure_median(kUnchangedRoundCount, [&] { return time_capture_ms(files, answers); });
   const double resumed_ms = measure_median(kResumedRoundCount, [&] {
