@@ -21,6 +21,21 @@ ThreadSanitizer also reports two things that are no faults: allocation in the ha
 (see [debug information](debug-information.md)), and libev's late `epoll_ctl` on a socket that an accepting thread has
 handed over.
 
+## Comparison with the sources of Linux, libfuse and elfutils
+
+Each fault was found by reading Linux 4.18, libfuse 3.14 or elfutils 0.188, and reproduced by the test that now covers it.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A signal during an open that creates or truncates crashed the front end. | libfuse keeps the data of an interrupt callback until the reply, and the open's second step outlived it. | The callback is unregistered after the first step. |
+| A truncated `.dwo` file crashed the node server. | libdw opens split files itself, with `ELF_C_READ_MMAP`. | The handler of `SIGBUS` maps zeros. A private copy of each file was rejected because its memory has no bound. |
+| A read of `registers` killed a process in `sigsuspend`. | The kernel restores the original mask before the restart, and delivers what only the temporary mask blocked. | The call no longer counts as exactly resumable. |
+| A thread that loops on `sigtimedwait` accepted 9,446 of the timer's signals during 692 reads. | The call unblocks its set until the woken thread runs, so `SigBlk` of a thread in state `R` offered `SIGURG`. | A thread that was seen asleep in the call gets no timer. |
+| After any stop, a wait on a shared futex with a monotonic deadline was described as a `poll`. | `restart_syscall` shows only the arguments, and the operation's number, 9, is also a count of descriptors. | The bit set in the last argument decides. |
+
+A thread that is first seen between its wake-up from `sigtimedwait` and its next instruction still gets the timer. Closing
+that window needs proof that each running thread has left the kernel, which would delay every first read.
+
 ## Wrappers that poll
 
 A wrapper in a sleep loop and a rank in a sleep loop with one helper have the same system calls, because

@@ -44,7 +44,9 @@ StopTriggerCache::ThreadRecord& StopTriggerCache::find_record(const Process& pro
 
 std::shared_ptr<UserModeTimer> StopTriggerCache::find_timer(const Process& process, pid_t thread_id) {
   std::unique_lock lock(mutex_);
-  if (const auto& timer = find_record(process, thread_id).timer) return *timer;
+  const ThreadRecord& record = find_record(process, thread_id);
+  if (record.uses_signal_wait) return nullptr;
+  if (record.timer) return *record.timer;
   lock.unlock();  // Creation waits for an execve of the thread's process.
   auto created = UserModeTimer::create(thread_id);
   auto timer = created ? std::make_shared<UserModeTimer>(std::move(*created)) : nullptr;
@@ -70,6 +72,11 @@ std::optional<StopTrigger> StopTriggerCache::choose_trigger(const Process& proce
     return std::nullopt;
   }
   return StopTrigger{};
+}
+
+void StopTriggerCache::record_signal_wait(const Process& process, pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  find_record(process, thread_id).uses_signal_wait = true;
 }
 
 void StopTriggerCache::record_outcome(const Process& process, pid_t thread_id, bool has_stopped) {

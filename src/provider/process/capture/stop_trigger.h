@@ -28,11 +28,15 @@ class StopTriggerCache {
                                             const ThreadStatus& status, bool is_retry);
   // Records the outcome of a trigger from `choose_trigger`.
   void record_outcome(const Process& process, pid_t thread_id, bool has_stopped);
+  // Records that the thread sleeps in rt_sigtimedwait, after which it gets no timer. The call unblocks its
+  // signals until the woken thread runs, so SigBlk would offer a signal that the next call accepts.
+  void record_signal_wait(const Process& process, pid_t thread_id);
 
  private:
   struct ThreadRecord {
     TimePoint use_time;
     std::optional<std::shared_ptr<UserModeTimer>> timer;  // Null if the kernel has refused.
+    bool uses_signal_wait = false;
     uint64_t sleep_count = 0;
     std::optional<Duration> sleep_count_cpu_time;  // The thread's CPU time when that count was first seen.
     std::optional<Duration> first_attempt_cpu_time;

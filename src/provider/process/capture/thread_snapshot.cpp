@@ -1,5 +1,7 @@
 #include "provider/process/capture/thread_snapshot.h"
 
+#include <sys/syscall.h>
+
 #include <thread>
 
 #include "provider/arch/system_calls.h"
@@ -80,6 +82,8 @@ class SnapshotRound {
                              ? std::nullopt
                              : read_blocked_context(process, task.thread_id, polling_time);
     if (context) {
+      if (context->system_call == SYS_rt_sigtimedwait)
+        get_trigger_cache().record_signal_wait(process, task.thread_id);
       if (Status checked = check_not_waiting_for_mount(process, context); !checked) return checked;
       if (!task.needs_all_registers || !can_stop_sleeping_thread(status->state, *context))
         return copy_sleeping_thread(task, *status, *context, polling_time);

@@ -75,6 +75,16 @@ TEST_F(DisturbanceTest, DescribesSharedFutexEquallyAfterStop) {
   EXPECT_THAT(read_path(target.get_path("wait")), is_futex_wait);
 }
 
+TEST_F(DisturbanceTest, SendsNoSignalToThreadThatUsesSigtimedwait) {
+  Target target = start_program(BLOCKING_PROGRAM, "sigtimedwait");
+  ASSERT_TRUE(wait_until_in_call(target, SYS_rt_sigtimedwait));
+  ASSERT_THAT(read_path(target.get_path("thread_stacks")), HasSubstr("main"));
+  kill(target.get_pid(), SIGUSR1);
+  while (read_path(target.get_path("thread_stacks")).starts_with("thread 0")) {
+  }
+  EXPECT_EQ(target.read_number(), 0);
+}
+
 TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
   if (!UserModeTimer::create(gettid())) GTEST_SKIP() << "the kernel refuses perf_event_open";
   for (const char* arguments : {"200 0", "200 500"}) {

@@ -9,11 +9,33 @@
 #include <unistd.h>
 
 #include <array>
+#include <chrono>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
 #include <string_view>
 #include <thread>
+
+namespace {
+
+// After a first SIGUSR1, alternates between computation and short waits for any signal.
+int count_accepted_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  TEMP_FAILURE_RETRY(sigwaitinfo(&signals, nullptr));
+  const timespec timeout{.tv_nsec = 200'000};
+  int signal_count = 0;
+  for (int round = 0; round < 1000; ++round) {
+    if (sigtimedwait(&signals, nullptr, &timeout) > 0) ++signal_count;
+    const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(500);
+    while (std::chrono::steady_clock::now() < end_time) {
+    }
+  }
+  return signal_count;
+}
+
+}  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
   prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
@@ -31,6 +53,12 @@ int main(int /*argument_count*/, char** arguments) {
       execl(arguments[0], arguments[0], "execute", "again", nullptr);
     }).detach();
     spin_forever();
+  }
+
+  if (mode == "sigtimedwait") {
+    dprintf(STDOUT_FILENO, "%d\n", getpid());
+    dprintf(STDOUT_FILENO, "%d\n", count_accepted_signals());
+    return 0;
   }
 
   static std::array<char, 1 << 22> buffer;
