@@ -46,6 +46,19 @@ so is deterministic in the simulator. Twelve equal files of 64 MB are one comple
    a time. A refused fetch is now repeated with at most 1 MiB, and all 40 succeed.
 3. **A window of 8 MiB for each read** would put 192 MiB in transit for 24 reads, above the 64 MiB at which a link is
    closed. The window is now shared, and a read with nothing in it may always send 128 KiB.
+4. **A hedged batch left the window.** That kept a hung holder from filling it, but on a slow link every batch is late, so
+   8 MiB more entered every 250 ms. Heartbeats queued behind them, and healthy daemons became suspect. A late batch now
+   stays in the shared window, and only stops counting for its own read. One run each of 64 distinct files of 1 MB under
+   20 relays, with all links in one token bucket, beside a loop of small reads:
+
+   | rate | before | after |
+   | --- | --- | --- |
+   | 1 Gbit/s | 64 members in 2.6 s; small reads up to 0.5 s | 64 in 1.9 s; up to 0.26 s |
+   | 400 Mbit/s | 49 members; small reads partial | 64 in 8.0 s; complete, up to 1.3 s |
+   | 200 Mbit/s | 3 members; small reads partial | 64 in 17.6 s; complete, up to 2.9 s |
+
+   Hedges around relays still send a part more than once: at 200 Mbit/s the front end received 181 MB. A window that
+   adapts to the delay would avoid that, and was not built.
 
 ## Selectors
 

@@ -99,10 +99,10 @@ void ContentFetcher::send_batches() {
   }
 }
 
-// Invariant: each batch leaves the window once. A hedged batch leaves early, so that a hung holder does not
-// occupy the window of all reads, and its completion then subtracts 0.
+// Invariant: a batch is in the window of all reads until its exchange ends. A late batch may only be queued
+// on a slow link, and a further one in its place would delay the heartbeats there without bound.
 void ContentFetcher::leave_window(Batch& batch) {
-  resources_.transit_bytes -= batch.window_bytes;
+  resources_.transit_bytes -= batch.byte_count;
   window_bytes_ -= std::exchange(batch.window_bytes, 0);
 }
 
@@ -132,16 +132,17 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
     retry_parts(std::move(batch.parts));
     report_progress();
   };
-  // The exchange stays active, so the first holder's answer is used if it still comes first.
+  // The exchange stays active, so the first holder's answer is used if it still comes first. The batch no
+  // longer counts for this read, which can therefore go on even if a hung holder has filled the window.
   const auto hedge_batch = [this, id] {
-    leave_window(batches_.at(id));
+    window_bytes_ -= std::exchange(batches_.at(id).window_bytes, 0);
     retry_parts(std::exchange(batches_.at(id).parts, {}));
   };
   const Duration hedge_delay =
       std::min(coordinator_.get_timing().hedge_delay, parameters_.deadlines.timeout / 4);
   batches_[id] = {coordinator_.start_exchange(std::move(exchange)),
                   coordinator_.start_timer(coordinator_.get_time() + hedge_delay, hedge_batch),
-                  std::move(parts), byte_count};
+                  std::move(parts), byte_count, byte_count};
 }
 
 Status ContentFetcher::store_parts(std::string_view state) {

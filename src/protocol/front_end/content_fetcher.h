@@ -57,6 +57,7 @@ class ContentFetcher {
     GatherId exchange = 0;
     Coordinator::TimerId hedge_timer;
     std::vector<Part> parts;
+    uint32_t byte_count = 0;
     uint32_t window_bytes = 0;  // 0 once the batch is hedged.
   };
 

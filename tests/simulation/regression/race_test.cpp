@@ -348,6 +348,38 @@ TEST_F(RaceTest, ContentComesFromAnotherNodeIfItsHolderHangsAfterReplying) {
   }
 }
 
+TEST(TransitWindowTest, LateContentsStayInTheWindow) {
+  constexpr uint32_t kNodeCount = 32;
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler, {.model = {.node_count = kNodeCount,
+                                        .rank_count = kNodeCount,
+                                        .class_count = 9999,
+                                        .stack_bytes = 1 << 20},
+                              .relay_count = 0,
+                              .fan_out = kNodeCount});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  const Operation& open = recorder.open_group({});
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1s));
+  const Operation& read = recorder.read_group(*open.group);
+  uint64_t received_bytes = 0;
+  ASSERT_TRUE(scheduler.run_until(
+      [&] {
+        return (received_bytes += cluster.get_daemon(kFrontEndHost).take_usage().received_bytes) > 9 << 20;
+      },
+      1s));
+  cluster.get_network().block_route(kAnyHost, kFrontEndHost);
+  scheduler.run_for(900ms);
+  uint64_t sent_bytes = 0;
+  for (HostIndex host = 1; host <= kNodeCount; ++host)
+    sent_bytes += cluster.get_daemon(host).take_usage().sent_bytes;
+  EXPECT_LT(sent_bytes - received_bytes, 10 << 20);
+  cluster.get_network().unblock_route(kAnyHost, kFrontEndHost);
+  ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1s));
+  EXPECT_EQ(std::ranges::count_if(read.outcomes, [](const auto& entry) { return entry.second == "ok"; }),
+            kNodeCount);
+}
+
 TEST(HedgeRateTest, ManySilentRelaysAreBypassedAFewAtATime) {
   constexpr uint32_t kRelayCount = 8;
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
