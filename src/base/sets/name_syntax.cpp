@@ -31,9 +31,9 @@ NameParts split_name(std::string_view name) {
   size_t begin = end;
   while (begin > 0 && is_digit(name[begin - 1])) --begin;
   if (begin == end || end - begin > kMaxDigitCount) return {.prefix = name};
-  NameParts parts{name.substr(0, begin), name.substr(end), static_cast<uint8_t>(end - begin)};
-  std::from_chars(name.data() + begin, name.data() + end, parts.value);
-  return parts;
+  uint64_t value = 0;
+  std::from_chars(name.data() + begin, name.data() + end, value);
+  return {name.substr(0, begin), name.substr(end), static_cast<uint8_t>(end - begin), value};
 }
 
 bool is_last_number(std::string_view prefix, std::string_view suffix) {
