@@ -1,6 +1,5 @@
 // The tree of one node's simulated processes: `proc/PID/` and `jobs/JOB/RANK/`.
 #include <algorithm>
-#include <deque>
 #include <iterator>
 
 #include "provider/entry/basic_entries.h"
@@ -94,12 +93,17 @@ class EvidenceFile final : public Entry {
   std::optional<uint64_t> first_step_count_;
 };
 
-struct LocalJob;
+struct ProcessIdentity {
+  const JobContext* job;
+  uint32_t rank;
+  uint32_t pid;
+};
 
 // The directory and its `stack` are parts of their LocalJob, so that opening all stacks allocates nothing.
 class ProcessDirectory final : public Directory {
  public:
-  ProcessDirectory(const LocalJob& job, uint32_t rank, uint32_t pid);
+  explicit ProcessDirectory(const ProcessIdentity& identity)
+      : process_(*identity.job, identity.rank, identity.pid) {}
 
   SimulatedProcess& get_process() { return process_; }
   uint64_t get_ordering_key() const override { return process_.get_pid(); }
@@ -124,11 +128,8 @@ class ProcessDirectory final : public Directory {
 // ownership.
 struct LocalJob : JobContext, std::enable_shared_from_this<LocalJob> {
   std::shared_ptr<const WorkloadTable> table_owner;
-  std::deque<ProcessDirectory> processes;
+  std::vector<ProcessDirectory> processes;
 };
-
-ProcessDirectory::ProcessDirectory(const LocalJob& job, uint32_t rank, uint32_t pid)
-    : process_(job, rank, pid) {}
 
 Result<EntryPointer> ProcessDirectory::find_child(std::string_view name, Blocking /*blocking*/) {
   std::shared_ptr<const LocalJob> job =
@@ -151,10 +152,14 @@ class ProcessIndex : public Directory {
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     const auto get_key = [](ProcessDirectory& directory) { return (directory.get_process().*get_number)(); };
     const std::optional<uint32_t> number = parse_numeric_name(name);
-    const auto match = std::ranges::lower_bound(job_->processes, number.value_or(0), {}, get_key);
-    if (match == job_->processes.end() || get_key(*match) != number || match->get_process().has_exited()) {
+    std::vector<ProcessDirectory>& processes = job_->processes;
+    auto match = processes.begin() + next_index_.load(std::memory_order_relaxed);
+    if (match == processes.end() || get_key(*match) != number)
+      match = std::ranges::lower_bound(processes, number.value_or(0), {}, get_key);
+    if (match == processes.end() || get_key(*match) != number || match->get_process().has_exited()) {
       return make_not_found_error(name);
     }
+    next_index_.store(match - processes.begin() + 1, std::memory_order_relaxed);
     return EntryPointer(job_, &*match);
   }
 
@@ -174,6 +179,8 @@ class ProcessIndex : public Directory {
 
  private:
   const std::shared_ptr<LocalJob> job_;
+  // A search hint, at most the process count: an expansion looks up the names in ascending order.
+  std::atomic<ptrdiff_t> next_index_ = 0;
 };
 
 class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
@@ -202,8 +209,11 @@ class SimulatedProvider final : public ProcessProvider {
       const auto job = jobs_.emplace_back(std::make_shared<LocalJob>());
       static_cast<JobContext&>(*job) = {table.get(), &row, node_index};
       job->table_owner = table;
+      std::vector<ProcessIdentity> identities;
       for (const uint32_t rank : table->get_ranks(row, node_index))
-        job->processes.emplace_back(*job, rank, next_pid++);
+        identities.push_back({job.get(), rank, next_pid++});
+      // A ProcessDirectory is not movable, which only the range constructor accepts.
+      job->processes = std::vector<ProcessDirectory>(identities.begin(), identities.end());
       for (ProcessDirectory& directory : job->processes) map_pages(directory.get_process().read_stack().view);
       job_directories.push_back({row.name, std::make_shared<JobDirectory>(job)});
       pid_indexes.push_back(std::make_shared<ProcessIndex<&SimulatedProcess::get_pid>>(job));
