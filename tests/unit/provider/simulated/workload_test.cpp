@@ -38,6 +38,15 @@ TEST(WorkloadTest, PlacesRanks) {
   EXPECT_EQ(open_path(create_node(2), "jobs/c").value()->describe_job(Blocking::kAllowed)->value().size, 12);
 }
 
+TEST(WorkloadTest, FindsRanksInAnyOrder) {
+  const EntryPointer job = open_path(create_node(1), "jobs/c").value();
+  for (const std::string rank : {"2", "10", "11", "11", "2", "11", "10", "2"}) {
+    EXPECT_THAT(read_path(job, rank + "/status"), HasSubstr("\nrank: " + rank + "\n"));
+    for (const char* absent_name : {"0", "3", "12", "x"})
+      EXPECT_EQ(read_path(job, std::string(absent_name) + "/status"), "ENOENT");
+  }
+}
+
 TEST(WorkloadTest, ComputesFieldsWithoutOverflow) {
   EXPECT_EQ(read_path(create_node(1), "jobs/a/3/status"),
             "job: a\nrank: 3\nnode: sim1\npid: 1000\nstate: running\nstep_count: 0\nz: 0\nbig: 421\n");
