@@ -45,3 +45,59 @@ say little about short deadlines on an overloaded host. The checker does not cov
 
 The four scenarios were repeated on two fresh seeds each after the fixes to the ssh agent and the tools' options:
 9,281 operations and 255 faults, with no violation.
+
+## Independent check of real ranks and the first read
+
+### Promises
+
+| Promise | How the record was checked |
+| --- | --- |
+| 1, and invariant 2: every member is accounted for, and `complete` means that nothing was undecided | Outcomes and missing members partition the selection; classes hold exactly the `ok` members; the label, the exit status and `tgfs_is_complete` agree. Each node is in the output of `top`, `grep`, `tail`, `diff` and `cp`, or is named. |
+| 2: at most once | Each rank counts queued signals: at least its `ok` writes, at most those and the `unknown` ones. |
+| 3, and invariant 3: fixed membership, and never another process | A stack names its process, which must be that rank, have started before the open returned, and stay the same for the descriptor. |
+| 4, and the first read | A stack names its phase, which must have lasted into the read, or into the open if the manual allows its sample. A read has a higher number than each write that returned before it. |
+| 5: deadlines; no healthy member is absent | Each call returns within its timeout. At 5 s, an absent rank needs a move or a fault of its own node. |
+| Invariant 4: a read changes nothing, and no process stays stopped | A rank's phase never exceeds its sleep and its run queue time by 0.3 s. The kernel's state agrees with `stop_for`, `resume` and the lease, also after `tgfs stacks --stop` is killed. |
+| Invariants 5 and 6: no waiting behind large reads, bounded memory | Four concurrent reads of 82 MB, and 48 clients that abandon half of their first reads. Contents are compared, and each daemon's peak stays below 256 MiB. |
+| Names survive a resolver's failure | Moved ranks run an executable with a new build ID, and half of their nodes fail during its first read. |
+| Tools | `diagnose` names the planted rank, or is partial and undetermined. `cp` leaves no torn file. `tail -f` prints each line once and in order. |
+
+Invariants 7 to 9, plug-ins, hung file systems and Python frames were left to the test suite.
+
+### Method
+
+The history checker does not look inside a real stack, and has too few nodes for the routing of a few ranks. So a separate
+program ran 68 real node servers, each in a PID namespace, under 17 relays with a fan-out of 5. Each of 272 ranks spells
+its identity and a phase counter in 28 nested calls, and logs the end of each phase in shared memory. Ranks sleep for
+milliseconds, sleep for up to a second, or spin. Every few seconds six ranks move to other nodes.
+
+Up to 14 clients used the mount, both libraries and the tools, with timeouts of 5, 1 and 0.3 s. Relays and nodes were killed,
+paused and cut off, and the front end paused. Some runs had all processes, with 34 spinning ranks, on four or two cores.
+
+### First pass: 1f6b9f9 to d755234
+
+| Check | Extent | Violations |
+| --- | --- | --- |
+| Simulator | 50,000 new seeds | 0 |
+| Histories: four scenarios, seeds 71001 to 71003, 40 s | 12 runs, 29,712 operations, 480 faults | 0 |
+| Reads, quorum, relay faults, stragglers, churn and overflow through the mount | 64 nodes scattered, 256 in runs | 0 |
+| Real ranks | 19 runs, 78,295 records, 1,147 faults, 2,772 moves, 1.3 million stacks | Below |
+
+No result had a wrong content, process or membership, and no signal arrived twice. There were four faults:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Ranks that wake often stood still for 1 s, and reads of them failed. | [The caller and the tracer waited for each other.](stopping-threads.md#no-thread-stays-traced) It first looked like load, but the ranks' run queue time was 0. | 2c09ca7 |
+| The tools called the ranks of a missing node "not found". | The text ignored `missing_nodes`. | 5776c8a |
+| A slow member timed out after a slow `where`. This one came from reading the code. | [The open used up the first read's time.](one-round-trip.md) | 8d3ab03 |
+| Beside a large read on a starved host, healthy nodes were missing. | [Late batches left the window.](memory-budgets.md) | d755234 |
+
+Other reports had causes outside the product:
+
+- After the fixes, one read was late and lacked a healthy node. The front end had waited for a core for 5.6 of 5.9 s.
+  The late calls of earlier runs have no such measurement.
+- One rank stood still for 2.5 s: its node server was paused during the copy. The manual now says so.
+- Five stacks seemed older than a write. The rule was wrong: the write had ended during the mount's lookups, before the
+  sample. It now compares operation numbers.
+
+Left as it is: while any node is missing, `diagnose` is undetermined about a job whose ranks all wait, even if all have answered.
