@@ -49,7 +49,7 @@ class Startup {
 // any thread starts: afterwards each doubling, from 64 on, waits for an RCU grace period of 10 to 40 ms.
 void reserve_descriptors(int descriptor_count);
 
-// Asks for the shortest time slice, for this thread and those that it starts. From Linux 6.12 on, such a
+// Asks for a short time slice, for this thread and those that it starts. From Linux 6.12 on, such a
 // thread runs sooner after a wake-up on a saturated host, without a larger share of the CPU. Needs no
 // privileges.
 void request_short_time_slice();
