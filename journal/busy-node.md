@@ -52,8 +52,8 @@ A second series ran on an overcommitted host, where the floor's own p50 was 1.4-
 p50, 3.3-3.9x the floor of the same run, against 16.1-21.8 ms and 5.1-11.4x for c328a07. That series was too noisy to compare tails.
 With `PROCMAP_QUERY` refused, a read took 12.0-15.9 ms of CPU time there, against 12.2-13.9 ms with it.
 
-The first read takes 75-110 ms, against 12-55 ms in c328a07, with any job size and also without the timer. It was not
-profiled.
+The first read took 75-110 ms, against 12-55 ms in c328a07, with any job size and also without the timer.
+[A later entry](real-node-latency.md) has the causes, and lengthens the time slice.
 
 A rank costs about 175 us of CPU time, and the floor about 33 us. Reaching twice the floor needs all of a node's work to fit
 in one time slice. A profile shows no single cause: opens and reads under `/proc`, the handoffs between the worker and its
