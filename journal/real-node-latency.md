@@ -48,7 +48,7 @@ load average of 60-175.
 
 30 spinning ranks on 30 cores; open plus read, 150 reads a run, in ms. Each cell lists its runs. The batched floor was
 0.9-1.1 at p50 and 6.7-7.9 at p99. The first row and the second ran right after the ranks had started, when they are still
-identified again and again, which costs about 1 ms.
+identified again and again; that probably costs them 1 ms.
 
 | variant | p50 | p99 | first read | CPU time | pause p50 |
 | --- | --- | --- | --- | --- | --- |
@@ -73,7 +73,7 @@ then preempts it halfway. So the slice is now 0.5 ms. Four threads are as good, 
 the first read; the two were not measured together.
 
 Three places woke or created a thread while holding a mutex that it needs. The woken thread preempted the holder and blocked,
-and one trace showed the event loop waiting 3 ms so. 5609b8c unlocks first. Its gain was within the noise of a loaded host.
+which is the probable cause of 3 ms waits of the event loop in one trace. 5609b8c unlocks first. Its gain was within the noise of a loaded host.
 
 **Twice the floor is missed.** Even the fastest tenth of the reads takes 3 ms in every variant, because a rank costs 0.3 ms of
 CPU time here against the floor's 0.03 ms. Tracing on the worker thread is the fastest variant and still takes 3.4 times
