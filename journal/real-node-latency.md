@@ -26,6 +26,9 @@ The first `tgfs stacks` of 8 PyTorch ranks, in a session that started after the 
 after 6ff13de, at a load average near 100. At a load average near 36 it took 23-28 ms with 6ff13de and 16-19 ms with
 f90a565. The changes within one commit were not timed separately. A job that starts after the session still pays for its scan.
 
+`bench/python_stacks/run --rounds 5` on d6b29f9, at a load average near 40, gave 16.8-20.9 ms (47-55 with `--lines`) against
+32.0-35.6 ms for concurrent `py-spy dump`. That is 1.5-2.1 times faster, and reaches the target of 2 in one round of five.
+
 A repeated `tgfs stacks` takes 9-13 ms. It includes the program's start, and two reads of `status` in which each Python rank costs
 two thread handoffs.
 
