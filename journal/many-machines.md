@@ -46,9 +46,9 @@ Four clients then made 553 operations in 150 s, 141 of them signals to real rank
 ## What the rehearsals found
 
 **A sleeping rank cost 280 us of CPU time.** With 512 ranks on one core, half of which the spinning rank takes, a read took
-305 ms on 8 machines. The profile was flat, and more than half of it in the kernel's `/proc` files. No single call was worth
+305 ms on 8 machines. The profile was flat, and more than half of it in the kernel. No single call was worth
 removing, so 244f681 skips them all for a main thread whose `schedstat` has not changed. On 32 machines a read then took
-55 ms, with 0593e53 also applied. The switch counts in `status` were the first idea. They grow only when a thread leaves its
+55 ms, on 185b230, which has other changes too. The switch counts in `status` were the first idea. They grow only when a thread leaves its
 CPU, so they need a second file to exclude a thread that is about to sleep again; the count in `schedstat` grows on arrival.
 
 **The diagnosis depended on luck on a saturated core.** One of three runs said `undetermined`. A read sampled a loop for
@@ -81,7 +81,7 @@ Each machine had one node server and two cores for its 32 ranks; the front end h
 The earlier 41 and 129 ms reappear with one spinning rank a core. In the first two rows the p99 is the second worst
 sample, and the cold first read is among the samples. To find the other outliers, a real-time thread on each core logged its own
 delays. In 700 reads one took more than 50 ms, 153, and began 10 ms before the only logged delay: one core did not run for
-102 ms. So that outlier was the machine's, and the floor has such samples too. Without them the p99 is 1.3x the floor's.
+102 ms. So that outlier was the machine's, and the floor has such samples too. Over warm reads the p99 is 1.3x the floor's.
 
 With 16 spinning ranks a core, a rank stops only when it gets a CPU, and each holds it for a tick of 4 ms. A round of the
 run queue thus outlasted the 50 ms after which a joint capture was canceled, and every rank was read twice. That made the
