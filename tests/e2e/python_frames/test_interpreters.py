@@ -33,7 +33,7 @@ int main(int argument_count, char** arguments) { Py_Initialize(); return run_app
 
 def check_gil_holder(read_process_file, process):
     wait_until(lambda: "pause" in read_process_file(process.pid, "thread_stacks"), "the call of pause")
-    holder_id = process.threads()[1].id
+    (holder_id,) = {thread.id for thread in process.threads()} - {process.pid}  # IDs can wrap around.
     status = read_process_file(process.pid, "status")
     assert f"gil_holder: thread 1\ngil_holder_id: {holder_id}\n" in status
     assert re.search(r"(?s)thread 1\n.*  hold_gil\n.*pause", read_process_file(process.pid, "thread_stacks"))
