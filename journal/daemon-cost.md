@@ -78,7 +78,45 @@ in a running cluster, three times in turn:
 The second row is the real case, a hung job, so the policy stays as inherited. The gain in the first exists only
 because the daemons share a machine.
 
-## What remains
+## An open with its first read
+
+An open plus a read costs a node server three system calls and 33 allocations up to its reply, and a relay one write and one
+read for each child. The close of the previous group costs no message. Four clusters took turns as above; the figures are
+CPU time for an operation, and each row includes those above it.
+
+| change | node server with 32 ranks, 500 nodes | with 3,200 ranks, 10 nodes |
+| --- | --- | --- |
+| None | 76.9 us | 1,163 us |
+| `split_name` returns its parts without a copy that stalls on store forwarding (4a7149f) | 76.2 | 1,125 |
+| Simulated processes in one array instead of a deque (cff1bd8) | 74.7 | 1,012 |
+| The search for a simulated rank first tries the successor of the last match (cff1bd8) | 73.3 | 897 |
+
+The first gain is within the noise at 32 ranks. The other two make the simulation cheaper, and do nothing for a real node.
+
+At 16,000 nodes on a dedicated 32-core machine, d755234 and b12589e in turn, with 60 operations a run on a block placement:
+
+| | d755234 | b12589e |
+| --- | --- | --- |
+| Open plus read, p50 in ms | 87.8, 85.6, 84.1, 83.8 | 82.1, 82.0, 81.8, 82.8 |
+| Node server, us | 96.8, 95.5, 92.5, 92.1 | 89.8, 89.2, 88.8, 89.9 |
+| Relays, us a node | 44.7, 44.2, 43.6, 43.4 | 43.1, 43.2, 42.7, 43.2 |
+
+The host delayed the virtual CPUs in the first two runs of d755234, so the gain is about 2%. The daemons' 133 us a node are 66 ms
+on 32 cores. In the other 16 ms some cores are idle; the front end's one thread uses 8 ms of CPU time.
+
+Two changes to the folding of 512,000 labels were not kept. The front end took 7.11 and 7.03 ms in two series. With the
+neighboring labels in registers it took 6.96 and 6.93 ms, a gain of 0.15% of the operation. With four counters for each label as well, it
+took 7.15 and 7.14 ms; the compiler did not unroll that loop.
+
+**A third TCP segment.** By `OutSegs` in a private network namespace with 200 nodes, an operation sends 2.0 segments for each
+daemon after a pause of 0 or 25 ms, and 3.0 after one of 80 ms. That fits the delayed acknowledgment of 40 ms: a request that follows
+sooner acknowledges the previous reply. So at 16,000 nodes, operations of 82 ms probably send half as many segments again as the
+floor's rounds of 28 ms. The cost was not measured, and nothing was changed, since a user's reads are seconds apart.
+
+What is left of a node server's profile at 2,000 nodes: 20% the context switch, 6% `malloc` and `free` (mostly the cache
+miss on a free chunk), 5% the return from `epoll_wait`, 3.5% digests, and no other function of the daemon above 2%.
+
+## What remains of a read
 
 A node server takes 56 us at 2,048 nodes and 63-65 us at 16,000: 45% in the kernel, 5% in OpenSSL, 5% in digests,
 and 9% in the first two user functions after the wakeup. A relay takes 27-29 us a child, 74% of it in the kernel.

@@ -87,7 +87,7 @@ still 1.6 and 1.4 times slower.
 
 ## Why it misses twice the floor
 
-The daemons share the cores, so the latency is their total CPU time divided by 32. Twice the floor allows 112 us a node.
+The daemons share the cores, so four fifths of the latency is their CPU time divided by 32. Twice the floor allows 112 us a node.
 The kernel's part of one message each way, which is nearly all of the floor's 56 us, is the same. A node server's profile
 is flat: 43% kernel, about 9% the expansion of the path, 7% `malloc` and `free`, 5% digests, and libssl spread over dozens
 of functions. Each is a cache or TLB miss in a process that last ran 16,000 processes ago. [daemon-cost.md](daemon-cost.md)
