@@ -101,3 +101,16 @@ Other reports had causes outside the product:
   sample. It now compares operation numbers.
 
 Left as it is: while any node is missing, `diagnose` is undetermined about a job whose ranks all wait, even if all have answered.
+
+### Repeat on dc14a05
+
+Each check ran once, with new seeds, and none had a violation.
+
+| Check | Extent |
+| --- | --- |
+| Simulator | 20,000 seeds |
+| Histories: four scenarios, seeds 81001 to 81003 | 12 runs, 30,489 operations, 565 faults |
+| The six checks through the mount | 64 and 256 nodes |
+| Real ranks | 4 runs, 26,758 records, 268 faults, 810 moves, 454,077 stacks |
+| 48 clients with large and abandoned first reads | 5,791 opens; peaks of 220 MiB at the front end, 154 at a node and 19 at a relay |
+| A read of 64 MB at 400 Mbit/s | It and the 8 small reads beside it were complete. |
