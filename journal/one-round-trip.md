@@ -83,7 +83,11 @@ Here the first one takes 1.5-1.7 times the later ones, and so misses 1.3. A late
 Tuned MRNet ran in turn with tgfs only on a machine with 40-125 other runnable processes, where both took 4-15 times as
 long as on an idle one. tgfs's open plus read was ahead in 5 of 8 pairs at 1,024 nodes and in 4 of 6 at 4,096, which decides
 nothing. On idle machines MRNet's read had taken 4.7 and 17.6 ms, not side by side with the figures above, so tgfs is probably
-still 1.6 and 1.4 times slower.
+still 1.6 and 1.4 times slower. A later run side by side on an idle machine (eb4447c) gave 1.5 times slower at 1,024 nodes, and
+3-7% faster at 4,096, where MRNet took 21 ms.
+
+The read of an open group at 16,000 nodes became slower than on c328a07: 75-78 ms against 62-69, alternating. libssl's records
+explain 14% of CPU time; the rest was not attributed. The first read after launch took 98, 215 and 264 ms in those three runs.
 
 ## Why it misses twice the floor
 
