@@ -14,7 +14,6 @@ using Groups = std::vector<RankGroup>;
 // Ranks that communicate differ by call site. Others differ only by function: a loop has many lines.
 std::string make_position_key(const Finding& finding) {
   std::span frames(finding.get_last_thread().frames);
-  std::string key;
   if (finding.state == State::kCommunicates) {
     // A poll is sampled at any line of its loop, and one Python call can make several MPI calls.
     const std::string& location = finding.get_last_thread().location;
@@ -27,8 +26,7 @@ std::string make_position_key(const Finding& finding) {
     return fmt::format("{}\n{}", fmt::join(frames, "\n"), finding.call ? finding.call->name : "");
   }
   // The threads of a cycle can be found in either order.
-  if (finding.state == State::kDeadlocked) return key;
-  if (finding.state == State::kStopped) return key;
+  if (finding.state == State::kDeadlocked || finding.state == State::kStopped) return "";
   return std::string(evidence::get_function_name(finding.get_last_thread().location));
 }
 

@@ -72,9 +72,9 @@ std::string format_counters(const Process& process, const ProcessStat& stat) {
   uint64_t voluntary_count = 0;
   uint64_t involuntary_count = 0;
   for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
-    const std::string status = process.read_thread_file(thread_id, "status").value_or("");
-    voluntary_count += parse_leading_number(find_field(status, "voluntary_ctxt_switches").value_or(""));
-    involuntary_count += parse_leading_number(find_field(status, "nonvoluntary_ctxt_switches").value_or(""));
+    const ThreadStatus status = read_thread_status(process, thread_id).value_or(ThreadStatus());
+    voluntary_count += status.sleep_count;
+    involuntary_count += status.preemption_count;
   }
   std::string text =
       fmt::format("cpu_time_ms: {}\nvoluntary_switches: {}\ninvoluntary_switches: {}\n",

@@ -50,7 +50,7 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
   };
   const std::string io = read_text("io");
   return {.cpu_time_ns = static_cast<uint64_t>(read_thread_cpu_time(process, thread_id).count()),
-          .wake_count = get_number(read_text("status"), "voluntary_ctxt_switches"),
+          .wake_count = read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count,
           .read_byte_count = get_number(io, "rchar"),
           .written_byte_count = get_number(io, "wchar")};
 }
