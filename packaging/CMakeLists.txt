@@ -24,7 +24,7 @@ endforeach()
 
 set(cmake_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/tgfs)
 install(EXPORT tgfs NAMESPACE tgfs:: FILE tgfs-config.cmake DESTINATION ${cmake_package_directory})
-write_basic_package_version_file(tgfs-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(tgfs-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tgfs-config-version.cmake DESTINATION ${cmake_package_directory})
 
 file(RELATIVE_PATH relative_include_directory ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
