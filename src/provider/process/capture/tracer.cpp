@@ -23,11 +23,7 @@ constexpr Duration kCollectionTime = 150us;
 // The second applies to the thread that is being inspected.
 constexpr Duration kMaxJointPause = 20ms;
 constexpr Duration kMaxPause = 500ms;
-// A thread that has not returned to user mode within this CPU time, and has not slept, is in a long
-// computation of the kernel, such as a copy from the page cache. Only an interrupt stops it at the end of
-// that.
-constexpr Duration kMaxKernelTime = 50ms;
-// For a thread that gets no CPU.
+// For a thread that gets no CPU, or stays in the kernel.
 constexpr Duration kStopTimeout = 5s;
 constexpr Duration kReapingInterval = 5ms;
 
@@ -93,14 +89,7 @@ class Tracee {
     if (state_ != State::kWaiting) return;
     const auto status = read_thread_status(*target_->process, target_->thread_id);
     if (status && status->state == 't') return;
-    if (!status || status->state != 'R') return abandon();
-    if (!is_armed_) return;
-    const Duration armed_time = target_->trigger.timer->read_armed_time();
-    if (std::exchange(sleep_count_, status->sleep_count) != status->sleep_count)
-      initial_armed_time_ = armed_time;
-    if (armed_time - initial_armed_time_ < kMaxKernelTime) return;
-    disarm();
-    interrupt();
+    if (!status || status->state != 'R') abandon();
   }
 
   void detach(bool was_inspected) {
@@ -138,8 +127,6 @@ class Tracee {
   bool is_armed_ = false;
   bool is_group_stop_ = false;
   int intercepted_signal_ = 0;
-  std::optional<uint64_t> sleep_count_;
-  Duration initial_armed_time_{};
 };
 
 // The state that the tracer and the inspecting thread share.

@@ -41,12 +41,6 @@ bool UserModeTimer::arm(int signal_number) {
 
 void UserModeTimer::disarm() { ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0); }
 
-Duration UserModeTimer::read_armed_time() const {
-  int64_t nanoseconds = 0;
-  std::ignore = read(event_.get(), &nanoseconds, sizeof(nanoseconds));
-  return std::chrono::nanoseconds(nanoseconds);
-}
-
 void prepare_user_mode_timers() {
   static ThreadPool threads({.idle_timeout = {}});
   // The kernel keeps its scheduler hooks enabled as long as one event exists.

@@ -22,8 +22,6 @@ class UserModeTimer {
   // Sends `signal_number` repeatedly until `disarm`.
   bool arm(int signal_number);
   void disarm();
-  // The CPU time of the thread, in either mode, during which the timer was armed.
-  Duration read_armed_time() const;
 
  private:
   explicit UserModeTimer(FileDescriptor event) : event_(std::move(event)) {}

@@ -96,6 +96,16 @@ TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
   }
 }
 
+TEST_F(DisturbanceTest, ShortensNoCallOfThreadThatStaysInKernel) {
+  if (!UserModeTimer::create(gettid())) GTEST_SKIP() << "the kernel refuses perf_event_open";
+  Target target = start_program(BLOCKING_PROGRAM, "long_reads");
+  for (const char* name : {"stack", "registers"}) {
+    EXPECT_THAT(read_path(target.get_path(name)), testing::ContainsRegex("\nmain\n|^(rip|pc): |^EBUSY: "));
+  }
+  kill(target.get_pid(), SIGUSR1);
+  EXPECT_EQ(target.read_number(), 0);
+}
+
 TEST_F(DisturbanceTest, ReadsRunningThreadThatBlocksAllSignals) {
   const Target target = start_program(TRANSFER_PROGRAM, "1 1000000000 block-signals");
   EXPECT_THAT(read_path(target.get_path("stack")), HasSubstr("\nmain\n"));

@@ -1,4 +1,5 @@
 // Blocks in the call that its argument names, and writes that call's result. SIGUSR1 lets the call complete.
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sys/epoll.h>
@@ -35,6 +36,23 @@ int count_accepted_signals() {
   return signal_count;
 }
 
+// Spends nearly all its time in calls that do not sleep, and that any signal shortens. Writes the count of
+// short calls after a SIGUSR1.
+int count_short_reads() {
+  static std::array<char, 256 << 20> buffer;
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const int descriptor = open("/dev/zero", O_RDONLY);
+  int short_count = 0;
+  for (int index = 0; sigpending(&signals) == 0 && sigismember(&signals, SIGUSR1) == 0; ++index) {
+    if (read(descriptor, buffer.data(), buffer.size()) != buffer.size()) ++short_count;
+    if (index == 10) dprintf(STDOUT_FILENO, "%d\n", getpid());
+  }
+  return short_count;
+}
+
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
@@ -53,6 +71,11 @@ int main(int /*argument_count*/, char** arguments) {
       execl(arguments[0], arguments[0], "execute", "again", nullptr);
     }).detach();
     spin_forever();
+  }
+
+  if (mode == "long_reads") {
+    dprintf(STDOUT_FILENO, "%d\n", count_short_reads());
+    return 0;
   }
 
   if (mode == "sigtimedwait") {
