@@ -35,8 +35,7 @@ exempt from the comparison with its peers.
   its half-started shell. A waiting process now stays the rank if its peers run the same program without waiting, if
   it was pinned, if it has used CPU time, or if nothing but a shell is below it.
 - **Waiting is not only `wait4`.** `script` and `subprocess.run(capture_output=True)` poll a pipe or terminal. A
-  child whose standard output differs from its polling parent's covers them. A sleep loop, as in
-  `subprocess.run(timeout=...)`, remains indistinguishable from a sleeping rank with a helper.
+  child whose standard output differs from its polling parent's covers them.
 - **torchrun's attempt is not part of the name.** Each agent counts its own restarts, so hosts of one job can
   disagree. It only orders siblings and orphans.
 - **MPICH's spawned groups** have no variable but `PMI_SPAWNED=1`, and MPICH 5 starts them from the first group's
@@ -46,6 +45,25 @@ exempt from the comparison with its peers.
   one virtual machine.
 - **A heterogeneous Slurm job** refuses `--jobid` of a later component, and of the first without `--het-group`. Each
   component gets its own `srun`.
+
+## A third role: undecided
+
+0.2.0 gave every parent one of two roles. A Python rank in `os.wait()` for its forked loader was a wrapper, and a
+wrapper with its own sleep loop was a rank. Both results said `complete`.
+
+| option | outcome |
+| --- | --- |
+| More thresholds on start time and CPU time | Rejected. `subprocess.run` as a script's first statement leaves equal evidence in a wrapper and in a rank. |
+| Every parent of another program is ambiguous | Rejected. A rank that blocks without a timeout beside a helper would never notice the helper's exit, so it is no wrapper. |
+| Ambiguous only if the parent would notice the exit | Chosen: it is in `wait4`, runs, sleeps at most 60 s, handles SIGCHLD, holds a pidfd, or has a thread that waits. |
+
+A child that runs its parent's code (a fork without `exec`, or a worker of `multiprocessing`) is never a reason to
+doubt the parent. One case has no evidence: a wrapper that was listed as the rank, and starts a program without a
+communication library more than 0.2 s after its own start, equals a rank that starts a subcommand, and stays the rank.
+
+Two single-host jobs at `127.0.0.1:29500` without `LOCAL_WORLD_SIZE` had one name. Adding the node's name only while the
+node has all ranks was considered: the name would then change when a rank exits, and two halves could form one
+`complete` job. It is added unless the sizes prove several nodes.
 
 ## Cost
 

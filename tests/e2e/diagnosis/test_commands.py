@@ -196,7 +196,7 @@ def test_progress_tells_a_changed_state_from_a_spin(session):
 @run_in_pid_namespace
 def test_children_appear_below_their_rank(session):
     source = (
-        "import os\ndef load_batch(): os.read(0, 1)\ndef wait_for_batch(): os.read(0, 1)\n"
+        "import os\ndef load_batch(): os.read(0, 1)\ndef wait_for_batch(): os.wait()\n"
         "if os.fork() == 0: print(flush=True); load_batch(); os._exit(0)\nwait_for_batch()"
     )
     session.start(mount=False)

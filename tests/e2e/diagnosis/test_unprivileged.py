@@ -14,7 +14,8 @@ CULPRIT_RANK = 1
 PROGRAM = """
 import ctypes, fcntl, os, socket, subprocess, sys
 def read_pipe(): os.read(os.pipe()[0], 1)
-def wait_for_child(): subprocess.run(["cat"])
+def wait_for_child(): os.wait() if os.fork() else read_pipe()
+def wait_for_subcommand(): subprocess.run(["cat"])
 def lock_mutex_twice(): [ctypes.CDLL(None).pthread_mutex_lock(mutex) for _ in range(2)]
 def lock_file_twice(): [fcntl.flock(os.open("lock", os.O_CREAT), fcntl.LOCK_EX) for _ in range(2)]
 def repeat_states(value=0):
@@ -24,9 +25,9 @@ def compute_sum(total=0.0):
 def receive_message(): socket.create_connection(server.getsockname()).recv(1)
 mutex = ctypes.create_string_buffer(64)
 server = socket.create_server(("127.0.0.1", 0))
-os.chdir(sys.argv[3])
+os.chdir(sys.argv[2])
 print(flush=True)
-globals()[sys.argv[1] if os.environ["PMIX_RANK"] == sys.argv[2] else "receive_message"]()
+globals()[sys.argv[1]]()
 """
 
 
@@ -35,8 +36,9 @@ def run_unprivileged_job(directory, culprit_function):
     """Yield a session of `nobody`, in whose job all ranks but CULPRIT_RANK wait for a message."""
     with contextlib.ExitStack() as stack:
         session = stack.enter_context(contextlib.closing(start_unprivileged_session(directory)))
-        command = [*AS_NOBODY, sys.executable, "-c", PROGRAM, culprit_function, CULPRIT_RANK, directory]
         for rank in range(RANK_COUNT):
+            function = culprit_function if rank == CULPRIT_RANK else "receive_message"
+            command = [*AS_NOBODY, sys.executable, "-c", PROGRAM, function, directory]
             stack.enter_context(run_target(*command, job="job", rank=rank))
         yield session
 
@@ -55,6 +57,7 @@ def wait_for_verdict(session, verdict):
     [
         ("read_pipe", "pipe"),
         ("wait_for_child", "child"),
+        ("wait_for_subcommand", "child"),
         ("lock_mutex_twice", "mutex"),
         ("lock_file_twice", "file lock"),
         ("repeat_states", "nothing"),

@@ -143,11 +143,11 @@ def test_torchrun_restart_in_a_kubeflow_pod(session, find_rank, start_process, t
     wait_for_classes(session, job, ["0,2", "1"])
 
 
-def test_workers_of_multiprocessing_spawn_are_the_ranks(find_rank, start_process, tmp_path):
+def test_workers_of_multiprocessing_spawn_are_the_ranks(session, find_rank, start_process, tmp_path):
     (tmp_path / "train.py").write_text(SPAWNING_SCRIPT)
     task_variables = {"SLURM_JOB_ID": tmp_path.stat().st_ino, "SLURM_STEP_ID": 0, "SLURM_PROCID": 0}
     parent = start_process(get_conda_prefix(*PYTORCH_SPECS) / "bin/python", "train.py", **task_variables)
     for rank, pid in read_rank_pids(parent, 2):
-        expected = (f"torch-localhost-{parent.pid}", rank)
+        expected = (f"torch-localhost-{parent.pid}.{session.get_daemons('node')[0].name}", rank)
         wait_until(lambda pid=pid, expected=expected: find_rank(pid) == expected)
     assert find_rank(parent.pid) is None

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import textwrap
 import uuid
 
 import pytest
@@ -60,6 +61,60 @@ def test_wrapper_that_polls_with_a_timeout_is_not_the_rank(options, job, start_p
     ]
     pids = [int(wrapper.stdout.readline()) for wrapper in wrappers]
     assert [find_rank(pid) for pid in pids] == [(job, 0), (job, 1)]
+
+
+@pytest.fixture
+def start_script(start_process, job, tmp_path):
+    """A function that runs Python code as the only task, and returns its PID and the PID in wait_forever."""
+
+    def start(code):
+        (tmp_path / "program.py").write_text(PREAMBLE + "wait_forever()")
+        imports = (
+            "import asyncio, multiprocessing, select, time\nCOMMAND = ['/usr/bin/python3', 'program.py']"
+        )
+        body = textwrap.indent(code, "    ")
+        (tmp_path / "task.py").write_text(f"{PREAMBLE}{imports}\nif __name__ == '__main__':\n{body}")
+        task = start_process("/usr/bin/python3", "task.py", PMI_JOBID=job, PMI_RANK=0, PMI_SIZE=1)
+        return task.pid, int(task.stdout.readline())
+
+    return start
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "os.wait() if os.fork() else wait_forever()",
+        "os.fork() or wait_forever()\nwhile True: time.sleep(0.05)",
+        "os.wait() if os.fork() or os.fork() else wait_forever()",
+        *(
+            f"worker = multiprocessing.get_context('{method}').Process(target=wait_forever)\n"
+            "worker.start(); worker.join()"
+            for method in ["fork", "spawn", "forkserver"]
+        ),
+    ],
+)
+def test_rank_that_waits_for_its_worker_is_the_rank(code, job, start_script, find_rank):
+    rank_pid, worker_pid = start_script(code)
+    assert (find_rank(rank_pid), find_rank(worker_pid)) == ((job, 0), None)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "subprocess.run(COMMAND)",
+        "child = subprocess.Popen(COMMAND)\nwhile child.poll() is None: time.sleep(5)",
+        "select.select([os.pidfd_open(subprocess.Popen(COMMAND).pid)], [], [])",
+        "signal.signal(signal.SIGCHLD, print); subprocess.Popen(COMMAND); signal.pause()",
+        "threading.Thread(target=subprocess.run, args=[COMMAND]).start()",
+        "async def run(): await (await asyncio.create_subprocess_exec(*COMMAND)).wait()\nasyncio.run(run())",
+    ],
+)
+def test_parent_that_may_be_a_wrapper_makes_the_rank_ambiguous(code, job, session, start_script):
+    pids = start_script(code)
+    session.start(mount=False)
+    process = session.run("stacks", job, check=False)
+    assert (process.returncode, process.stdout) == (1, "")
+    assert "ambiguous: it can be PID {} (python3), PID {} (python3)".format(*pids) in process.stderr
 
 
 def test_first_scan_finds_ranks_that_run_subcommands(job, session, start_rank):

@@ -96,12 +96,45 @@ uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
   return SYS_nanosleep;
 }
 
+// Ranks start their waits at different times, so a few steps keep their text equal.
+uint64_t round_up_timeout_ms(double milliseconds) {
+  uint64_t bound = 1000;
+  for (const uint64_t next : {3'000, 10'000, 60'000, 3'600'000, 86'400'000, 2'000'000'000}) {
+    if (milliseconds > static_cast<double>(bound)) bound = next;
+  }
+  return bound;
+}
+
 }  // namespace
 
 const CallType* find_call_type(uint64_t number, const std::array<uint64_t, 6>& arguments) {
   if (number == SYS_restart_syscall) number = find_restarted_call(arguments);
   const auto* type = std::ranges::find(kCallTypes, number, &CallType::number);
   return type == kCallTypes.end() ? nullptr : type;
+}
+
+std::optional<uint64_t> read_timeout_ms(unwind::Memory& memory, uint64_t address,
+                                        std::optional<clockid_t> deadline_clock) {
+  const auto time = address == 0 ? std::nullopt : memory.read_value<timespec>(address);
+  timespec now{};
+  if (!time || (deadline_clock && clock_gettime(*deadline_clock, &now) != 0)) return std::nullopt;
+  return round_up_timeout_ms(1e3 * (static_cast<double>(time->tv_sec) - static_cast<double>(now.tv_sec)) +
+                             1e-6 * (static_cast<double>(time->tv_nsec) - static_cast<double>(now.tv_nsec)));
+}
+
+std::optional<uint64_t> read_call_timeout_ms(unwind::Memory& memory, const CallType& type,
+                                             const std::array<uint64_t, 6>& arguments) {
+  const uint64_t timeout = arguments[type.timeout_index];
+  if (type.timeout_unit == TimeoutUnit::kMilliseconds && static_cast<int>(timeout) >= 0)
+    return round_up_timeout_ms(static_cast<int>(timeout));
+  if (type.timeout_unit == TimeoutUnit::kTimeval) {
+    if (const auto time = memory.read_value<timeval>(timeout))
+      return round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec + 1));
+  }
+  if (type.timeout_unit != TimeoutUnit::kTimespec) return std::nullopt;
+  const bool is_deadline = type.number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;
+  return read_timeout_ms(memory, timeout,
+                         is_deadline ? std::optional<clockid_t>(arguments[0]) : std::nullopt);
 }
 
 }  // namespace tgfs::process

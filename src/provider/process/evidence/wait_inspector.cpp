@@ -19,15 +19,6 @@ using evidence::Peer;
 using evidence::Wait;
 using evidence::WaitKind;
 
-// Ranks start their waits at different times, so a few steps keep their text equal.
-uint64_t round_up_timeout_ms(double milliseconds) {
-  uint64_t bound = 1000;
-  for (const uint64_t next : {3'000, 10'000, 60'000, 3'600'000, 86'400'000, 2'000'000'000}) {
-    if (milliseconds > static_cast<double>(bound)) bound = next;
-  }
-  return bound;
-}
-
 // The start of glibc's pthread_mutex_t, which is the same on all 64-bit architectures.
 struct MutexHeader {
   uint32_t lock;
@@ -88,17 +79,7 @@ Wait WaitInspector::describe_system_call(const SystemCall& call) {
   }
   wait.system_call = type->name;
 
-  const uint64_t timeout = arguments[type->timeout_index];
-  if (type->timeout_unit == TimeoutUnit::kMilliseconds && static_cast<int>(timeout) >= 0) {
-    wait.timeout_ms = round_up_timeout_ms(static_cast<int>(timeout));
-  } else if (type->timeout_unit == TimeoutUnit::kTimeval) {
-    if (const auto time = memory_.read_value<timeval>(timeout))
-      wait.timeout_ms = round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec + 1));
-  } else if (type->timeout_unit == TimeoutUnit::kTimespec) {
-    const bool is_deadline = type->number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;
-    wait.timeout_ms =
-        read_timeout_ms(timeout, is_deadline ? std::optional<clockid_t>(arguments[0]) : std::nullopt);
-  }
+  wait.timeout_ms = read_call_timeout_ms(memory_, *type, arguments);
   if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
     wait.kind = WaitKind::kSignal;
   return wait;
@@ -117,7 +98,8 @@ Wait WaitInspector::describe_futex(const SystemCall& call) {
   const bool is_realtime = (call.arguments[1] & FUTEX_CLOCK_REALTIME) != 0 || command == FUTEX_LOCK_PI;
   const std::optional<clockid_t> clock = is_realtime ? CLOCK_REALTIME : CLOCK_MONOTONIC;
   Wait wait{.kind = WaitKind::kCondition,
-            .timeout_ms = read_timeout_ms(call.arguments[3], command == FUTEX_WAIT ? std::nullopt : clock)};
+            .timeout_ms =
+                read_timeout_ms(memory_, call.arguments[3], command == FUTEX_WAIT ? std::nullopt : clock)};
   const auto mutex = memory_.read_value<MutexHeader>(address);
   if (!mutex) return wait;
 
@@ -191,15 +173,6 @@ std::string WaitInspector::read_stop_signal() const {
     default:
       return "";
   }
-}
-
-std::optional<uint64_t> WaitInspector::read_timeout_ms(uint64_t address,
-                                                       std::optional<clockid_t> deadline_clock) {
-  const auto time = address == 0 ? std::nullopt : memory_.read_value<timespec>(address);
-  timespec now{};
-  if (!time || (deadline_clock && clock_gettime(*deadline_clock, &now) != 0)) return std::nullopt;
-  return round_up_timeout_ms(1e3 * (static_cast<double>(time->tv_sec) - static_cast<double>(now.tv_sec)) +
-                             1e-6 * (static_cast<double>(time->tv_nsec) - static_cast<double>(now.tv_nsec)));
 }
 
 }  // namespace tgfs::process

@@ -47,8 +47,6 @@ class WaitInspector {
   std::vector<int> read_select_descriptors(const SystemCall& call);
   std::string read_path(uint64_t address);
   std::string read_stop_signal() const;
-  // `deadline_clock` is empty if the timespec at `address` is relative.
-  std::optional<uint64_t> read_timeout_ms(uint64_t address, std::optional<clockid_t> deadline_clock = {});
 
   const Process& process_;
   unwind::Memory& memory_;

@@ -20,6 +20,14 @@ enum class ProgramKind : uint8_t {
 
 enum class CommunicationLibrary : uint8_t { kNone, kMpi, kOther };
 
+// In ascending order of evidence that a process waits for a child.
+enum class ChildWait : uint8_t {
+  kNone,
+  kInput,     // It waits for a descriptor, which may be a child's output.
+  kPossible,  // It would notice the exit: it runs, wakes periodically, or is notified.
+  kExit,
+};
+
 struct ProcessEvidence {
   pid_t pid = 0;
   ProcessStat stat;
@@ -33,8 +41,7 @@ struct ProcessEvidence {
   std::vector<RankClaim> added_claims;    // From those that it has set since.
   std::string slurm_job;
   CommunicationLibrary library = CommunicationLibrary::kNone;
-  bool is_waiting_for_child = false;
-  bool is_waiting_for_input = false;
+  ChildWait child_wait = ChildWait::kNone;
   std::string output_channel;  // The pipe or terminal that is its standard output, if any.
   uint64_t network_namespace = 0;
   uint64_t environ_address = 0;         // Of libc's `environ`; 0 if unknown.

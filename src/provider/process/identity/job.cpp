@@ -212,6 +212,8 @@ class RankIdentifier {
       const Candidate winner = *pinned;
       narrow_candidates(candidates, [&](const Candidate& other) {
         if (other.process->signature == winner.process->signature) return true;
+        // The choice of roles has weighed the pin against the descendants.
+        if (std::ranges::count(tree_.list_descendants(winner.process->pid), other.process) != 0) return true;
         return other.task != winner.task && !other.task->is_adopted();
       });
     }

@@ -66,8 +66,12 @@ struct JobName {
 };
 
 bool has_loopback_address(const Variables& variables) {
-  const std::string_view address = variables.get_value("MASTER_ADDR");
-  return address == "localhost" || address == "::1" || address.starts_with("127.");
+  const std::string address = absl::AsciiStrToLower(std::string(variables.get_value("MASTER_ADDR")));
+  // A connection to the wildcard address also reaches the host itself.
+  constexpr auto kAddresses =
+      std::to_array<std::string_view>({"::1", "[::1]", "0.0.0.0", "::", "ip6-localhost"});
+  return address.starts_with("localhost") || address.starts_with("127.") ||
+         std::ranges::count(kAddresses, address) != 0;
 }
 
 JobName name_torch_job(const Variables& variables) {
@@ -77,9 +81,10 @@ JobName name_torch_job(const Variables& variables) {
   JobName name{fmt::format("torch-{}-{}", address, port)};
   const std::string_view run_id = variables.get_value("TORCHELASTIC_RUN_ID");
   if (!run_id.empty() && run_id != "none") name.suffix = shorten_identifier(run_id);
-  // Every host can have its own job at 127.0.0.1:29500, torchrun's default.
+  // Every host can have its own job at 127.0.0.1:29500, torchrun's default. Only the sizes prove that such
+  // a job spans several nodes, as it can through a tunnel or in containers with one network.
   const auto local_size = variables.get_number("LOCAL_WORLD_SIZE");
-  if (has_loopback_address(variables) && local_size && local_size == variables.get_number("WORLD_SIZE"))
+  if (has_loopback_address(variables) && (!local_size || local_size >= variables.get_number("WORLD_SIZE")))
     name.suffix += fmt::format("{}{}", name.suffix.empty() ? "" : ".", variables.get_node_name());
   return name;
 }

@@ -61,6 +61,15 @@ void visit_libraries(unwind::Memory& memory, const Executable& executable, Visit
   }
 }
 
+CommunicationLibrary classify_library(std::string_view name) {
+  constexpr auto kOtherPrefixes =
+      std::to_array<std::string_view>({"libtorch", "libnccl", "librccl", "libgloo"});
+  if (name.starts_with("libmpi")) return CommunicationLibrary::kMpi;
+  const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
+  return std::ranges::any_of(kOtherPrefixes, is_prefix) ? CommunicationLibrary::kOther
+                                                        : CommunicationLibrary::kNone;
+}
+
 }  // namespace
 
 uint64_t find_environ_address(unwind::Memory& memory, std::string_view auxiliary_vector) {
@@ -80,19 +89,22 @@ uint64_t find_environ_address(unwind::Memory& memory, std::string_view auxiliary
 }
 
 CommunicationLibrary find_communication_library(unwind::Memory& memory, std::string_view auxiliary_vector) {
-  constexpr auto kOtherPrefixes =
-      std::to_array<std::string_view>({"libtorch", "libnccl", "librccl", "libgloo"});
   CommunicationLibrary library = CommunicationLibrary::kNone;
   const auto executable = read_executable(memory, auxiliary_vector);
   if (!executable) return library;
   visit_libraries(memory, *executable, [&](std::string_view name, uint64_t /*load_bias*/) {
-    if (name.starts_with("libmpi")) library = CommunicationLibrary::kMpi;
-    if (std::ranges::any_of(kOtherPrefixes,
-                            [&](std::string_view prefix) { return name.starts_with(prefix); }))
-      library = CommunicationLibrary::kOther;
+    library = classify_library(name);
     return library != CommunicationLibrary::kNone;
   });
   return library;
+}
+
+CommunicationLibrary find_mapped_communication_library(std::string_view maps) {
+  for (const std::string_view line : split_fields(maps, '\n')) {
+    const CommunicationLibrary library = classify_library(line.substr(line.rfind('/') + 1));
+    if (library != CommunicationLibrary::kNone) return library;
+  }
+  return CommunicationLibrary::kNone;
 }
 
 std::optional<std::vector<uint64_t>> read_variable_addresses(unwind::Memory& memory,

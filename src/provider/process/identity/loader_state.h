@@ -16,6 +16,8 @@ namespace tgfs::process {
 uint64_t find_environ_address(unwind::Memory& memory, std::string_view auxiliary_vector);
 // Returns the kind of the first communication library that the process has loaded.
 CommunicationLibrary find_communication_library(unwind::Memory& memory, std::string_view auxiliary_vector);
+// The same from the content of /proc/PID/maps.
+CommunicationLibrary find_mapped_communication_library(std::string_view maps);
 
 // Returns the array that `environ` points to, or nothing if it is unreadable or changed during the read.
 std::optional<std::vector<uint64_t>> read_variable_addresses(unwind::Memory& memory,

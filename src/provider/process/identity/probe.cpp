@@ -1,16 +1,14 @@
 #include "provider/process/identity/probe.h"
 
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
 
 #include "base/common/digest.h"
 #include "provider/process/capture/remote_memory.h"
+#include "provider/process/identity/child_wait.h"
 #include "provider/process/identity/loader_state.h"
-#include "provider/process/identity/python_wait.h"
-#include "provider/python/discovery.h"
 
 namespace tgfs::process {
 namespace {
@@ -24,12 +22,6 @@ constexpr auto kUtilityPrograms = std::to_array<std::string_view>(
      "sleep", "vmstat", "nvidia-smi", "cp",       "mv",    "rm",    "ls",   "mkdir", "rsync",  "tar",
      "sync",  "true",   "date",       "hostname", "uname", "touch", "ln",   "chmod", "df",     "du",
      "find",  "ps",     "free",       "git",      "scp",   "curl",  "wget", "xz",    "zstd",   "bzip2"});
-
-constexpr auto kInputSystemCalls = std::to_array<int64_t>({
-#ifdef SYS_poll
-    SYS_poll, SYS_select,
-#endif
-    SYS_read, SYS_ppoll, SYS_pselect6});
 
 // Uses the executable, because a script's command is the script's name.
 ProgramKind classify_program(const std::string& executable_link) {
@@ -105,20 +97,21 @@ class ProcessProbe {
     // A shell points `environ` at the variables of its last command.
     if (evidence_.kind != ProgramKind::kOther) return {};
     publish_(evidence_);
-    return read_loader_state().map([this] {
-      if (can_poll_for_child()) evidence_.is_waiting_for_child = is_waiting_in_subprocess_module(process_);
-    });
+    return read_loader_state();
   }
 
-  bool can_poll_for_child() const {
-    if (!evidence_.has_claims() || evidence_.is_waiting_for_child ||
-        evidence_.library != CommunicationLibrary::kNone) {
-      return false;
-    }
-    std::error_code error;
+  bool can_be_indirect_wrapper() const {
     // A kernel without CONFIG_PROC_CHILDREN has no file `children`.
-    return read_file("children") != "" &&
-           python::is_interpreter_path(std::filesystem::read_symlink(get_path("exe"), error).native());
+    return evidence_.has_claims() && evidence_.child_wait != ChildWait::kExit &&
+           evidence_.library == CommunicationLibrary::kNone &&
+           (evidence_.stat.thread_count > 1 || read_file("children") != "");
+  }
+
+  // Loading a library changes the size of the address space.
+  bool is_library_search_due() {
+    return evidence_.has_claims() && evidence_.library == CommunicationLibrary::kNone &&
+           std::exchange(evidence_.searched_virtual_bytes, evidence_.stat.virtual_bytes) !=
+               evidence_.stat.virtual_bytes;
   }
 
   Status read_program() {
@@ -156,19 +149,23 @@ class ProcessProbe {
 
   Status read_loader_state() {
     auto file = process_.open_file(fmt::format("task/{}/mem", thread_id_));
-    // Yama can deny this where it allows `environ`.
-    if (!file) return is_denied(file.error()) ? Status() : forward_error(file);
+    if (!file && !is_denied(file.error())) return forward_error(file);
+    // Yama can deny `mem` where it allows `environ` and `maps`.
+    if (!file) {
+      if (is_library_search_due())
+        evidence_.library = find_mapped_communication_library(read_file("maps").value_or(""));
+      return {};
+    }
     RemoteMemory memory(std::move(*file));
     const auto read_auxiliary_vector = [this] { return read_file("auxv").value_or(""); };
     if (evidence_.environ_address == 0)
       evidence_.environ_address = find_environ_address(memory, read_auxiliary_vector());
     if (Status status = read_added_claims(memory); !status) return status;
-    // Loading a library changes the size of the address space.
-    if (evidence_.has_claims() && evidence_.library == CommunicationLibrary::kNone &&
-        std::exchange(evidence_.searched_virtual_bytes, evidence_.stat.virtual_bytes) !=
-            evidence_.stat.virtual_bytes) {
+    if (is_library_search_due())
       evidence_.library = find_communication_library(memory, read_auxiliary_vector());
-    }
+    if (can_be_indirect_wrapper())
+      evidence_.child_wait =
+          std::max(evidence_.child_wait, find_indirect_child_wait(process_, thread_id_, memory));
     return {};
   }
 
@@ -202,14 +199,7 @@ class ProcessProbe {
   }
 
   void read_wait_state() {
-    const auto system_call = read_file("syscall");
-    const auto number = system_call.map([](const std::string& text) {
-      return parse_unsigned<int64_t>(std::string_view(text).substr(0, text.find(' '))).value_or(-1);
-    });
-    // Yama can deny `syscall`.
-    evidence_.is_waiting_for_child =
-        number ? *number == SYS_wait4 || *number == SYS_waitid : read_file("wchan") == "do_wait";
-    evidence_.is_waiting_for_input = std::ranges::count(kInputSystemCalls, number.value_or(-1)) != 0;
+    evidence_.child_wait = read_child_wait(process_, thread_id_);
     std::error_code error;
     const std::string output = std::filesystem::read_symlink(get_path("fd/1"), error);
     evidence_.output_channel = output.starts_with("pipe:") || output.starts_with("/dev/pts/") ? output : "";

@@ -1,5 +1,7 @@
 #include "provider/process/identity/role.h"
 
+#include <absl/strings/str_split.h>
+
 namespace tgfs::process {
 namespace {
 
@@ -27,18 +29,46 @@ bool has_forwarded_arguments(const ProcessEvidence& parent, const ProcessEvidenc
   return has_script && (outer.size() > inner.size() || !is_same_name(outer[0], inner[0]));
 }
 
-// Ranks of one program may have different arguments, but an interpreter runs any program.
-uint64_t get_program_key(const ProcessEvidence& process) {
-  const std::string& command = process.stat.command;
-  const bool is_interpreter = command.starts_with("python") || command.starts_with("perl");
-  return is_interpreter ? process.signature : std::hash<std::string>()(command);
+bool is_interpreter(const ProcessEvidence& process) {
+  return process.stat.command.starts_with("python") || process.stat.command.starts_with("perl");
 }
 
-// Whether `process` waits for the exit of a child, or for the output of its only child.
-bool is_waiting(const ProcessTree& tree, const ProcessEvidence& process) {
-  if (process.is_waiting_for_child) return true;
+// Whether a word in the arguments of `parent` is the program or script of `child`, as in `script -c
+// ./solver`.
+bool has_named_program(const ProcessEvidence& parent, const ProcessEvidence& child) {
+  const auto get_program_index = [](const ProcessEvidence& process) {
+    return is_interpreter(process) ? 1U : 0U;
+  };
+  if (child.arguments.size() <= get_program_index(child)) return false;
+  const std::string_view name = get_file_name(child.arguments[get_program_index(child)]);
+  if (name.empty() || name.starts_with('-')) return false;
+  for (size_t index = get_program_index(parent) + 1; index < parent.arguments.size(); ++index) {
+    for (const auto word : absl::StrSplit(parent.arguments[index], absl::ByAnyChar(" '\"=;"))) {
+      if (get_file_name({word.data(), word.size()}) == name) return true;
+    }
+  }
+  return false;
+}
+
+// A process of Python's `multiprocessing` or of joblib runs its parent's code, as a forked one does.
+bool is_worker(const ProcessEvidence& process) {
+  return process.stat.is_forked || std::ranges::any_of(process.arguments, [](const std::string& argument) {
+           return argument.starts_with("from multiprocessing.") ||
+                  argument.find("loky.backend.") != std::string::npos;
+         });
+}
+
+// Ranks of one program may have different arguments, but an interpreter runs any program.
+uint64_t get_program_key(const ProcessEvidence& process) {
+  return is_interpreter(process) ? process.signature : std::hash<std::string>()(process.stat.command);
+}
+
+// Whether `process` may be waiting for the exit of a child, or for the output of its only child.
+bool may_be_waiting(const ProcessTree& tree, const ProcessEvidence& process) {
   const Processes& children = tree.get_children(process.pid);
-  return process.is_waiting_for_input && children.size() == 1 && !children[0]->output_channel.empty() &&
+  if (process.child_wait != ChildWait::kInput)
+    return process.child_wait != ChildWait::kNone && !children.empty();
+  return children.size() == 1 && !children[0]->output_channel.empty() &&
          children[0]->output_channel != process.output_channel;
 }
 
@@ -47,6 +77,8 @@ bool has_known_kind(const ProcessEvidence& process) {
   return process.access != Access::kBlocked &&
          (process.access != Access::kExiting || !process.arguments.empty());
 }
+
+enum class Role : uint8_t { kRank, kWrapper, kUndecided };
 
 class RoleFinder {
  public:
@@ -59,11 +91,9 @@ class RoleFinder {
       const ProcessEvidence* process = pending.back();
       pending.pop_back();
       const Processes children = select_members(tree_.get_children(process->pid));
-      if (!children.empty() && is_wrapper(*process, children)) {
-        pending.insert(pending.end(), children.rbegin(), children.rend());
-      } else {
-        candidates.push_back(process);
-      }
+      const Role role = children.empty() ? Role::kRank : find_role(*process);
+      if (role != Role::kWrapper) candidates.push_back(process);
+      if (role != Role::kRank) pending.insert(pending.end(), children.rbegin(), children.rend());
     }
     using Candidate = const ProcessEvidence*;
     narrow_candidates(candidates, [](Candidate process) { return process->kind != ProgramKind::kWrapper; });
@@ -88,51 +118,72 @@ class RoleFinder {
     return processes;
   }
 
-  bool is_wrapper(const ProcessEvidence& process, const Processes& children) const {
-    if (process.kind == ProgramKind::kWrapper) return true;
+  // Returns the other programs that `process` runs, also through shells and through workers that only wait.
+  Processes list_subprograms(const ProcessEvidence& process) const {
+    Processes programs;
+    for (Processes pending{&process}; !pending.empty();) {
+      const Processes children = select_members(tree_.get_children(pending.back()->pid));
+      pending.pop_back();
+      for (const ProcessEvidence* child : children) {
+        if (child->kind == ProgramKind::kWrapper || (is_worker(*child) && may_be_waiting(tree_, *child))) {
+          pending.push_back(child);
+        } else if (child->kind == ProgramKind::kOther && has_known_kind(*child) && !is_worker(*child)) {
+          programs.push_back(child);
+        }
+      }
+    }
+    return programs;
+  }
+
+  // `process` has children.
+  Role find_role(const ProcessEvidence& process) const {
+    if (process.kind == ProgramKind::kWrapper) return Role::kWrapper;
     const Processes descendants = select_members(tree_.list_descendants(process.pid));
-    const auto has_descendant = [&](auto predicate) {
-      return std::ranges::any_of(descendants,
-                                 [&](const ProcessEvidence* other) { return predicate(*other); });
-    };
-    using Other = const ProcessEvidence&;
+    const auto has_descendant = [&](auto predicate) { return std::ranges::any_of(descendants, predicate); };
+    using Other = const ProcessEvidence*;
     // The one worker of torch.multiprocessing.spawn, which sets the rank's variables itself.
     if (process.environ_address != 0 && process.added_claims.empty() &&
         task_.claim.launcher > Launcher::kTorch &&
-        has_descendant([](Other other) { return has_added_torch_claim(other); })) {
-      return true;
+        has_descendant([](Other other) { return has_added_torch_claim(*other); })) {
+      return Role::kWrapper;
     }
-    if (process.library != CommunicationLibrary::kNone) return false;
-    if (has_descendant([](Other other) { return other.library == CommunicationLibrary::kMpi; })) return true;
-    if (has_descendant([&](Other other) { return has_forwarded_arguments(process, other); })) return true;
-    // A wrapper need not be in its wait at every scan.
-    if (has_descendant([&](Other other) { return other.get_key() == hints_.pinned_key; })) return true;
-    // It polls for a child that does all the work.
-    const ProcessEvidence& child = *children.front();
-    if (children.size() == 1 && !child.stat.is_forked && child.stat.cpu_ticks > kMaxWrapperCpuTicks &&
-        process.stat.cpu_ticks < kMaxWrapperStartupTicks && process.get_key() != hints_.pinned_key) {
-      return true;
+    if (process.library != CommunicationLibrary::kNone) return Role::kRank;
+    if (has_descendant([&](Other other) {
+          return other->library == CommunicationLibrary::kMpi || has_forwarded_arguments(process, *other) ||
+                 other->get_key() == hints_.pinned_key;
+        })) {
+      return Role::kWrapper;
     }
-    if (!is_waiting(tree_, process)) return false;
-    const bool has_only_shells = !has_descendant(
-        [](Other other) { return other.kind != ProgramKind::kWrapper && has_known_kind(other); });
-    const bool has_program = has_descendant(
-        [](Other other) { return other.kind == ProgramKind::kOther && has_known_kind(other); });
-    return !has_only_shells && !is_rank_in_subcommand(process, *children.back(), has_program);
+    if (!may_be_waiting(tree_, process) || hints_.working_programs->contains(get_program_key(process)))
+      return Role::kRank;
+    // A wrapper that polls or copies output also accumulates CPU time, but less than its program.
+    const uint64_t cpu_ticks = process.stat.cpu_ticks;
+    if (cpu_ticks > kMaxWrapperCpuTicks &&
+        !has_descendant([&](Other other) { return other->stat.cpu_ticks > cpu_ticks; })) {
+      return Role::kRank;
+    }
+    if (has_descendant([](Other other) { return other->library != CommunicationLibrary::kNone; }))
+      return Role::kWrapper;
+    return compare_with_subprograms(process);
+  }
+
+  // A wrapper waits for a program, but so does a rank in system(). Neither has loaded a communication
+  // library.
+  Role compare_with_subprograms(const ProcessEvidence& process) const {
+    const Processes programs = list_subprograms(process);
+    if (programs.empty()) return Role::kRank;
+    const ProcessEvidence& program = *programs.front();
+    // A scan can precede the first fork of a wrapper.
+    const bool is_late = program.stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
+    if (is_late && process.get_key() == hints_.pinned_key) return Role::kRank;
+    const bool has_all_work = programs.size() == 1 && program.stat.cpu_ticks > kMaxWrapperCpuTicks &&
+                              process.stat.cpu_ticks < kMaxWrapperStartupTicks && !is_late;
+    return has_all_work || program.launcher || has_named_program(process, program) ? Role::kWrapper
+                                                                                   : Role::kUndecided;
   }
 
   static bool has_added_torch_claim(const ProcessEvidence& process) {
     return !process.added_claims.empty() && process.added_claims.front().launcher == Launcher::kTorch;
-  }
-
-  // A rank also waits for a child, in system() for example. Unlike a wrapper, it has done work before.
-  bool is_rank_in_subcommand(const ProcessEvidence& process, const ProcessEvidence& child,
-                             bool has_program) const {
-    const bool is_late = child.stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
-    if (!has_program && process.stat.has_reaped_child) return true;
-    return (is_late && (!has_program || process.get_key() == hints_.pinned_key)) ||
-           process.stat.cpu_ticks > kMaxWrapperCpuTicks ||
-           hints_.working_programs->contains(get_program_key(process));
   }
 
   const ProcessTree& tree_;
@@ -152,7 +203,7 @@ std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vec
       if (process.stat.is_zombie() ||
           (&process != task->root && get_program_key(*tree.find_parent(process)) == key))
         continue;
-      balances[key] += is_waiting(tree, process) ? -1 : 1;
+      balances[key] += may_be_waiting(tree, process) ? -1 : 1;
     }
   }
   std::set<uint64_t> programs;

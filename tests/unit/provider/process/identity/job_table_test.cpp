@@ -95,7 +95,7 @@ TEST_F(JobTableTest, RankThatWaitsForASubcommandStaysTheRank) {
   const std::array pids{start_slurm_task(0, 2, "solver"), start_slurm_task(1, 2, "solver")};
   const auto start_subcommand = [&](pid_t pid) {
     start_program(pid, "cp a b");
-    get_process(pid).is_waiting_for_child = true;
+    get_process(pid).child_wait = ChildWait::kExit;
   };
   start_subcommand(pids[0]);
   EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), pids[0]) << "its peer shows that the program does work";
@@ -108,14 +108,14 @@ TEST_F(JobTableTest, ProgramThatLaterRunsAUtilityIsTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   advance_time(1000);
   start_program(start_program(pid, "bash -c"), "tee log");
-  get_process(pid).is_waiting_for_child = true;
+  get_process(pid).child_wait = ChildWait::kExit;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
 TEST_F(JobTableTest, ProgramThatRunsOneUtilityAfterAnotherIsTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   start_program(start_program(pid, "bash -c"), "tee log");
-  get_process(pid).is_waiting_for_child = true;
+  get_process(pid).child_wait = ChildWait::kExit;
   get_process(pid).stat.has_reaped_child = true;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
@@ -124,8 +124,26 @@ TEST_F(JobTableTest, SubcommandThatIsFirstReadDuringItsExitIsNotTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   ProcessEvidence& subcommand = get_process(start_program(pid, "tee log"));
   subcommand = {.pid = subcommand.pid, .stat = subcommand.stat, .access = Access::kExiting};
-  get_process(pid).is_waiting_for_child = true;
+  get_process(pid).child_wait = ChildWait::kExit;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
+}
+
+TEST_F(JobTableTest, ScanBeforeTheFirstForkDoesNotMakeAWrapperTheRank) {
+  const pid_t wrapper = start_slurm_task(0, 1, "supervise");
+  scan_jobs();
+  const pid_t program = start_program(wrapper, "solver");
+  get_process(wrapper).child_wait = ChildWait::kPossible;
+  EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ);
+  get_process(program).library = CommunicationLibrary::kOther;
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, program)));
+}
+
+TEST_F(JobTableTest, CpuTimeOfPollingDoesNotMakeAWrapperTheRank) {
+  const pid_t wrapper = start_slurm_task(0, 1, "supervise");
+  get_process(start_program(wrapper, "solver")).stat.cpu_ticks = 900'000;
+  get_process(wrapper).stat.cpu_ticks = 900;
+  get_process(wrapper).child_wait = ChildWait::kPossible;
+  EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ);
 }
 
 TEST_F(JobTableTest, TwoProgramsBelowAWrapperAreAmbiguous) {

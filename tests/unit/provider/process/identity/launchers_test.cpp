@@ -43,8 +43,10 @@ TEST(LaunchersTest, SlurmStepWithCrayPluginIsNoPalsJob) {
 
 TEST(LaunchersTest, SeparatesTorchJobsWithOneAddress) {
   const std::string variables = "RANK=0 WORLD_SIZE=2 MASTER_ADDR=127.0.0.1 MASTER_PORT=1 ";
-  EXPECT_EQ(describe_claim(variables + "TORCHELASTIC_RUN_ID=none"), "torch-127.0.0.1-1 0/2");
-  EXPECT_EQ(describe_claim(variables + "TORCHELASTIC_RUN_ID=4711"), "torch-127.0.0.1-1.4711 0/2");
+  EXPECT_EQ(describe_claim(variables + "TORCHELASTIC_RUN_ID=none"), "torch-127.0.0.1-1.cn1 0/2");
+  EXPECT_EQ(describe_claim(variables + "LOCAL_WORLD_SIZE=1"), "torch-127.0.0.1-1 0/2");
+  EXPECT_EQ(describe_claim("MASTER_ADDR=0.0.0.0 " + variables), "torch-0.0.0.0-1.cn1 0/2");
+  EXPECT_EQ(describe_claim(variables + "TORCHELASTIC_RUN_ID=4711"), "torch-127.0.0.1-1.4711.cn1 0/2");
   EXPECT_EQ(describe_claim(variables + "LOCAL_WORLD_SIZE=2"), "torch-127.0.0.1-1.cn1 0/2");
   EXPECT_NE(describe_claim(variables + "TORCHELASTIC_RUN_ID=a/b"),
             describe_claim(variables + "TORCHELASTIC_RUN_ID=a:b"));

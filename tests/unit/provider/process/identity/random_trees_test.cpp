@@ -45,7 +45,7 @@ class RandomJob {
         parent_pid_ = builder_.start_program(
             builder_.start_program(TreeBuilder::kInitPid, "slurmstepd"), "bash step.sh",
             fmt::format("SLURM_JOB_ID={} SLURM_STEP_ID=0 SLURM_PROCID=0", number_));
-        builder_.get_process(parent_pid_).is_waiting_for_child = true;
+        builder_.get_process(parent_pid_).child_wait = ChildWait::kExit;
       }
       parent_pid_ = builder_.start_program(parent_pid_, format_text(model_.command_line));
       if (is_torchrun() && draw_number(2) == 0) builder_.make_subreaper(parent_pid_);
@@ -86,6 +86,15 @@ class RandomJob {
     }
     // With no rank left, nothing distinguishes an idle shell from a job of shell scripts.
     if (expected.empty() && !idle_shell_pids_.empty()) return;
+    // Only a library distinguishes `supervise` from a rank that runs `solver` as a subcommand.
+    if (library_ == CommunicationLibrary::kNone && std::ranges::count(wrappers_, 1) != 0) {
+      for (const AbsentRank& absent : job->second.description.absent_ranks) {
+        if (absent.cause.code != ENOTUNIQ || !absent.rank) continue;
+        ASSERT_THAT(absent.cause.message,
+                    testing::HasSubstr(fmt::format("PID {} ", expected.at(*absent.rank))));
+        expected.erase(*absent.rank);
+      }
+    }
     ASSERT_EQ(job->second.rank_pids, expected) << job->first;
     for (const uint32_t rank : ranks_with_orphans_) {
       if (expected.contains(rank) || model_.job_name == std::string_view("mpich-h-{0}")) continue;
@@ -114,7 +123,7 @@ class RandomJob {
         // A shell, a program that waits, and one that polls.
         const pid_t pid =
             start_next(std::array{"bash run.sh", "supervise", "sandbox --bind / solver -n 4"}[wrapper]);
-        builder_.get_process(pid).is_waiting_for_child = wrapper != 2;
+        builder_.get_process(pid).child_wait = wrapper == 2 ? ChildWait::kNone : ChildWait::kExit;
         if (wrapper != 0 || draw_number(2) == 0) continue;
         const pid_t subshell = builder_.fork_process(pid);
         builder_.start_program(subshell, "monitor");

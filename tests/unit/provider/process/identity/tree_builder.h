@@ -34,7 +34,7 @@ class TreeBuilder {
     ProcessEvidence& child = (processes_[pid] = processes_.at(parent_pid)).evidence;
     child.pid = pid;
     child.access = Access::kReadable;
-    child.is_waiting_for_child = false;
+    child.child_wait = ChildWait::kNone;
     child.stat.parent_pid = parent_pid;
     child.stat.is_forked = true;
     child.stat.start_ticks = ticks_;
