@@ -41,7 +41,7 @@ void visit_options(const Visitor& visit) {
   visit("--hedge-delay", &Options::hedge_delay, "TIME",
         "Bypasses a relay that is silent this long during an operation.");
   visit("--memory-budget", &Options::memory_budget_mib, "MIB",
-        "Front end, node: the memory for reads and results.");
+        "The memory that the daemon holds for its clients.");
   visit("--fan-out", &Options::fan_out, "N", "Front end, simulation: the most children of one daemon.");
   visit("--mount", &Options::mount_point, "DIR", "Front end: mounts the namespace here.");
   visit("--export", &Options::exports, "NAME=DIR[:rw]", "Node: presents DIR as files/NAME. Repeatable.");

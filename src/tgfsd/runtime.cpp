@@ -21,11 +21,23 @@ Result<SocketAddress> choose_advertised_address(const SocketAddress& listen_addr
   return address;
 }
 
+// With its caches and its code, a daemon then stays below 256 MiB. A front end's budget holds one content of
+// kMaxReadBytes together with its base64 form.
+void configure_budget(const DaemonSettings& settings) {
+  const Role role = settings.config.identity.role;
+  const uint64_t default_bytes = uint64_t{role == Role::kNode ? 146U : 176U} << 20;
+  const char* name = role == Role::kNode ? "the node server" : "a relay";
+  get_process_budget()->configure(
+      role == Role::kFrontEnd ? "the front end" : name,
+      settings.memory_budget_bytes != 0 ? settings.memory_budget_bytes : default_bytes, trim_allocator);
+}
+
 }  // namespace
 
 Status DaemonRuntime::initialize(const DaemonSettings& settings,
                                  std::function<void(const Status&)> on_connect_result) {
   configure_allocator(settings.config.identity.role);
+  configure_budget(settings);
   auto signal_descriptor = open_signal_descriptor();
   if (!signal_descriptor) return forward_error(signal_descriptor);
   signal_descriptor_ = std::move(*signal_descriptor);
@@ -43,7 +55,7 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
   const auto address = choose_advertised_address(environment_->get_listen_address(), settings.config);
   if (!address) return forward_error(address);
   config_ = settings.config;
-  config_.memory.on_growth = trim_allocator;
+  config_.budget = get_process_budget();
   config_.identity.address = address->to_string();
   config_.identity.pid = getpid();
   while (config_.identity.incarnation == 0) {

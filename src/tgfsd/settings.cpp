@@ -35,7 +35,7 @@ class SettingsLoader {
     settings_.config.timing.progress_interval =
         std::min(Timing{}.progress_interval, options.hedge_delay * 2 / 5);
     settings_.config.timing.orphan_timeout = options.orphan_timeout;
-    settings_.config.memory.budget_bytes = uint64_t{options.memory_budget_mib} << 20;
+    settings_.memory_budget_bytes = uint64_t{options.memory_budget_mib} << 20;
     settings_.join_timeout = options.join_timeout;
   }
 

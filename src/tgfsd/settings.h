@@ -19,6 +19,7 @@ struct DaemonSettings {
   SocketAddress listen_address;
   Duration join_timeout{};
   WorkerPoolLimits worker_limits;
+  uint64_t memory_budget_bytes = 0;  // 0 selects the default of the daemon's role.
   std::shared_ptr<const TlsContext> tls_context;
   DaemonLog* log = nullptr;                   // Null in a simulation's supervisor.
   std::string log_directory;                  // Empty unless the log is in a directory of tgfs.

@@ -1,6 +1,7 @@
 """Reads stay within the daemons' memory budgets, and slow work delays no other read."""
 
 import concurrent.futures
+import contextlib
 import errno
 import json
 import os
@@ -142,11 +143,47 @@ def test_large_writes_of_many_clients_share_a_budget(start_cluster, tmp_path):
     with concurrent.futures.ThreadPoolExecutor(8) as executor:
         assert list(executor.map(write_file, range(8))) == 8 * [len(content)]
     [front_end] = cluster.get_daemons("front_end")
-    peak_kib = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{front_end.pid}/status").read_text())[1]
-    assert int(peak_kib) < 256 << 10
+    assert get_peak_mebibytes(front_end) < 256
 
 
-def test_directory_with_too_many_name_bytes_is_refused(small_cluster, tmp_path):
+def get_peak_mebibytes(daemon):
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{daemon.pid}/status").read_text())[1]) >> 10
+
+
+@pytest.mark.parametrize("has_paused_node", [False, True])
+def test_pending_writes_wait_within_the_budget(start_cluster, tmp_path, has_paused_node):
+    for index in range(64):
+        (tmp_path / str(index)).touch()
+    options = ("--fan-out", 4, "--memory-budget", 18, "--export", f"data={tmp_path}:rw")
+    cluster = start_cluster(generate_workload(8, 1), *options, mount=False)
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(tgfs.Session(cluster.session_directory)) for _ in range(64)]
+        files = [
+            session.open_file(f"nodes/@all:format=json:timeout=20s/files/data/{index}", os.O_RDWR)
+            for index, session in enumerate(sessions)
+        ]
+        daemons = cluster.get_topology().values()
+        initial_peaks = [get_peak_mebibytes(daemon) for daemon in daemons]
+        if has_paused_node:
+            cluster.pause_daemons("sim7")
+
+        def write_file(file):
+            with raises_errno(errno.EIO) if has_paused_node else contextlib.nullcontext():
+                file.write_bytes(bytes(MEBIBYTE // 2))
+            return json.loads(file.read_bytes())["members"]["ok"]
+
+        with concurrent.futures.ThreadPoolExecutor(len(files)) as executor:
+            assert set(executor.map(write_file, files)) == {"sim[0-6]" if has_paused_node else "sim[0-7]"}
+    for daemon, initial_peak in zip(daemons, initial_peaks, strict=True):
+        assert get_peak_mebibytes(daemon) - initial_peak < 36, daemon
+
+
+def test_listing_of_many_ranks_fits_in_a_small_budget(start_cluster):
+    cluster = start_cluster(generate_workload(16, 20000), "--memory-budget", 8)
+    assert sorted(map(int, os.listdir(cluster.mount / "jobs/sim"))) == list(range(320000))
+
+
+def test_directory_beyond_the_budget_is_refused(small_cluster, tmp_path):
     # Hard links need no inodes, but a file has at most 65,000.
     for index in range(32 * MEBIBYTE // 255 + 1):
         target = tmp_path / f"target{index % 4}"
@@ -155,5 +192,5 @@ def test_directory_with_too_many_name_bytes_is_refused(small_cluster, tmp_path):
         os.link(target, f"{tmp_path}/data/{index:0255}")
     process = small_cluster.run("ls", "nodes/sim0/files/data", check=False)
     assert process.returncode == 1
-    assert "33554432 bytes of names" in process.stderr
+    assert "memory budget of the node server" in process.stderr
     assert small_cluster.run("read", f"nodes/sim0/files/data/{0:0255}").returncode == 0

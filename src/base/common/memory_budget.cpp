@@ -13,6 +13,12 @@ double to_mebibytes(uint64_t byte_count) { return static_cast<double>(byte_count
 
 }  // namespace
 
+void MemoryBudget::configure(std::string daemon_name, uint64_t limit_bytes, GrowthHandler on_growth) {
+  daemon_name_ = std::move(daemon_name);
+  limit_bytes_ = limit_bytes;
+  on_growth_ = std::move(on_growth);
+}
+
 Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size) {
   // A reservation leaves room for two more of its size, up to a ninth of the limit. So large reservations
   // cannot exhaust the budget, and never cause the refusal of a small one.
@@ -28,16 +34,22 @@ Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size) {
   }
   if (new_size > available_bytes) {
     return make_error(ENOMEM,
-                      "the memory budget of {} is exhausted: one read may use {:.1f} MiB; read less, read "
+                      "the memory budget of {} is exhausted: one call may use {:.1f} MiB; select less, read "
                       "binary data with format=json, or raise `tgfs up --memory-budget`",
                       daemon_name_, to_mebibytes(available_bytes));
   }
   return make_error(
       ENOMEM,
       "the memory budget of {} is exhausted: {:.1f} MiB are needed, and {:.1f} of {:.1f} MiB are in use; "
-      "read less at a time, close files, or raise `tgfs up --memory-budget`",
+      "do less at a time, close files, or raise `tgfs up --memory-budget`",
       daemon_name_, to_mebibytes(new_size), to_mebibytes(used_bytes - old_size),
       to_mebibytes(available_bytes));
+}
+
+const std::shared_ptr<MemoryBudget>& get_process_budget() {
+  // Never destroyed, because blocked threads may outlive static destructors.
+  static const auto& budget = *new std::shared_ptr(std::make_shared<MemoryBudget>());
+  return budget;
 }
 
 Status MemoryReservation::reserve(uint64_t capacity) {
@@ -49,11 +61,20 @@ Status MemoryReservation::resize(uint64_t size) {
   return reserve(size).map([&] { size_ = size; });
 }
 
-void MemoryReservation::shrink_to_fit() { budget_->used_bytes_ -= std::exchange(capacity_, size_) - size_; }
+void MemoryReservation::force_size(uint64_t size) {
+  if (size != capacity_) budget_->used_bytes_ += size - capacity_;  // Modulo 2^64.
+  size_ = capacity_ = size;
+}
 
-Bytes attach_reservation(Bytes bytes, std::shared_ptr<const MemoryReservation> reservation) {
-  using Owners = std::pair<std::shared_ptr<const void>, std::shared_ptr<const MemoryReservation>>;
-  return {bytes.view, std::make_shared<const Owners>(std::move(bytes.owner), std::move(reservation))};
+Chunks attach_reservation(Chunks chunks, std::shared_ptr<const MemoryReservation> reservation) {
+  const auto owner = attach_reservation(std::make_shared<const Chunks>(chunks), std::move(reservation));
+  for (Bytes& chunk : chunks) chunk.owner = owner;
+  return chunks;
+}
+
+Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size) {
+  auto reservation = std::make_shared<MemoryReservation>(std::move(budget));
+  return reservation->resize(size).map([&] { return std::move(reservation); });
 }
 
 }  // namespace tgfs

@@ -1,32 +1,28 @@
-// Bounds the memory that a daemon holds for its clients' operations.
+// Bounds the memory that a daemon holds for its clients. Each daemon has one budget.
 #pragma once
 
 #include <atomic>
-#include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
-#include <functional>
 #include "base/common/bytes.h"
 #include "base/common/error.h"
 
 namespace tgfs {
 
-struct MemoryOptions {
-  uint64_t budget_bytes = 0;  // 0 selects the default of the daemon's role.
-  // Optional. Runs on the reserving thread after each few MiB of new reservations, before they are used.
-  std::function<void(uint64_t used_bytes)> on_growth;
-};
-
-// Thread-safe.
+// Thread-safe, except for `configure`.
 class MemoryBudget {
  public:
-  // `daemon_name` is for error messages, as in "the front end".
-  MemoryBudget(std::string daemon_name, uint64_t default_bytes, const MemoryOptions& options = {})
-      : daemon_name_(std::move(daemon_name)),
-        limit_bytes_(options.budget_bytes != 0 ? options.budget_bytes : default_bytes),
-        on_growth_(options.on_growth) {}
+  // Runs on the reserving thread after each few MiB of new reservations, before they are used.
+  using GrowthHandler = std::function<void(uint64_t used_bytes)>;
 
+  // `daemon_name` is for error messages, as in "the front end".
+  explicit MemoryBudget(std::string daemon_name = "this process", uint64_t limit_bytes = INT64_MAX)
+      : daemon_name_(std::move(daemon_name)), limit_bytes_(limit_bytes) {}
+
+  void configure(std::string daemon_name, uint64_t limit_bytes, GrowthHandler on_growth = nullptr);
+  uint64_t get_limit_bytes() const { return limit_bytes_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
 
  private:
@@ -36,10 +32,15 @@ class MemoryBudget {
 
   std::string daemon_name_;
   uint64_t limit_bytes_;
-  std::function<void(uint64_t)> on_growth_;
+  GrowthHandler on_growth_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> growth_bytes_ = 0;  // Since the last call of `on_growth_`.
 };
+
+// Returns the budget of the daemon that this process runs, for its providers and links. It has no limit until
+// the daemon configures it. A state machine takes its budget from DaemonConfig, because the simulator runs
+// many.
+const std::shared_ptr<MemoryBudget>& get_process_budget();
 
 // A share of a budget, which its destructor returns. Like a vector, it has a size and a capacity, and the
 // budget counts the capacity. Used by one thread at a time. A call that returns ENOMEM changes nothing.
@@ -50,10 +51,15 @@ class MemoryReservation {
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { budget_->used_bytes_ -= capacity_; }
 
+  const std::shared_ptr<MemoryBudget>& get_budget() const { return budget_; }
   uint64_t size() const { return size_; }
   Status reserve(uint64_t capacity);
   Status resize(uint64_t size);
-  void shrink_to_fit();
+  Status grow(uint64_t byte_count) { return resize(size_ + byte_count); }
+  // Sets the size and the capacity, even beyond the limit. For shrinking, and for memory that an admitted
+  // operation cannot do without, such as its reply; that memory then keeps further operations out.
+  void force_size(uint64_t size);
+  void shrink_to_fit() { force_size(size_); }
 
  private:
   std::shared_ptr<MemoryBudget> budget_;
@@ -61,7 +67,24 @@ class MemoryReservation {
   uint64_t capacity_ = 0;
 };
 
-// Returns `bytes` with an owner that also keeps `reservation`.
-Bytes attach_reservation(Bytes bytes, std::shared_ptr<const MemoryReservation> reservation);
+using SharedReservation = std::shared_ptr<MemoryReservation>;
+
+Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size);
+
+// Returns a pointer to `*value` that also keeps `reservation`.
+template <typename Value>
+std::shared_ptr<Value> attach_reservation(std::shared_ptr<Value> value,
+                                          std::shared_ptr<const MemoryReservation> reservation) {
+  using Owners = std::pair<std::shared_ptr<const MemoryReservation>, std::shared_ptr<const void>>;
+  Value* const pointer = value.get();
+  return {std::make_shared<const Owners>(std::move(reservation), std::move(value)), pointer};
+}
+
+// The reservation lasts as long as any of the chunks.
+Chunks attach_reservation(Chunks chunks, std::shared_ptr<const MemoryReservation> reservation);
+
+inline Bytes attach_reservation(Bytes bytes, std::shared_ptr<const MemoryReservation> reservation) {
+  return {bytes.view, attach_reservation(std::move(bytes.owner), std::move(reservation))};
+}
 
 }  // namespace tgfs

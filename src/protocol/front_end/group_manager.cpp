@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kMaxRenderTime = std::chrono::seconds(1);
 
+// The bookkeeping of one open group or pending operation, here and in each relay.
+constexpr uint64_t kBookkeepingBytes = 16 << 10;
+// A write of at most this size, as a `ctl` command is, never waits for the window.
+constexpr uint64_t kMaxSmallWriteBytes = 4 << 10;
+
 Status check_write(const Path& path, const WriteRequest& request) {
   if (request.data.size() > kMaxWriteBytes) {
     return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, request.data.size());
@@ -37,7 +42,12 @@ Result<std::shared_ptr<const Membership>> select_subgroup(const std::shared_ptr<
 Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudget>& budget) {
   uint64_t byte_count = 0;
   for (const PathComponent& component : path.components) {
-    if (component.names) byte_count = std::max(byte_count, component.names->estimate_expansion_bytes());
+    if (component.names) {
+      // The estimate includes the parsed selector, which the caller has counted.
+      const uint64_t expansion_bytes = component.names->estimate_expansion_bytes();
+      byte_count = std::max(byte_count,
+                            expansion_bytes - std::min(expansion_bytes, estimate_path_bytes(component.text)));
+    }
   }
   return MemoryReservation(budget).reserve(byte_count);
 }
@@ -45,22 +55,14 @@ Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudge
 }  // namespace
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
-                           std::shared_ptr<PluginSource> plugins, const MemoryOptions& memory)
+                           std::shared_ptr<PluginSource> plugins, std::shared_ptr<MemoryBudget> budget)
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
-      resources_{FilterJobs(environment),
-                 std::make_shared<MemoryBudget>("the front end", kFrontEndBudgetBytes, memory)},
-      lookup_(coordinator),
+      resources_{FilterJobs(environment), std::move(budget)},
+      lookup_(coordinator, resources_.budget),
       queues_(coordinator),
-      first_reads_(coordinator, resources_),
-      rank_locations_(coordinator) {}
-
-Status GroupManager::check_capacity() const {
-  const size_t pending_count =
-      coordinator_.get_session().pending_operations.size() + queues_.get_waiting_count();
-  if (pending_count < kMaxPendingOperationCount) return {};
-  return make_error(EAGAIN, "the session already has {} pending operations", pending_count);
-}
+      write_window_(coordinator, resources_.budget),
+      first_reads_(coordinator, resources_) {}
 
 Result<std::shared_ptr<Filter>> GroupManager::get_checked_filter(const GroupOptions& options) {
   const auto filter = filters_.get_filter(options.filter);
@@ -71,7 +73,7 @@ Result<std::shared_ptr<Filter>> GroupManager::get_checked_filter(const GroupOpti
   if (!options.where.empty()) {
     if (const auto predicate = parse_predicate(options.where); !predicate) return forward_error(predicate);
   }
-  return check_capacity().and_then([&filter] { return filter; });
+  return *filter;
 }
 
 void GroupManager::check_options(const GroupOptions& options, Callback<void> on_done) {
@@ -88,6 +90,9 @@ template <typename Value, typename Starter>
 void GroupManager::start_checked(const Path& path, Callback<Value> on_done, Starter start) {
   const auto filter = get_checked_filter(path.options);
   if (!filter) return on_done(forward_error(filter));
+  auto memory = reserve_memory(resources_.budget, kBookkeepingBytes);
+  if (!memory) return on_done(forward_error(memory));
+  on_done = hold_reservation(std::move(*memory), std::move(on_done));
   if ((*filter)->has_valid_options()) return start(path, std::move(on_done));
   check_options(path.options, [this, checked_path = path, start, start_time = coordinator_.get_time(),
                                on_done = std::move(on_done)](const Status& status) mutable {
@@ -115,40 +120,10 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
-  if (auto nodes = rank_locations_.find_nodes(path, mode))
-    return open_located_ranks(path, std::move(*nodes), std::move(on_done));
-  open_on_all_nodes(path, mode, std::move(on_done));
-}
-
-void GroupManager::open_on_all_nodes(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
-  // `plan_count` is that of the open's start, so a change of the tree during the open invalidates the
-  // locations.
   const auto first_read = begin_first_read(path, mode);
   start_open(coordinator_, {path, mode, first_read},
-             [this, path, first_read, plan_count = coordinator_.get_plan_count(),
-              on_done = std::move(on_done)](Result<OpenedGroup> group) {
-               const auto handle = add_opened_group(path, std::move(group), first_read);
-               if (handle) rank_locations_.record_open(path, handles_.at(*handle).membership, plan_count);
-               on_done(handle);
-             });
-}
-
-void GroupManager::open_located_ranks(const Path& path, RangeSet nodes, Callback<GroupHandle> on_done) {
-  const auto first_read = begin_first_read(path, OpenMode::kRead);
-  Path attempt_path = path;
-  attempt_path.options.timeout = (path.options.timeout - path.options.lookup_duration) / 4;
-  attempt_path.options.lookup_duration = {};
-  start_open(coordinator_, {attempt_path, OpenMode::kRead, first_read, std::move(nodes)},
-             [this, path = path, first_read, start_time = coordinator_.get_time(),
-              on_done = std::move(on_done)](Result<OpenedGroup> group) mutable {
-               // Invariant: a rank is missing, or not found, only after every node has been asked.
-               if (group && group->membership.undecided.empty())
-                 return on_done(add_opened_group(path, std::move(group), first_read));
-               if (group) coordinator_.remove_group(group->id);
-               first_reads_.discard_read(first_read);
-               rank_locations_.forget_job(path);
-               path.options.lookup_duration += coordinator_.get_time() - start_time;
-               open_on_all_nodes(path, OpenMode::kRead, std::move(on_done));
+             [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
+               on_done(add_opened_group(path, std::move(group), first_read));
              });
 }
 
@@ -206,17 +181,17 @@ Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
   // Retained before the checks, so that a refused handle releases a new group's members through
   // `close_group`.
   queues_.retain_group(handle.files.group);
-  Status status;
-  if (!handle.memory) {
+  handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget);
+  Status status = handle.own_memory->resize(kBookkeepingBytes);
+  if (status && !handle.memory) {
     auto memory = std::make_shared<MemoryReservation>(resources_.budget);
     status = memory->resize(count_storage_bytes(*handle.membership));
     handle.memory = std::move(memory);
   }
   handles_.emplace(id, std::move(handle));
-  if (status && handles_.size() <= kMaxHandleCount) return id;
+  if (status) return id;
   close_group(id);
-  if (!status) return forward_error(status);
-  return make_error(ENFILE, "the session already has {} open groups and files", kMaxHandleCount);
+  return forward_error(status);
 }
 
 void GroupManager::close_group(GroupHandle handle) {
@@ -233,7 +208,12 @@ std::string GroupManager::format_members(GroupHandle handle) {
 Result<GroupManager::OpenHandle> GroupManager::prepare_operation(GroupHandle handle) const {
   const auto position = handles_.find(handle);
   if (position == handles_.end()) return make_error(EBADF, "group handle {} is not open", handle);
-  return check_capacity().map([position] { return position->second; });
+  // An operation needs less than a handle, so that handles which have used up the budget can still be used.
+  return reserve_memory(resources_.budget, kBookkeepingBytes / 2).map([position](SharedReservation memory) {
+    OpenHandle copy = position->second;
+    copy.own_memory = std::move(memory);
+    return copy;
+  });
 }
 
 void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle,
@@ -252,7 +232,8 @@ void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle,
   parameters.deadlines.timeout = options.timeout;
   parameters.first_read = first_reads_.take_read(id, parameters.operation);
   if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;
-  auto start = [this, parameters, on_done = std::move(on_done)](const std::function<void()>& on_end) {
+  auto start = [this, parameters, on_done = hold_reservation(handle.own_memory, std::move(on_done))](
+                   const std::function<void()>& on_end) {
     start_read(coordinator_, resources_, parameters, [on_end, on_done](Result<ReadResult> result) {
       on_end();
       on_done(std::move(result));
@@ -301,6 +282,16 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   if (const Status status = check_write(open_handle->path, request); !status)
     return on_done(forward_error(status));
+  // The encoded request, and a copy for each link.
+  uint64_t transit_bytes =
+      request.data.size() *
+      (1 + std::min<uint64_t>(coordinator_.get_fan_out(), open_handle->membership->nodes.size()));
+  const uint64_t own_bytes =
+      request.data.size() <= kMaxSmallWriteBytes ? std::exchange(transit_bytes, 0) : request.data.size();
+  const Status admission = open_handle->own_memory->grow(own_bytes).and_then(
+      [&] { return write_window_.admit_write(transit_bytes); });
+  if (!admission) return on_done(forward_error(admission));
+
   const GroupOptions& options = open_handle->path.options;
   // Invariant: the deadline counts from the call, so the time behind earlier operations is part of the
   // timeout.
@@ -309,18 +300,27 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   first_reads_.discard_stored_read(handle);
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
   first_reads_.record_write_start();
-  auto start = [this, membership = open_handle->membership,
-                write = WriteOperation{open_handle->files, std::move(request)}, deadlines,
-                format = options.format,
-                on_done = std::move(on_done)](const std::function<void()>& on_end) mutable {
-    start_write(coordinator_, membership, std::move(write), deadlines,
-                [this, on_end, format, on_done](uint64_t operation, const Accounting& accounting) {
-                  first_reads_.record_write_end();
-                  on_end();
-                  on_done(render_report(operation, accounting, format, std::nullopt));
-                });
-  };
-  queues_.enqueue_operation(open_handle->files.group, deadlines.end, std::move(start));
+  auto send_write =
+      [this, membership = open_handle->membership,
+       write = WriteOperation{open_handle->files, std::move(request)}, deadlines, format = options.format,
+       on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
+          const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {
+        start_write(coordinator_, membership, std::move(write), deadlines,
+                    [this, leave_queue, leave_window, format, on_done](uint64_t operation,
+                                                                       const Accounting& accounting) {
+                      first_reads_.record_write_end();
+                      leave_window();
+                      leave_queue();
+                      on_done(render_report(operation, accounting, format, std::nullopt));
+                    });
+      };
+  queues_.enqueue_operation(open_handle->files.group, deadlines.end,
+                            [this, transit_bytes, deadlines,
+                             send_write = std::move(send_write)](std::function<void()> leave_queue) mutable {
+                              write_window_.start_write(
+                                  transit_bytes, deadlines.end,
+                                  std::bind_front(std::move(send_write), std::move(leave_queue)));
+                            });
 }
 
 }  // namespace tgfs

@@ -10,19 +10,16 @@
 #include "protocol/front_end/open_operation.h"
 #include "protocol/front_end/operation_queue.h"
 #include "protocol/front_end/path_lookup.h"
-#include "protocol/front_end/rank_locations.h"
+#include "protocol/front_end/write_window.h"
 
 namespace tgfs {
-
-// Their memory is bounded by kFrontEndBudgetBytes.
-inline constexpr size_t kMaxHandleCount = 1024;
-inline constexpr size_t kMaxPendingOperationCount = 1024;
 
 class GroupManager final : public GroupService {
  public:
   GroupManager(Environment& environment, Coordinator& coordinator, std::shared_ptr<PluginSource> plugins,
-               const MemoryOptions& memory);
+               std::shared_ptr<MemoryBudget> budget);
 
+  const std::shared_ptr<MemoryBudget>& get_budget() override { return resources_.budget; }
   void check_options(const GroupOptions& options, Callback<void> on_done) override;
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
@@ -44,18 +41,15 @@ class GroupManager final : public GroupService {
     std::shared_ptr<const Membership> membership;
     Path path;                                        // From the namespace's root to the members' files.
     std::shared_ptr<const MemoryReservation> memory;  // Counts `membership`, and is shared with it.
+    SharedReservation own_memory;  // Counts this handle, or the operation that has this copy of it.
   };
 
-  Status check_capacity() const;
   // Checks all but what only a plug-in can tell.
   Result<std::shared_ptr<Filter>> get_checked_filter(const GroupOptions& options);
   // Runs `start` with `path` if its options are valid, and deducts the time of the check from its timeout.
   template <typename Value, typename Starter>
   void start_checked(const Path& path, Callback<Value> on_done, Starter start);
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
-  void open_on_all_nodes(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
-  // Opens `path` on `nodes`, and then on all nodes if those lack a rank.
-  void open_located_ranks(const Path& path, RangeSet nodes, Callback<GroupHandle> on_done);
   std::shared_ptr<FirstRead> begin_first_read(const Path& path, OpenMode mode);
   Result<GroupHandle> add_opened_group(const Path& path, Result<OpenedGroup> group,
                                        const std::shared_ptr<FirstRead>& first_read);
@@ -69,8 +63,8 @@ class GroupManager final : public GroupService {
   ReadResources resources_;
   PathLookup lookup_;
   OperationQueues queues_;
+  WriteWindow write_window_;
   FirstReads first_reads_;
-  RankLocations rank_locations_;
   std::map<GroupHandle, OpenHandle> handles_;
   GroupHandle next_handle_ = 1;
 };

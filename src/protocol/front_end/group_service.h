@@ -7,10 +7,12 @@
 #include <string>
 #include <vector>
 
+#include <algorithm>
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
 #include "base/common/undecided.h"
 #include "base/selectors/path.h"
+#include "base/sets/listing.h"
 #include "filter/filter.h"
 
 namespace tgfs {
@@ -19,6 +21,14 @@ using GroupHandle = uint64_t;
 
 template <typename Value>
 using Callback = std::function<void(Result<Value>)>;
+
+// Returns a callback that keeps `memory` until it is destroyed.
+template <typename Value>
+Callback<Value> hold_reservation(SharedReservation memory, Callback<Value> on_done) {
+  return [memory = std::move(memory), on_done = std::move(on_done)](Result<Value> result) {
+    on_done(std::move(result));
+  };
+}
 
 // The rendered result of a read, or the report of a write.
 struct Report {
@@ -44,10 +54,11 @@ inline tl::unexpected<Error> make_shared_file_error(const Path& path, const Unde
                     format_components(path), format_undecided(undecided));
 }
 
-struct Listing {
-  std::vector<DirectoryEntry> entries;  // Real names: a leading `@` is not escaped.
-  Undecided undecided;
-};
+// Returns the memory of the path `text` after parsing, with the copies that one call makes.
+inline uint64_t estimate_path_bytes(std::string_view text) {
+  const auto count = [text](char separator) -> uint64_t { return std::ranges::count(text, separator); };
+  return 4 * text.size() + 64 * (count(',') + count('[')) + 512 * (1 + count('/') + count(':'));
+}
 
 // Single-threaded. Each callback runs exactly once, within the path's `timeout`, possibly before the call
 // returns. A callback may call the service.
@@ -55,13 +66,16 @@ class GroupService {
  public:
   virtual ~GroupService() = default;
 
+  // Returns the front end's budget. The caller counts its paths and the listings that it keeps.
+  virtual const std::shared_ptr<MemoryBudget>& get_budget() = 0;
+
   // Without a match, these three calls give ENOENT only if every node that can have one has answered.
   // Returns EINVAL for bad options. Every call with a path does this itself, except `open_subgroup`, which
   // cannot wait for a plug-in.
   virtual void check_options(const GroupOptions& /*options*/, Callback<void> on_done) { on_done({}); }
   // For a path with selectors, returns the attributes of any one match. Bad options give EINVAL.
   virtual void stat_path(const Path& path, Callback<FileStatus> on_done) = 0;
-  // For a path with selectors, returns the union over all matches.
+  // For a path with selectors, returns the union over all matches. A leading `@` is not escaped.
   virtual void list_directory(const Path& path, Callback<Listing> on_done) = 0;
 
   // Fixes a membership. A path without a selector gives a group of one member.

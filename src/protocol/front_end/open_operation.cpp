@@ -87,9 +87,9 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 }  // namespace
 
 void start_open(Coordinator& coordinator, const OpenParameters& parameters, Callback<OpenedGroup> on_done) {
-  const auto& [path, mode, first_read, targets] = parameters;
-  const auto context = std::make_shared<OpenContext>(
-      OpenContext{path, mode, targets ? *targets : select_targets(coordinator.get_roster(), path)});
+  const auto& [path, mode, first_read] = parameters;
+  const auto context =
+      std::make_shared<OpenContext>(OpenContext{path, mode, select_targets(coordinator.get_roster(), path)});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
   auto report_group = [&coordinator, context, number,

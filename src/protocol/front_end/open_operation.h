@@ -17,7 +17,6 @@ struct OpenParameters {
   const Path& path;
   OpenMode mode = OpenMode::kRead;
   std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
-  std::optional<RangeSet> targets;        // Replaces the nodes that `path` can lead to.
 };
 
 void start_open(Coordinator& coordinator, const OpenParameters& parameters, Callback<OpenedGroup> on_done);

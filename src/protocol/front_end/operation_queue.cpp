@@ -13,7 +13,6 @@ void OperationQueues::enqueue_operation(uint64_t group, TimePoint deadline, Star
   const auto position = queue.waiting.insert(queue.waiting.end(), {std::move(start)});
   position->deadline_timer = coordinator_.start_timer(
       deadline, [this, &queue, position] { take_operation(queue, position)([] {}); });
-  ++waiting_count_;
   start_next(group);
 }
 
@@ -36,7 +35,6 @@ OperationQueues::Starter OperationQueues::take_operation(Queue& queue,
   Starter start = std::move(position->start);
   coordinator_.cancel_timer(position->deadline_timer);
   queue.waiting.erase(position);
-  --waiting_count_;
   return start;
 }
 

@@ -22,7 +22,6 @@ class OperationQueues {
   // An operation that still waits at `deadline` starts then, out of order; past its deadline, it sends
   // nothing.
   void enqueue_operation(uint64_t group, TimePoint deadline, Starter start);
-  size_t get_waiting_count() const { return waiting_count_; }
 
  private:
   struct WaitingOperation {
@@ -41,7 +40,6 @@ class OperationQueues {
 
   Coordinator& coordinator_;
   std::map<uint64_t, Queue> queues_;
-  size_t waiting_count_ = 0;
 };
 
 }  // namespace tgfs

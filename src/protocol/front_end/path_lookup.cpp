@@ -43,8 +43,13 @@ bool is_roster_directory(const Path& path, const RangeSet& targets) {
                                        has_literal_component(path, 0, kViewsDirectory)));
 }
 
-std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<ListingEntry> entries,
-                                           bool is_partial) {
+// The most memory that merging, sorting and listing take for one ListingEntry, besides its text.
+constexpr uint64_t kBytesPerListingEntry = 640;
+
+// Runs of different nodes can overlap. Only the names in an overlap are expanded.
+Result<Listing> build_listing(const Path& path, std::vector<ListingEntry> entries, Undecided undecided,
+                              const std::shared_ptr<MemoryBudget>& budget) {
+  const bool is_partial = !undecided.empty();
   std::ranges::stable_sort(
       entries, {}, [](const ListingEntry& entry) { return std::tie(entry.names.prefix, entry.names.first); });
   std::vector<NameRun> runs;
@@ -52,23 +57,34 @@ std::vector<DirectoryEntry> expand_entries(const Path& path, std::vector<Listing
   const RangeSet duplicates = NameTable(std::move(runs)).find_duplicates();
   const bool can_conflict = path.get_selector_count() == 0;
 
-  std::vector<DirectoryEntry> listing;
+  MemoryReservation memory(budget);
+  Listing listing;
+  listing.undecided = std::move(undecided);
+  std::vector<std::pair<NameRun, Attributes>> distinct_runs;
   std::unordered_map<std::string, size_t> duplicate_indexes;
   uint64_t index = 0;
   for (const ListingEntry& entry : entries) {
     const bool may_be_shared = entry.node_count > 1 || (is_partial && !entry.is_exclusive &&
                                                         entry.attributes.type == FileType::kFile);
     const Attributes attributes = can_conflict && may_be_shared ? kDirectoryAttributes : entry.attributes;
+    if ((duplicates & RangeSet::from_range(index, index + entry.names.count)).empty()) {
+      index += entry.names.count;
+      distinct_runs.emplace_back(entry.names, attributes);
+      continue;
+    }
     for (uint32_t offset = 0; offset < entry.names.count; ++offset) {
       std::string name = get_name(entry.names, offset);
-      if (duplicates.contains(index++) && !duplicate_indexes.try_emplace(name, listing.size()).second) {
+      if (duplicates.contains(index++) && !duplicate_indexes.try_emplace(name, distinct_runs.size()).second) {
         if (can_conflict || attributes.type == FileType::kDirectory)
-          listing[duplicate_indexes[name]].attributes = kDirectoryAttributes;
+          distinct_runs[duplicate_indexes[name]].second = kDirectoryAttributes;
         continue;
       }
-      listing.push_back({std::move(name), attributes});
+      if (const Status status = memory.grow(4 * (sizeof(NameRun) + name.size())); !status)
+        return forward_error(status);
+      distinct_runs.emplace_back(NameRun{.prefix = std::move(name), .width = 0}, attributes);
     }
   }
+  for (auto& [names, attributes] : distinct_runs) listing.add_run(std::move(names), attributes);
   return listing;
 }
 
@@ -79,10 +95,28 @@ struct PathLookup::Query {
   RangeSet targets;
   Callback<Answer> on_done;
   uint64_t number = 0;
+  SharedReservation memory;  // Counts `states` and their merging.
   GatherId exchange = 0;
   std::vector<std::string> states;
   Coordinator::TimerId conflict_timer;
   bool is_decided = false;  // No further answer could change the result.
+  Status listing_status;
+
+  static uint64_t estimate_merge_bytes(std::string_view state) {
+    return ByteReader(state).read_count() * kBytesPerListingEntry + 5 * state.size();
+  }
+
+  // Nodes often list the same names, so the states are merged before the budget refuses another.
+  Status add_listing(std::string_view state) {
+    Status status = memory->grow(estimate_merge_bytes(state));
+    if (!status && states.size() > 1) {
+      const auto entries = merge_states();
+      if (!entries) return forward_error(entries);
+      states = {encode_value(*entries)};
+      status = memory->resize(estimate_merge_bytes(states.front()) + estimate_merge_bytes(state));
+    }
+    return status.map([&] { states.emplace_back(state); });
+  }
 
   Result<std::vector<ListingEntry>> merge_states() const {
     return merge_listings(std::vector<std::string_view>(states.begin(), states.end()));
@@ -90,6 +124,7 @@ struct PathLookup::Query {
 
   Result<Answer> build_answer(const Roster& roster, const Coverage& coverage) const {
     if (coverage.violation) return tl::unexpected(*coverage.violation);
+    if (!listing_status) return forward_error(listing_status);
     // Invariant: "not found" needs the answer of every target, and a listing without one is partial.
     const Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
     if (!states.empty()) {
@@ -105,7 +140,8 @@ struct PathLookup::Query {
 void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& targets,
                              const Deadlines& deadlines, Callback<Answer> on_done) {
   const auto query =
-      std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation()});
+      std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation(),
+                                    std::make_shared<MemoryReservation>(budget_)});
   const auto finish_query = [this, query](const Coverage& coverage) {
     coordinator_.cancel_timer(query->conflict_timer);
     coordinator_.end_operation(query->number);
@@ -113,7 +149,8 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
   };
   auto add_state = [this, query, is_listing, deadlines](std::string_view state) -> Status {
     if (is_listing) {
-      query->states.emplace_back(state);
+      query->listing_status = catch_decode_error([&] { return query->add_listing(state); });
+      if (!query->listing_status) coordinator_.finish_exchange(query->exchange);
       return {};
     }
     const auto entries = decode_value<std::vector<ListingEntry>>(state);
@@ -172,19 +209,20 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   const Roster& roster = coordinator_.get_roster();
   Listing listing;
   if (path.components.size() == 1 && !is_merged_path(path)) {
-    roster.get_nodes().for_each([&](uint64_t node) {
-      listing.entries.push_back({roster.get_entries()[node].identity.name, kDirectoryAttributes});
-    });
+    std::vector<NameRun> names;
+    roster.get_nodes().for_each(
+        [&](uint64_t node) { append_name(names, roster.get_entries()[node].identity.name); });
+    for (NameRun& run : names) listing.add_run(std::move(run), kDirectoryAttributes);
     return on_done(std::move(listing));
   }
   const RangeSet targets = select_targets(roster, path);
   if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
-  query_nodes(path, true, targets, coordinator_.compute_deadlines(path.options.timeout),
-              [path, on_done = std::move(on_done)](Result<Answer> answer) {
-                if (!answer) return on_done(forward_error(answer));
-                on_done(Listing{expand_entries(path, std::move(answer->entries), !answer->undecided.empty()),
-                                answer->undecided});
-              });
+  query_nodes(
+      path, true, targets, coordinator_.compute_deadlines(path.options.timeout),
+      [this, path, on_done = std::move(on_done)](Result<Answer> answer) {
+        if (!answer) return on_done(forward_error(answer));
+        on_done(build_listing(path, std::move(answer->entries), std::move(answer->undecided), budget_));
+      });
 }
 
 }  // namespace tgfs

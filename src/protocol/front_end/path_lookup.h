@@ -11,7 +11,8 @@ namespace tgfs {
 
 class PathLookup {
  public:
-  explicit PathLookup(Coordinator& coordinator) : coordinator_(coordinator) {}
+  PathLookup(Coordinator& coordinator, std::shared_ptr<MemoryBudget> budget)
+      : coordinator_(coordinator), budget_(std::move(budget)) {}
 
   // Asks one node first, so that the lookups before an open do not each cost a trip to every node.
   void stat_path(const Path& path, Callback<FileStatus> on_done);
@@ -31,6 +32,7 @@ class PathLookup {
                    Callback<Answer> on_done);
 
   Coordinator& coordinator_;
+  std::shared_ptr<MemoryBudget> budget_;
   std::unordered_map<std::string, NodeId> hints_;  // By path: the node that last had it.
 };
 

@@ -9,10 +9,6 @@
 
 namespace tgfs {
 
-// For open groups, pending reads, and the results that clients hold. With the cache and the contents in
-// transit, it keeps a front end below 256 MiB. It holds one content of kMaxReadBytes together with its base64
-// form.
-inline constexpr uint64_t kFrontEndBudgetBytes = uint64_t{176} << 20;
 inline constexpr size_t kContentCacheBytes = size_t{32} << 20;
 
 struct ReadResources {

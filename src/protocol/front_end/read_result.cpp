@@ -22,10 +22,7 @@ bool is_small(Collector& collector) {
 Result<Report> reserve_report(Report report, std::shared_ptr<MemoryReservation> memory) {
   if (const Status status = memory->resize(count_bytes(report.chunks)); !status) return forward_error(status);
   memory->shrink_to_fit();
-  // One owner for all chunks, so that the reservation lasts as long as any of their memory.
-  const auto chunks = std::make_shared<const Chunks>(report.chunks);
-  const Bytes shared = attach_reservation({.owner = chunks}, std::move(memory));
-  for (Bytes& chunk : report.chunks) chunk.owner = shared.owner;
+  report.chunks = attach_reservation(std::move(report.chunks), std::move(memory));
   return report;
 }
 

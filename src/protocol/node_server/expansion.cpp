@@ -10,7 +10,15 @@
 namespace tgfs {
 namespace {
 
-constexpr size_t kMaxMatchCount = size_t{1} << 20;
+// An entry and its name. A real file also has a location and an inode.
+constexpr uint64_t kBytesPerMatch = 128;
+constexpr uint64_t kBytesPerRealFile = 512;
+
+uint64_t count_listing_bytes(std::span<const DirectoryEntry> entries) {
+  uint64_t byte_count = entries.size_bytes();
+  for (const DirectoryEntry& entry : entries) byte_count += entry.name.size();
+  return byte_count;
+}
 
 bool is_file(const Entry& entry) { return entry.get_attributes().type == FileType::kFile; }
 
@@ -36,6 +44,7 @@ class PathWalker {
       : tree_(tree), path_(path), options_(options), blocking_(blocking), is_merged_(is_merged_path(path)) {}
 
   Result<Expansion> expand_root() && {
+    expansion_.memory = std::make_shared<MemoryReservation>(tree_.budget);
     if (const Status status = visit_entry(tree_.root, *tree_.root, 0); !status) return forward_error(status);
     return std::move(expansion_);
   }
@@ -90,6 +99,8 @@ class PathWalker {
   Status visit_selected(Entry& directory, const std::optional<JobRanks>& job, size_t depth) {
     const auto children = directory.list_children(blocking_);
     if (!children) return ignore_absence(children.error());
+    MemoryReservation listing_memory(tree_.budget);
+    if (Status status = listing_memory.resize(count_listing_bytes(*children)); !status) return status;
     expansion_.record.scopes.push_back(
         {selector_index_, prefix_, job ? estimate_job_size(*job, *children) : 0, job && job->size > 0});
     const std::optional<NameSet>& names = path_.components[depth].names;
@@ -130,8 +141,11 @@ class PathWalker {
       return is_file(*entry) ? make_error(ENOTDIR, "'{}' is not a directory", format_components(path_))
                              : make_error(EISDIR, "'{}' is a directory", format_components(path_));
     }
-    if (expansion_.matches.size() == kMaxMatchCount) {
-      return make_error(E2BIG, "the path has more than {} matches on one node", kMaxMatchCount);
+    constexpr size_t kMatchesPerReservation = 32;
+    if (expansion_.matches.size() % kMatchesPerReservation == 0) {
+      const uint64_t match_bytes = entry->get_size() ? kBytesPerRealFile : kBytesPerMatch;
+      if (Status status = expansion_.memory->grow(kMatchesPerReservation * match_bytes); !status)
+        return status;
     }
     if (!options_.predicate_file_name.empty()) {
       auto file = (is_file(*entry) ? parent : *entry).find_child(options_.predicate_file_name, blocking_);
@@ -196,9 +210,17 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
       if (expansion->matches.size() > 1 && ignore_absence(children.error())) continue;
       return forward_error(children);
     }
+    MemoryReservation listing_memory(tree.budget);
+    if (const Status status = listing_memory.resize(count_listing_bytes(*children)); !status)
+      return forward_error(status);
     for (const DirectoryEntry& child : *children) {
       if (expansion->matches.size() > 1 && !listed_names.insert(child.name).second) continue;
-      append_name(names_by_attributes[child.attributes], child.name);
+      std::vector<NameRun>& runs = names_by_attributes[child.attributes];
+      const size_t run_count = runs.size();
+      append_name(runs, child.name);
+      const uint64_t run_bytes = (runs.size() - run_count) * (sizeof(NameRun) + sizeof(ListingEntry));
+      if (const Status status = expansion->memory->grow(run_bytes + child.name.size()); !status)
+        return forward_error(status);
     }
   }
   const bool is_exclusive =

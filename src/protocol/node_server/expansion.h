@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/common/memory_budget.h"
 #include "base/selectors/path.h"
 #include "protocol/overlay/operation.h"
 #include "provider/entry/entry.h"
@@ -14,6 +15,7 @@ namespace tgfs {
 struct NodeTree {
   std::string node_name;
   EntryPointer root;
+  std::shared_ptr<MemoryBudget> budget;
 };
 
 struct ExpansionOptions {
@@ -25,6 +27,7 @@ struct Expansion {
   std::vector<EntryPointer> matches;
   OpenRecord record;                          // Its `members` name the matches.
   std::vector<EntryPointer> predicate_files;  // One for each match, if `predicate_file_name` is set.
+  SharedReservation memory;                   // Counts the other fields.
 };
 
 // A path without a match gives an empty expansion.

@@ -10,9 +10,6 @@
 
 namespace tgfs {
 
-// What a node server holds for all its pending reads together: two members of kMaxReadBytes, and headroom.
-inline constexpr uint64_t kNodeBudgetBytes = uint64_t{146} << 20;
-
 // Reads `file` as the call `index` of a batch. Worker threads may call it.
 using MemberReader =
     std::function<Result<Bytes>(SuspendedReads& reads, size_t index, Entry& file, Blocking blocking)>;

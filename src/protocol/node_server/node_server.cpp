@@ -45,9 +45,8 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
       resolver_(environment, [this] { update_wakeup(); }),
       queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this)),
       runner_(scheduler_, queries_,
-              {environment, FilterJobs(environment, [this] { update_wakeup(); }),
-               std::make_shared<MemoryBudget>("the node server", kNodeBudgetBytes, get_config().memory)},
-              {get_config().identity.name, std::move(root)}, get_config().plugins),
+              {environment, FilterJobs(environment, [this] { update_wakeup(); }), get_config().budget},
+              {get_config().identity.name, std::move(root), get_config().budget}, get_config().plugins),
       resume_stopped_processes_(std::move(resume_stopped_processes)),
       leave_processes_stopped_(std::move(leave_processes_stopped)) {}
 
@@ -126,8 +125,10 @@ void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, 
   open.first_read_number = request.number;
   // Invariant: the read starts once. Its own request follows the open's reply, and so finds this entry.
   const OperationId id{open_id.first, request.number};
-  ledger_[id] = {
-      .node = open.node, .open_number = open_id.second, .max_attached_bytes = request.max_attached_bytes};
+  LedgerEntry& read = ledger_[id];
+  read.node = open.node;
+  read.open_number = open_id.second;
+  read.max_attached_bytes = request.max_attached_bytes;
   // The read call follows the open's reply, so this deadline is no later than that of a separate read.
   runner_.run_operation({open.node, request.number, now + request.budget},
                         ReadOperation{{open_id.second}, request.range, std::move(request.filter)},
@@ -138,6 +139,11 @@ void NodeServer::finish_operation(OperationId id, Result<NodeResult> result) {
   const auto position = ledger_.find(id);
   if (position == ledger_.end()) return;
   LedgerEntry& entry = position->second;
+  // A write has no state, so its outcome is never replaced.
+  if (result && result->state) {
+    const Status status = entry.memory.emplace(get_config().budget).resize(result->state->size());
+    if (!status) result = forward_error(status);
+  }
   entry.result = unwrap_result(entry.node, std::move(result));
   reply_to_waiting_attempts(id);
   if (const OperationId open_id{id.first, entry.open_number}; ledger_.contains(open_id))

@@ -24,7 +24,8 @@ class NodeServer final : public ChildDaemon {
   // Kept until the operation is no longer pending; from then on its requests are refused.
   struct LedgerEntry {
     NodeId node = kNoNode;
-    std::optional<NodeResult> result;  // Empty while the operation runs.
+    std::optional<NodeResult> result;         // Empty while the operation runs.
+    std::optional<MemoryReservation> memory;  // Counts the state of `result`.
     absl::InlinedVector<std::pair<LinkId, AttemptId>, 1> waiting_attempts;
     // These two link an open and its first read, whose epochs are equal.
     uint64_t first_read_number = 0;

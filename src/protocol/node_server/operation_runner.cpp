@@ -149,6 +149,8 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
                        on_done = std::move(on_done)](Result<Expansion> expansion) {
     if (!expansion) return on_done(forward_error(expansion));
     *members = std::move(expansion->matches);
+    if (const auto group = groups_.find(context.number); group != groups_.end() && group->second == members)
+      group->second = attach_reservation(members, std::move(expansion->memory));
     OpenRecord record = std::move(expansion->record);
     if (!predicate.matches) return on_done(describe_members(context.node, *members, std::move(record)));
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
@@ -203,10 +205,13 @@ void OperationRunner::run_operation(const OperationContext& context, WriteOperat
                                     Completion on_done) {
   auto members = select_members(operation.files.group, context.argument);
   if (!members) return on_done(forward_error(members));
+  // A call that blocks keeps the data beyond the end of the operation.
+  auto memory = reserve_memory(read_resources_.budget, operation.request.data.size());
+  if (!memory) return on_done(forward_error(memory));
+  auto calls = std::make_shared<MemberCalls>(std::move(*members), std::move(operation.files.relative_path),
+                                             std::move(operation.request));
   scheduler_.run_batch(
-      std::make_shared<MemberCalls>(std::move(*members), std::move(operation.files.relative_path),
-                                    std::move(operation.request)),
-      context.deadline,
+      attach_reservation(std::move(calls), std::move(*memory)), context.deadline,
       [node = context.node, on_done = std::move(on_done)](const CallScheduler::Results& results) {
         on_done(NodeResult{.failures = collect_failures(node, results, /*is_write=*/true)});
       });

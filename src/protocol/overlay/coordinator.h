@@ -94,10 +94,9 @@ class Coordinator final : public StateMachine {
 
   TimePoint get_time() { return environment_.get_time(); }
   const Timing& get_timing() const { return timing_; }
+  uint32_t get_fan_out() const { return fan_out_; }
   const Roster& get_roster() const { return roster_; }
   const SessionState& get_session() const { return session_; }
-  // Changes after each join, removal or failure that changes the tree.
-  uint64_t get_plan_count() const { return plan_count_ + (is_plan_scheduled_ ? 1 : 0); }
   Counters get_counters() const;
 
  private:

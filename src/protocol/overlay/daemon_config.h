@@ -15,7 +15,7 @@ struct DaemonConfig {
   DaemonIdentity identity;
   std::string join_address;               // The front end's address. Unused by the front end.
   std::shared_ptr<PluginSource> plugins;  // Null allows only the built-in filters.
-  MemoryOptions memory;
+  std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>();
   Timing timing;
   std::function<void()> on_join;  // Optional. Runs whenever the front end accepts this daemon.
 };

@@ -35,12 +35,21 @@ RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReferenc
 void Relay::handle_request(LinkId link, Request& request, Operation& operation) {
   RoutePointer route = resolve_route(link, request.route);
   if (!route) return;
+  // The request is held encoded and decoded. Each link counts its own copy for as long as it has not sent it.
+  uint64_t held_bytes = 2 * request.operation.size();
+  for (const auto& [node, argument] : request.arguments) held_bytes += argument.size();
+  const uint64_t link_count = std::min<uint64_t>(route->children.size(), request.targets.size());
+  auto memory = reserve_memory(get_config().budget, held_bytes + link_count * request.operation.size());
+  if (!memory) return refuse_request(link, request, operation, memory.error());
+  (*memory)->force_size(held_bytes);
+
   const TimePoint now = get_environment().get_time();
   const GatherId gather = next_gather_++;
   ForwardedRequest& forwarded = requests_[gather];
   forwarded = {.link = link,
                .attempt = request.attempt,
                .operation = std::move(operation),
+               .memory = std::move(*memory),
                .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2),
                .deadline = now + request.budget + kMaxFilterJobWait};
   forwarded.results.reserve(route->children.size());
@@ -51,6 +60,16 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                                 .node_deadline = now + request.budget});
 }
 
+void Relay::refuse_request(LinkId link, const Request& request, const Operation& operation,
+                           const Error& error) {
+  // Invariant: a write is `failed` only if it never takes effect. Another attempt may have reached the nodes.
+  const Outcome outcome =
+      std::holds_alternative<WriteOperation>(operation.body) ? Outcome::kUnknown : Outcome::kFailed;
+  send_message(
+      get_environment(), link,
+      Reply{request.attempt, {.covered = request.targets, .failures = {{outcome, error, request.targets}}}});
+}
+
 std::optional<Asker> Relay::find_parent(GatherId gather) const {
   const auto position = requests_.find(gather);
   if (position == requests_.end()) return std::nullopt;
@@ -59,16 +78,18 @@ std::optional<Asker> Relay::find_parent(GatherId gather) const {
 
 void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
   ForwardedRequest& request = requests_.at(gather);
-  if (result.state) request.buffered_bytes += result.state->size();
-  if (result.first_read && result.first_read->state)
-    request.buffered_bytes += result.first_read->state->size();
+  size_t state_bytes = result.state ? result.state->size() : 0;
+  if (result.first_read && result.first_read->state) state_bytes += result.first_read->state->size();
+  // A result that the budget cannot hold is passed on at once.
+  const bool can_buffer = request.memory->grow(state_bytes).has_value();
+  if (can_buffer) request.buffered_bytes += state_bytes;
   if (result.first_read) {
     // Attached contents bypass the front end's window, so a relay passes on a bounded amount.
     for (const std::string& content : result.first_read->contents) request.attached_bytes += content.size();
     if (request.attached_bytes > kMaxBufferedBytes) result.first_read->contents.clear();
   }
   request.results.push_back(std::move(result));
-  if (is_last || request.buffered_bytes >= kMaxBufferedBytes) {
+  if (is_last || !can_buffer || request.buffered_bytes >= kMaxBufferedBytes) {
     flush_results(gather, request);
   } else if (request.has_flushed) {
     request.flush_time = std::min(request.flush_time, get_environment().get_time() + kBatchDelay);
@@ -115,7 +136,7 @@ void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
     PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filter);
     send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
   }
-  request.buffered_bytes = 0;
+  request.memory->force_size(request.memory->size() - std::exchange(request.buffered_bytes, 0));
   request.has_flushed = true;
   request.flush_time = get_environment().get_time() + get_config().timing.progress_interval;
 }

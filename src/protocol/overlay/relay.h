@@ -28,6 +28,7 @@ class Relay final : public ChildDaemon {
     AttemptId attempt;
     Operation operation;
     std::vector<PartialResult> results;  // Not yet sent to the parent.
+    SharedReservation memory;            // Counts the request and `buffered_bytes`.
     size_t buffered_bytes = 0;
     size_t attached_bytes = 0;  // Of all first reads' contents so far.
     TimePoint flush_time;
@@ -50,6 +51,7 @@ class Relay final : public ChildDaemon {
 
   // Returns null, and closes `link`, if `reference` is malformed or names an unknown route.
   RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference);
+  void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
   std::optional<Asker> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, bool is_last);
   void flush_results(GatherId gather, ForwardedRequest& request);

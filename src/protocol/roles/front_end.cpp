@@ -19,7 +19,7 @@ class FrontEndMachine final : public FrontEnd {
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
-        groups_(environment, coordinator_, std::move(config.plugins), config.memory),
+        groups_(environment, coordinator_, std::move(config.plugins), config.budget),
         queries_(environment, coordinator_) {
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
   }

@@ -5,16 +5,13 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/common/memory_budget.h"
 #include "provider/entry/basic_entries.h"
 
 namespace tgfs {
 namespace {
 
 using Listing = std::vector<DirectoryEntry>;
-
-// They bound the memory of one listing.
-constexpr size_t kMaxEntryCount = size_t{1} << 20;
-constexpr size_t kMaxNameBytes = size_t{32} << 20;
 
 struct TreeSettings {
   std::string node_name;
@@ -70,22 +67,20 @@ class ExportedDirectory final : public Entry {
     const Attributes file_attributes =
         settings_.make_file({.is_writable = settings_.is_writable, .target = location_})->get_attributes();
     Listing listing;
-    for (size_t name_byte_count = 0;;) {
+    for (MemoryReservation memory(get_process_budget());;) {
       errno = 0;
       const dirent* item = readdir(directory.get());
       if (item == nullptr && errno != 0) return make_system_error(location_->name);
       if (item == nullptr) break;
+      // A vector that grows holds its elements twice.
+      if (const Status status = memory.grow(2 * sizeof(DirectoryEntry) + std::strlen(item->d_name)); !status)
+        return forward_error(status);
       if (item->d_type == DT_REG) {
         listing.push_back({item->d_name, file_attributes});
       } else if (item->d_type == DT_DIR) {
         if (check_entry_name(item->d_name)) listing.push_back({item->d_name, get_attributes()});
       } else if (const Result<EntryPointer> child = find_child(item->d_name, blocking)) {
         listing.push_back({item->d_name, (*child)->get_attributes()});
-      }
-      name_byte_count += std::strlen(item->d_name);
-      if (listing.size() > kMaxEntryCount || name_byte_count > kMaxNameBytes) {
-        return make_error(E2BIG, "the directory '{}' has more than {} entries or {} bytes of names",
-                          location_->name, kMaxEntryCount, kMaxNameBytes);
       }
     }
     sort_listing(listing);

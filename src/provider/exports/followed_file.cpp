@@ -15,8 +15,6 @@ namespace tgfs {
 namespace {
 
 constexpr uint64_t kMaxBatchBytes = uint64_t{256} << 10;
-// The batches of all followed files of a node have this budget. Beyond it, a batch is small.
-constexpr uint64_t kBatchBudgetBytes = uint64_t{32} << 20;
 constexpr uint64_t kSmallBatchBytes = 2048;
 constexpr uint64_t kScanBlockBytes = 8192;
 constexpr uint64_t kFingerprintBytes = 128;
@@ -65,11 +63,13 @@ Result<Cursor> find_start(const InodePointer& inode, const ByteRange& range, Blo
   });
 }
 
-std::shared_ptr<MemoryBudget> get_batch_budget() {
-  // Never destroyed, because blocked threads may outlive static destructors.
-  static const auto& budget =
-      *new std::shared_ptr(std::make_shared<MemoryBudget>("the node server", kBatchBudgetBytes));
-  return budget;
+// A batch stays until it is acknowledged, so large ones leave most of the budget to reads and to small
+// batches.
+Result<uint64_t> reserve_batch(MemoryReservation& memory) {
+  const MemoryBudget& budget = *get_process_budget();
+  if (budget.get_used_bytes() < budget.get_limit_bytes() / 4 && memory.resize(kMaxBatchBytes))
+    return kMaxBatchBytes;
+  return memory.resize(kSmallBatchBytes).map([] { return kSmallBatchBytes; });
 }
 
 // Returns ENOBUFS if the first line needs a `max_size` of kMaxBatchBytes.
@@ -112,15 +112,14 @@ class FollowedFile final : public ExportedEntry {
     const Status pinned = pin_successor(blocking);
     if (pending_ && (pinned || pinned.error().code != EWOULDBLOCK)) return pending_->content;
     if (!pinned) return forward_error(pinned);
-    const auto memory = std::make_shared<MemoryReservation>(get_batch_budget());
+    const auto memory = std::make_shared<MemoryReservation>(get_process_budget());
     const Result<Batch> batch =
-        read_next_batch(memory->resize(kMaxBatchBytes) ? kMaxBatchBytes : kSmallBatchBytes, blocking);
+        reserve_batch(*memory).and_then([&](uint64_t size) { return read_next_batch(size, blocking); });
     // The line waits until other batches are acknowledged.
     if (!batch && batch.error().code == ENOBUFS) return make_bytes(fmt::format("{} more\n", round_));
     if (!batch) return forward_error(batch);
     Bytes content = make_bytes(fmt::format("{}{}\n{}", round_, batch->has_more ? " more" : "", batch->text));
-    std::ignore = memory->resize(std::min<uint64_t>(memory->size(), content.view.size()));
-    memory->shrink_to_fit();
+    memory->force_size(content.view.size());
     content = attach_reservation(std::move(content), memory);
     if (batch->has_lines()) {
       pending_ = {round_, content, batch->end};

@@ -22,8 +22,9 @@ void Link::send_message(std::string_view message) {
   if (!is_open_ || is_finishing_output_) return;
   if (const Status status = check_message_size(message.size()); !status)
     return schedule_failure(status.error());
-  if (queued_bytes_ > max_queued_bytes_) {
-    return schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queued_bytes_)});
+  if (queue_memory_.size() > max_queued_bytes_) {
+    return schedule_failure(
+        {ENOBUFS, fmt::format("the peer has not read {} queued bytes", queue_memory_.size())});
   }
   // The header shares a record with the start of the message.
   std::array<char, kMaxPlaintextBytes> record;
@@ -97,7 +98,7 @@ void Link::send_bytes(std::string_view data) {
   if (stream_ && send_queue_.empty()) data = write_bytes(data);
   if (data.empty()) return;
   send_queue_.emplace_back(data);
-  queued_bytes_ += data.size();
+  queue_memory_.force_size(queue_memory_.size() + data.size());
   if (stream_) watch_->set_interest(true, true);
 }
 
@@ -105,7 +106,7 @@ void Link::flush_queue() {
   while (!send_queue_.empty()) {
     const std::string_view data = std::string_view(send_queue_.front()).substr(sent_prefix_bytes_);
     const size_t sent_size = data.size() - write_bytes(data).size();
-    queued_bytes_ -= sent_size;
+    queue_memory_.force_size(queue_memory_.size() - sent_size);
     sent_prefix_bytes_ += sent_size;
     if (sent_size < data.size()) break;
     send_queue_.pop_front();

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/common/environment.h"
+#include "base/common/memory_budget.h"
 #include "runtime/transport/event_loop.h"
 #include "runtime/transport/framing.h"
 #include "runtime/transport/tls_stream.h"
@@ -58,8 +59,8 @@ class Link : public std::enable_shared_from_this<Link> {
   std::optional<TlsStream> stream_;
   FrameDecoder decoder_;
   std::list<std::string> send_queue_;
-  size_t sent_prefix_bytes_ = 0;  // Of the queue's first element.
-  size_t queued_bytes_ = 0;
+  size_t sent_prefix_bytes_ = 0;                          // Of the queue's first element.
+  MemoryReservation queue_memory_{get_process_budget()};  // Its size is that of the unsent bytes.
   std::unique_ptr<DescriptorWatch> watch_;
   std::unique_ptr<Timer> failure_timer_;
 };

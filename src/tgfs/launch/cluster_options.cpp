@@ -74,9 +74,8 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
                   "The directory of filter plug-ins, on every host.");
   add_text_option(command, "--network", "CIDR", plan.network, "The network that the daemons listen on.");
   command
-      .add_option(
-          "--memory-budget", plan.memory_budget_mib,
-          "The memory of each daemon for reads and results (default: 176 for the front end, 146 for a node).")
+      .add_option("--memory-budget", plan.memory_budget_mib,
+                  "The memory that each daemon holds for clients (default: 146 for a node, otherwise 176).")
       ->type_name("MIB")
       ->check(CLI::Range(uint32_t{1}, UINT32_MAX).description(""));
   add_duration_option(command, "--hedge-delay", plan.hedge_delay,

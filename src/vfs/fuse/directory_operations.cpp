@@ -41,24 +41,25 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
 }
 
-void reply_entries(const ListRequest& list, const std::vector<DirectoryEntry>& entries) {
+void reply_entries(const ListRequest& list, const Listing& listing) {
+  constexpr size_t kDotEntryCount = 2;
   std::vector<char> buffer(list.size);
   size_t used_size = 0;
-  for (size_t index = list.offset; index < entries.size(); ++index) {
-    const size_t entry_size = append_entry(list, entries[index], static_cast<off_t>(index + 1),
-                                           std::span(buffer).subspan(used_size));
+  for (size_t index = list.offset; index < kDotEntryCount + listing.size(); ++index) {
+    const DirectoryEntry entry = index < kDotEntryCount
+                                     ? DirectoryEntry{std::string(index + 1, '.'), kDirectoryAttributes}
+                                     : listing.get_entry(index - kDotEntryCount);
+    const size_t entry_size =
+        append_entry(list, entry, static_cast<off_t>(index + 1), std::span(buffer).subspan(used_size));
     if (used_size + entry_size > buffer.size()) break;
     used_size += entry_size;
   }
   fuse_reply_buf(list.request, buffer.data(), used_size);
 }
 
-std::vector<DirectoryEntry> add_special_entries(Listing listing) {
-  if (!listing.undecided.empty())
-    listing.entries.push_back({std::string(kPartialEntryName), kReadOnlyFileAttributes});
-  listing.entries.insert(listing.entries.begin(),
-                         {{".", {FileType::kDirectory}}, {"..", {FileType::kDirectory}}});
-  return std::move(listing.entries);
+Listing add_partial_entry(Listing listing) {
+  if (!listing.undecided.empty()) listing.add_entry(std::string(kPartialEntryName), kReadOnlyFileAttributes);
+  return listing;
 }
 
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
@@ -73,7 +74,7 @@ void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
   const auto reply = [&state, request, id, thread = fuse_req_ctx(request)->pid](Listing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) == 0)
-      state.directories[opened.fh] = {add_special_entries(std::move(listing)), id, thread};
+      state.directories[opened.fh] = {add_partial_entry(std::move(listing)), id, thread};
   };
   state.file_system.list_directory(state.inodes.get_inode(id).path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));
@@ -85,9 +86,9 @@ void read_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset
   const ListRequest list{request, id, size, static_cast<size_t>(offset), kHasAttributes};
   DirectoryHandle& directory = state.directories.at(info->fh);
   const bool is_rewound = std::exchange(directory.has_been_read, true) && offset == 0;
-  if (!is_rewound) return reply_entries(list, directory.entries);
+  if (!is_rewound) return reply_entries(list, directory.listing);
   const auto reply = [&state, list, handle = info->fh](Listing listing) {
-    reply_entries(list, state.directories.at(handle).entries = add_special_entries(std::move(listing)));
+    reply_entries(list, state.directories.at(handle).listing = add_partial_entry(std::move(listing)));
   };
   state.file_system.list_directory(state.inodes.get_inode(id).path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));

@@ -16,7 +16,7 @@ struct FileHandle {
 };
 
 struct DirectoryHandle {
-  std::vector<DirectoryEntry> entries;
+  Listing listing;
   fuse_ino_t inode = 0;
   pid_t thread = 0;  // That opened it.
   bool has_been_read = false;

@@ -23,7 +23,7 @@ class RootDirectory final : public Subtree {
     if (!path.components.empty()) return on_done(make_path_error(ENOTDIR, path));
     Listing listing;
     for (const std::string name : {"groups", "jobs", "log", "nodes", "results", "views"}) {
-      listing.entries.push_back({name, name == "log" ? kReadOnlyFileAttributes : kDirectoryAttributes});
+      listing.add_entry(name, name == "log" ? kReadOnlyFileAttributes : kDirectoryAttributes);
     }
     on_done(std::move(listing));
   }
@@ -35,13 +35,26 @@ class RootDirectory final : public Subtree {
   }
 };
 
-Result<Path> parse_group_directory(std::string_view text) {
-  Result<Path> path = parse_path(text);
-  if (path && (path->components.size() != 2 || path->get_selector_count() != 0 ||
-               path->components[0].text != "groups")) {
-    return make_error(EPERM, "only a directory groups/NAME can be created or removed, got '{}'", text);
-  }
-  return path;
+Status check_group_directory(const Path& path) {
+  if (path.components.size() == 2 && path.get_selector_count() == 0 && path.components[0].text == "groups")
+    return {};
+  return make_error(EPERM, "only a directory groups/NAME can be created or removed, got '{:.200}'",
+                    format_components(path));
+}
+
+Result<Path> parse_group_directory(std::string_view text, const std::shared_ptr<MemoryBudget>& budget) {
+  MemoryReservation memory(budget);
+  return memory.resize(estimate_path_bytes(text))
+      .and_then([text] { return parse_path(text); })
+      .and_then([](Path path) { return check_group_directory(path).map([&] { return std::move(path); }); });
+}
+
+// Returns a callback that gives `memory` to the opened file.
+Callback<OpenFilePointer> pass_reservation(SharedReservation memory, Callback<OpenFilePointer> on_done) {
+  return [memory = std::move(memory), on_done = std::move(on_done)](Result<OpenFilePointer> file) {
+    if (file) (*file)->set_reservation(memory);
+    on_done(std::move(file));
+  };
 }
 
 }  // namespace
@@ -49,6 +62,7 @@ Result<Path> parse_group_directory(std::string_view text) {
 struct FileSystem::Route {
   Subtree* subtree = nullptr;
   Path path;
+  SharedReservation memory;  // Counts `path`, and then the open file or the listing.
 };
 
 FileSystem::FileSystem(GroupService& service)
@@ -59,15 +73,21 @@ FileSystem::FileSystem(GroupService& service)
 
 FileSystem::~FileSystem() = default;
 
+const std::shared_ptr<MemoryBudget>& FileSystem::get_budget() const { return context_->service.get_budget(); }
+
 Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {
-  Result<Path> path = parse_path(text);
+  auto memory = reserve_memory(get_budget(), estimate_path_bytes(text));
+  Result<Path> path = memory ? parse_path(text) : forward_error(memory);
   if (!path) return forward_error(path);
-  if (path->components.empty()) return Route{root_.get(), std::move(*path)};
-  if (is_distributed_path(*path)) return Route{distributed_.get(), std::move(*path)};
+  const auto make_route = [&](Subtree& subtree) {
+    return Route{&subtree, std::move(*path), std::move(*memory)};
+  };
+  if (path->components.empty()) return make_route(*root_);
+  if (is_distributed_path(*path)) return make_route(*distributed_);
   if (const PathComponent& first = path->components.front(); !first.is_selector) {
-    if (first.text == "log" && path->components.size() == 1) return Route{root_.get(), std::move(*path)};
-    if (first.text == "groups") return Route{groups_.get(), std::move(*path)};
-    if (first.text == "results") return Route{&context_->results, std::move(*path)};
+    if (first.text == "log" && path->components.size() == 1) return make_route(*root_);
+    if (first.text == "groups") return make_route(*groups_);
+    if (first.text == "results") return make_route(context_->results);
   }
   return make_error(ENOENT, "a path starts with groups, jobs, nodes, results or views, got '{:.200}'", text);
 }
@@ -92,20 +112,21 @@ void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) 
   }
   const Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
-  route->subtree->stat_path(route->path, std::move(on_done));
+  route->subtree->stat_path(route->path, hold_reservation(route->memory, std::move(on_done)));
 }
 
 void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done) {
   const Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
-  route->subtree->list_directory(route->path, [on_done = std::move(on_done)](Result<Listing> listing) {
-    if (listing) {
-      for (DirectoryEntry& entry : listing->entries) {
-        if (entry.name.starts_with('@')) entry.name.insert(0, 1, '@');
-      }
-    }
-    on_done(std::move(listing));
-  });
+  route->subtree->list_directory(
+      route->path, [memory = route->memory, on_done = std::move(on_done)](Result<Listing> listing) {
+        if (!listing) return on_done(std::move(listing));
+        if (const Status status = memory->grow(listing->count_storage_bytes()); !status)
+          return on_done(forward_error(status));
+        listing->memory = memory;
+        listing->escape_names();
+        on_done(std::move(listing));
+      });
 }
 
 void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
@@ -119,24 +140,27 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   if ((flags & O_EXCL) != 0) return on_done(make_error(EINVAL, "the flag O_EXCL is not supported"));
   if (const auto directory = find_partial_entry_directory(path)) {
     if (is_opened_for_writing(flags)) return on_done(make_error(EACCES, "'{}' is not writable", path));
-    return open_partial_file(*directory, std::move(on_done));
+    return open_partial_file(
+        *directory, pass_reservation(std::make_shared<MemoryReservation>(get_budget()), std::move(on_done)));
   }
   Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   // The nodes keep at least half of the timeout.
   route->path.options.add_lookup_duration(lookup_duration);
   route->path.options.is_read_at_open = (flags & kReadAtOpenFlag) != 0;
-  route->subtree->open_file(route->path, flags, std::move(on_done));
+  route->subtree->open_file(route->path, flags, pass_reservation(route->memory, std::move(on_done)));
 }
 
 Status FileSystem::make_directory(std::string_view path) {
-  return parse_group_directory(path).and_then(
-      [this](const Path& group) { return groups_->add_group(group); });
+  return parse_group_directory(path, get_budget()).and_then([this](const Path& group) {
+    return groups_->add_group(group);
+  });
 }
 
 Status FileSystem::remove_directory(std::string_view path) {
-  return parse_group_directory(path).and_then(
-      [this](const Path& group) { return groups_->remove_group(group); });
+  return parse_group_directory(path, get_budget()).and_then([this](const Path& group) {
+    return groups_->remove_group(group);
+  });
 }
 
 }  // namespace tgfs

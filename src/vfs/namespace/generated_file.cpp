@@ -8,7 +8,13 @@ class FunctionFile final : public GeneratedFile {
   explicit FunctionFile(std::function<Result<Chunks>()> generate) : generate_(std::move(generate)) {}
 
  private:
-  void generate_content(Callback<Chunks> on_done) override { on_done(generate_()); }
+  void generate_content(Callback<Chunks> on_done) override {
+    on_done(generate_().and_then([this](Chunks chunks) {
+      return reserve_bytes(count_bytes(chunks)).map([&](SharedReservation memory) {
+        return attach_reservation(std::move(chunks), std::move(memory));
+      });
+    }));
+  }
 
   std::function<Result<Chunks>()> generate_;
 };

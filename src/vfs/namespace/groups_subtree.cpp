@@ -11,6 +11,9 @@
 namespace tgfs {
 namespace {
 
+// More than a path needs, so that a group can be removed when groups have used up the budget.
+constexpr uint64_t kNamedGroupBytes = 8 << 10;
+
 enum class TargetKind : uint8_t { kRoot, kGroup, kSelectFile, kMembersFile, kMemberPath };
 
 // For every kind but kMemberPath.
@@ -20,14 +23,16 @@ Attributes get_attributes(TargetKind kind) {
 }
 
 Result<Listing> list_group(NamedGroup& group) {
-  Listing listing{{{"members", get_attributes(TargetKind::kMembersFile)},
-                   {"select", get_attributes(TargetKind::kSelectFile)}}};
+  Listing listing;
+  listing.add_entry("members", get_attributes(TargetKind::kMembersFile));
+  listing.add_entry("select", get_attributes(TargetKind::kSelectFile));
   if (!group.is_selected()) return listing;
   const Result<NameSet> members = group.get_members();
   if (!members) return forward_error(members);
-  for (const std::string& name : members->expand()) {
-    listing.entries.push_back(
-        {absl::StrReplaceAll(name, {{"%", "%25"}, {"/", "%2F"}}), kDirectoryAttributes});
+  for (NameRun& run : members->get_runs()) {
+    for (std::string* text : {&run.prefix, &run.suffix})
+      absl::StrReplaceAll({{"%", "%25"}, {"/", "%2F"}}, text);
+    listing.add_run(std::move(run), kDirectoryAttributes);
   }
   if (Undecided undecided = group.get_undecided(); undecided.missing_nodes.count > 0)
     listing.undecided = std::move(undecided);
@@ -77,9 +82,9 @@ Status GroupsSubtree::add_group(const Path& path) {
   const std::string& name = path.components[1].text;
   if (name.size() > NAME_MAX) return make_path_error(ENAMETOOLONG, path);
   if (groups_.contains(name)) return make_path_error(EEXIST, path);
-  if (groups_.size() >= kMaxGroupCount)
-    return make_error(ENOSPC, "a session has at most {} named groups", kMaxGroupCount);
-  groups_.emplace(name, std::make_shared<NamedGroup>(context_));
+  auto memory = reserve_memory(service_.get_budget(), kNamedGroupBytes);
+  if (!memory) return forward_error(memory);
+  groups_.emplace(name, std::make_shared<NamedGroup>(context_, std::move(*memory)));
   return {};
 }
 
@@ -111,8 +116,7 @@ void GroupsSubtree::list_directory(const Path& path, Callback<Listing> on_done) 
   if (target->kind == TargetKind::kGroup) return on_done(list_group(*target->group));
   if (target->kind != TargetKind::kRoot) return on_done(make_path_error(ENOTDIR, path));
   Listing listing;
-  for (const auto& [name, group] : groups_)
-    listing.entries.push_back({name, get_attributes(TargetKind::kGroup)});
+  for (const auto& [name, group] : groups_) listing.add_entry(name, get_attributes(TargetKind::kGroup));
   on_done(std::move(listing));
 }
 

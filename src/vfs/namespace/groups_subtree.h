@@ -9,8 +9,6 @@ namespace tgfs {
 
 class GroupsSubtree final : public Subtree {
  public:
-  static constexpr size_t kMaxGroupCount = 256;
-
   explicit GroupsSubtree(const std::shared_ptr<FileContext>& context)
       : context_(context), service_(context->service) {}
 

@@ -30,9 +30,12 @@ class MemberFile final : public GeneratedFile {
       report(status);
     };
     if (const Status status = prepare_write(data.size()); !status) return on_done(status);
+    auto memory = reserve_bytes(data.size());
+    if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
     const bool is_first_append = mode == WriteMode::kReplace && has_real_file_flag(O_APPEND);
-    write_parts(mode, is_first_append ? 0 : offset, make_bytes(std::string(data)), std::move(on_done));
+    write_parts(mode, is_first_append ? 0 : offset,
+                attach_reservation(make_bytes(std::string(data)), std::move(*memory)), std::move(on_done));
   }
 
   void apply_open_flags(int flags, uint32_t permissions, Callback<void> on_done) override {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include "protocol/overlay/layout.h"
 
 namespace tgfs {
@@ -10,23 +11,26 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
   if (is_selected() || is_selecting_) {
     return on_done(make_error(EEXIST, "the group's membership is already fixed; create another group"));
   }
-  const Result<Path> selection = parse_path(line);
+  const auto memory = reserve_memory(memory_->get_budget(), estimate_path_bytes(line));
+  const Result<Path> selection = memory ? parse_path(line) : forward_error(memory);
   if (!selection) return on_done(forward_error(selection));
   if (!is_distributed_path(*selection) || selection->get_selector_count() == 0) {
     return on_done(make_error(
         EINVAL, "a selection is a path with a selector in nodes/, jobs/ or views/, got '{:.200}'", line));
   }
   is_selecting_ = true;
-  context_.lock()->service.open_group(*selection, OpenMode::kDirectory,
-                                      [this, self = shared_from_this(), line = std::string(line), selection,
-                                       on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
-                                        is_selecting_ = false;
-                                        if (!handle) return on_done(forward_error(handle));
-                                        group_.emplace(context_, *handle);
-                                        line_ = line;
-                                        selection_ = *selection;
-                                        on_done({});
-                                      });
+  context_.lock()->service.open_group(
+      *selection, OpenMode::kDirectory,
+      [this, self = shared_from_this(), line = std::string(line), selection, memory,
+       on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
+        is_selecting_ = false;
+        if (!handle) return on_done(forward_error(handle));
+        group_.emplace(context_, *handle);
+        line_ = line;
+        selection_ = *selection;
+        selection_memory_ = *memory;
+        on_done({});
+      });
 }
 
 std::string NamedGroup::format_members() const {
@@ -34,7 +38,13 @@ std::string NamedGroup::format_members() const {
 }
 
 Result<NameSet> NamedGroup::get_members() {
-  if (!members_) members_ = NameSet::parse(format_members());
+  if (members_) return *members_;
+  constexpr uint64_t kBytesPerRange = 64;
+  const std::string text = format_members();
+  if (const Status status = memory_->grow(text.size() + kBytesPerRange * std::ranges::count(text, ','));
+      !status)
+    return forward_error(status);
+  members_ = NameSet::parse(text);
   return *members_;
 }
 

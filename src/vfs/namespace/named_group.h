@@ -7,7 +7,8 @@ namespace tgfs {
 
 class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
  public:
-  explicit NamedGroup(std::weak_ptr<FileContext> context) : context_(std::move(context)) {}
+  NamedGroup(std::weak_ptr<FileContext> context, SharedReservation memory)
+      : context_(std::move(context)), memory_(std::move(memory)) {}
 
   // Fixes the membership, once.
   void select_members(std::string_view line, Callback<void> on_done);
@@ -26,6 +27,8 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
 
  private:
   std::weak_ptr<FileContext> context_;
+  SharedReservation memory_;  // Counts the group and `members_`.
+  SharedReservation selection_memory_;
   bool is_selecting_ = false;
   std::string line_;
   Path selection_;

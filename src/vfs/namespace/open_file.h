@@ -35,6 +35,17 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual bool is_complete() const { return true; }
   // True if the next read continues the report of a write.
   virtual bool has_pending_report() const { return false; }
+
+  // Takes the reservation that counts this file, before its first use.
+  void set_reservation(SharedReservation memory) { memory_ = std::move(memory); }
+
+ protected:
+  Result<SharedReservation> reserve_bytes(uint64_t size) const {
+    return reserve_memory(memory_->get_budget(), size);
+  }
+
+ private:
+  SharedReservation memory_;
 };
 
 using OpenFilePointer = std::shared_ptr<OpenFile>;

@@ -4,11 +4,16 @@
 
 namespace tgfs {
 
+constexpr uint64_t kReportOverheadBytes = 1024;
+
 std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, Chunks chunks) {
-  auto report = std::make_shared<StoredReport>(StoredReport{operation, ChunkedContent(std::move(chunks))});
-  total_bytes_ += report->content.size();
-  while (!reports_.empty() && (reports_.size() >= kMaxReportCount || total_bytes_ > kMaxTotalBytes)) {
-    total_bytes_ -= reports_.front()->content.size();
+  const auto memory = std::make_shared<MemoryReservation>(budget_);
+  memory->force_size(count_bytes(chunks) + kReportOverheadBytes);
+  auto report = std::make_shared<StoredReport>(
+      StoredReport{operation, ChunkedContent(attach_reservation(std::move(chunks), memory))});
+  total_bytes_ += memory->size();
+  while (!reports_.empty() && total_bytes_ > budget_->get_limit_bytes() / 32) {
+    total_bytes_ -= reports_.front()->content.size() + kReportOverheadBytes;
     reports_.pop_front();
   }
   reports_.push_back(report);
@@ -36,9 +41,9 @@ void ResultStore::list_directory(const Path& path, Callback<Listing> on_done) {
   if (path.components.size() > 1) return on_done(make_path_error(find_report(path) ? ENOTDIR : ENOENT, path));
   Listing listing;
   for (const auto& report : reports_) {
-    listing.entries.push_back({std::to_string(report->operation), kReadOnlyFileAttributes});
+    listing.add_entry(std::to_string(report->operation), kReadOnlyFileAttributes);
   }
-  if (!reports_.empty()) listing.entries.push_back({"last", kReadOnlyFileAttributes});
+  if (!reports_.empty()) listing.add_entry("last", kReadOnlyFileAttributes);
   on_done(std::move(listing));
 }
 

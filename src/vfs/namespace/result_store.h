@@ -15,10 +15,10 @@ struct StoredReport {
 
 class ResultStore final : public Subtree {
  public:
-  // The oldest reports are dropped beyond either limit. The latest one always stays.
-  static constexpr size_t kMaxReportCount = 1024;
-  static constexpr uint64_t kMaxTotalBytes = uint64_t{32} << 20;
+  explicit ResultStore(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
 
+  // The write has happened, so its report is never refused. The oldest reports are dropped beyond 1/32
+  // of the budget.
   std::shared_ptr<StoredReport> add_report(uint64_t operation, Chunks chunks);
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
@@ -30,6 +30,7 @@ class ResultStore final : public Subtree {
 
   std::deque<std::shared_ptr<StoredReport>> reports_;  // In order of completion.
   uint64_t total_bytes_ = 0;
+  std::shared_ptr<MemoryBudget> budget_;
 };
 
 }  // namespace tgfs

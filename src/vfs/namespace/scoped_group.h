@@ -9,7 +9,8 @@ namespace tgfs {
 
 // What open files share. FileSystem is its only owner.
 struct FileContext {
-  explicit FileContext(GroupService& group_service) : service(group_service) {}
+  explicit FileContext(GroupService& group_service)
+      : service(group_service), results(group_service.get_budget()) {}
 
   GroupService& service;
   ResultStore results;

@@ -11,11 +11,16 @@ class SelectFile final : public GeneratedFile {
   explicit SelectFile(std::shared_ptr<NamedGroup> group) : group_(std::move(group)) {}
 
   void write(uint64_t /*offset*/, std::string_view data, Callback<void> on_done) override {
-    if (input_.size() + data.size() > kMaxSelectionBytes) {
-      input_.clear();
-      status_ = make_error(EFBIG, "a selection takes at most {} bytes", kMaxSelectionBytes);
-    }
     if (!status_) return on_done(status_);
+    // A string that grows holds its bytes twice, and so does `flush`.
+    input_memory_.reset();
+    status_ = reserve_bytes(2 * (input_.size() + data.size())).map([this](SharedReservation memory) {
+      input_memory_ = std::move(memory);
+    });
+    if (!status_) {
+      std::string().swap(input_);
+      return on_done(status_);
+    }
     const bool is_continuation = !input_.empty();
     input_ += data;
     if (data.find('\n') == std::string_view::npos) return on_done({});
@@ -27,6 +32,7 @@ class SelectFile final : public GeneratedFile {
   }
 
   void flush(Callback<void> on_done) override {
+    const SharedReservation memory = std::move(input_memory_);
     const std::string input = std::exchange(input_, {});
     const std::string line(trim_text(input));
     if (line.empty()) return on_done({});
@@ -42,6 +48,7 @@ class SelectFile final : public GeneratedFile {
 
   std::shared_ptr<NamedGroup> group_;
   std::string input_;
+  SharedReservation input_memory_;
   // The error of a line that spanned writes is permanent. The kernel turns the failure of a split write's
   // last part into a short count, and the client then resends only that part.
   Status status_;

@@ -5,8 +5,6 @@
 
 namespace tgfs {
 
-inline constexpr size_t kMaxSelectionBytes = size_t{32} << 20;
-
 // The line may span writes. It ends at a newline, or when the descriptor is closed.
 OpenFilePointer create_select_file(std::shared_ptr<NamedGroup> group);
 

@@ -11,8 +11,11 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
                                    std::function<void()> on_closed)
     : context_(context),
       stream_(
-          context.loop, std::move(socket), context.request_budget,
-          [this](std::string_view body) { dispatch_request(body); }, std::move(on_closed)) {}
+          context.loop, std::move(socket), context.admission,
+          [this](const Result<std::string_view>& body) {
+            body ? dispatch_request(*body) : send_status(forward_error(body));
+          },
+          std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
   // Another client may have removed a group already.
@@ -21,8 +24,32 @@ ClientConnection::~ClientConnection() {
 
 template <typename Reply>
 void ClientConnection::send_reply(Reply reply, const Chunks& payload) {
-  stream_.send_reply(
-      protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), count_bytes(payload)), payload);
+  std::string frame =
+      protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), count_bytes(payload));
+  // This reply grows with the session, and a client need not read it.
+  if constexpr (std::is_same_v<Reply, protocol::TopologyRequest::Reply>) {
+    if (const Status status = MemoryReservation(context_.file_system.get_budget()).reserve(frame.size());
+        !status)
+      return send_status(status);
+  }
+  stream_.send_reply(std::move(frame), payload);
+}
+
+// Encodes a ListRequest::Reply without its vector, which is several times as large as the frame.
+void ClientConnection::send_listing(const Listing& listing) {
+  struct Entries {
+    const Listing* listing;
+    void encode(ByteWriter& writer) const {
+      writer.write(listing->size());
+      for (size_t index = 0; index < listing->size(); ++index) writer.write(listing->get_entry(index));
+      writer.write(listing->undecided.missing_nodes.names);
+    }
+  };
+  constexpr uint64_t kEntryOverheadBytes = 4;
+  // A string that grows holds its bytes twice.
+  const uint64_t byte_count = 2 * (listing.count_name_bytes() + listing.size() * kEntryOverheadBytes);
+  const Status status = MemoryReservation(context_.file_system.get_budget()).reserve(byte_count);
+  status ? send_reply(Entries{&listing}) : send_status(status);
 }
 
 void ClientConnection::send_status(const Status& status) {
@@ -66,16 +93,10 @@ void ClientConnection::handle_request(const protocol::StatRequest& request) {
 
 void ClientConnection::handle_request(const protocol::ListRequest& request) {
   context_.file_system.list_directory(
-      request.path, make_callback<Listing>([this](Listing listing) {
-        send_reply(protocol::ListRequest::Reply{std::move(listing.entries),
-                                                std::move(listing.undecided.missing_nodes.names)});
-      }));
+      request.path, make_callback<Listing>([this](const Listing& listing) { send_listing(listing); }));
 }
 
 void ClientConnection::handle_request(const protocol::OpenRequest& request) {
-  if (files_.size() >= kMaxOpenFileCount) {
-    return send_status(make_error(EMFILE, "a connection has at most {} open files", kMaxOpenFileCount));
-  }
   const auto add_file = [this](OpenFilePointer file) {
     files_.emplace(++last_file_id_, std::move(file));
     send_reply(last_file_id_);

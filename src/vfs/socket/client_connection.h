@@ -16,13 +16,12 @@ struct ServerContext {
   SessionService& session;
   std::function<void()> on_shut_down;
   uint64_t temporary_group_count = 0;
-  std::shared_ptr<MemoryBudget> request_budget = create_request_budget();
+  std::shared_ptr<RequestAdmission> admission =
+      std::make_shared<RequestAdmission>(RequestAdmission{file_system.get_budget()});
 };
 
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
-  static constexpr size_t kMaxOpenFileCount = 4096;
-
   ClientConnection(ServerContext& context, FileDescriptor socket, std::function<void()> on_closed);
   ~ClientConnection();
 
@@ -44,6 +43,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   template <typename Reply>
   void send_reply(Reply reply, const Chunks& payload = {});
+  void send_listing(const Listing& listing);
   void send_status(const Status& status);
   // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has
   // ended.

@@ -13,19 +13,16 @@ namespace tgfs {
 using client_protocol::FrameHeader;
 
 // A request of at most this size never waits for another.
-constexpr uint64_t kMaxSmallRequestBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxSmallRequestBytes = uint64_t{64} << 10;
 constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
 
-std::shared_ptr<MemoryBudget> create_request_budget() {
-  // A reservation must leave a ninth of its budget free.
-  return std::make_shared<MemoryBudget>("the front end", client_protocol::kMaxRequestBytes / 8 * 9);
-}
-
-FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<MemoryBudget> request_budget,
-                         std::function<void(std::string_view)> on_request, std::function<void()> on_closed)
+FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
+                         std::function<void(Result<std::string_view>)> on_request,
+                         std::function<void()> on_closed)
     : socket_(std::move(socket)),
       on_request_(std::move(on_request)),
-      request_memory_(std::move(request_budget)),
+      admission_(std::move(admission)),
+      memory_(admission_->budget),
       retry_timer_(loop.create_timer([this] { watch_->set_interest(true, !output_.empty()); })) {
   // A large result then takes few turns of the loop. The kernel clamps the size to net.core.wmem_max.
   const int send_buffer_bytes = 4 << 20;
@@ -41,28 +38,48 @@ FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr
 // connection never runs.
 bool FrameStream::receive_input() {
   std::array<char, 65536> buffer;
-  while (input_.size() <= client_protocol::kMaxRequestBytes) {
-    if (!reserve_request_memory()) {
+  while (input_.size() + discarded_size_ <= client_protocol::kMaxRequestBytes) {
+    if (!admit_request()) {
       watch_->set_interest(false, !output_.empty());
       retry_timer_->set_expiry(Clock::now() + kReservationRetryInterval);
       return true;
     }
+    if (admission_status_ && !*admission_status_) {
+      discarded_size_ += input_.size() - sizeof(FrameHeader);
+      input_.resize(sizeof(FrameHeader));
+    }
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size <= 0) return size < 0 && errno == EAGAIN;
     input_.append(buffer.data(), size);
+    if (is_request_pending_ || (!admission_status_ && input_.size() > 2 * kMaxSmallRequestBytes))
+      return false;
   }
   return false;
 }
 
-bool FrameStream::reserve_request_memory() {
+bool FrameStream::admit_request() {
   FrameHeader header;
-  if (input_.size() < sizeof header) return true;
+  if (admission_status_ || input_.size() < sizeof header) return true;
   std::memcpy(&header, input_.data(), sizeof header);
   const uint64_t size = std::min(header.body_size, client_protocol::kMaxRequestBytes);
   if (size <= kMaxSmallRequestBytes) return true;
-  if (!request_memory_.resize(size)) return false;
+  // A write copies its data, and then needs room in the write window. So further requests wait in their
+  // sockets, where they cost nothing, long before the budget would refuse them.
+  const MemoryBudget& budget = *admission_->budget;
+  if (admission_->large_request_count > 0 &&
+      budget.get_used_bytes() + 2 * size > budget.get_limit_bytes() / 2)
+    return false;
+  admission_status_ = memory_.resize(2 * size);
+  if (!*admission_status_) return true;
+  is_request_large_ = true;
+  ++admission_->large_request_count;
   input_.reserve(sizeof header + size);
   return true;
+}
+
+void FrameStream::end_request() {
+  is_request_pending_ = false;
+  if (std::exchange(is_request_large_, false)) --admission_->large_request_count;
 }
 
 bool FrameStream::deliver_request() {
@@ -73,19 +90,25 @@ bool FrameStream::deliver_request() {
     send_reply(client_protocol::encode_frame(std::monostate{}));  // Its header tells the client the version.
     return false;
   }
-  const size_t received_size = input_.size() - sizeof header;
+  const size_t received_size = input_.size() + discarded_size_ - sizeof header;
   if (is_request_pending_ || !output_.empty() || received_size > header.body_size) return false;
   if (received_size < header.body_size) return true;
   is_request_pending_ = true;
-  const std::string frame = std::exchange(input_, {});
-  on_request_(std::string_view(frame).substr(sizeof header));
+  std::string frame;
+  frame.swap(input_);
+  discarded_size_ = 0;
+  memory_.force_size(0);
+  MemoryReservation frame_memory(admission_->budget);
+  frame_memory.force_size(frame.size());
+  on_request_(std::exchange(admission_status_, {}).value_or(Status()).map([&] {
+    return std::string_view(frame).substr(sizeof header);
+  }));
   return true;
 }
 
 void FrameStream::send_reply(std::string frame, const Chunks& payload) {
-  is_request_pending_ = false;
-  std::ignore = request_memory_.resize(0);
-  request_memory_.shrink_to_fit();
+  end_request();
+  memory_.force_size(frame.size());
   output_.push_back(make_bytes(std::move(frame)));
   output_.insert(output_.end(), payload.begin(), payload.end());
   flush_output();
@@ -110,6 +133,7 @@ void FrameStream::flush_output() {
       sent_size -= std::ssize(output_.front().view);
     }
     if (!output_.empty()) output_.front().view.remove_prefix(sent_size);
+    if (output_.empty()) memory_.force_size(0);
   }
   watch_->set_interest(true, !output_.empty());
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include <optional>
 #include "base/common/bytes.h"
 #include "base/common/file_descriptor.h"
 #include "base/common/memory_budget.h"
@@ -10,16 +11,22 @@
 
 namespace tgfs {
 
-// Returns the budget that the large requests of all connections share. It has room for one of the greatest
-// size.
-std::shared_ptr<MemoryBudget> create_request_budget();
+// What the streams of one server share.
+struct RequestAdmission {
+  std::shared_ptr<MemoryBudget> budget;
+  size_t large_request_count = 0;  // Those that have been admitted and have no reply.
+};
 
 class FrameStream {
  public:
-  // `on_request` gets a request's body, and must not destroy the stream. `on_closed` must destroy it. A
-  // client that sends a request before it has the previous reply is disconnected.
-  FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<MemoryBudget> request_budget,
-              std::function<void(std::string_view)> on_request, std::function<void()> on_closed);
+  // `on_request` gets a request's body, or the error of the budget that refused it, and must not destroy the
+  // stream. `on_closed` must destroy it. A client that sends a request before it has the previous reply is
+  // disconnected.
+  FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
+              std::function<void(Result<std::string_view>)> on_request, std::function<void()> on_closed);
+  FrameStream(const FrameStream&) = delete;
+  FrameStream& operator=(const FrameStream&) = delete;
+  ~FrameStream() { end_request(); }
 
   // Sends the reply to the pending request: the output of `encode_frame`, then the payload, which is not
   // copied.
@@ -30,13 +37,19 @@ class FrameStream {
   bool receive_input();
   bool deliver_request();
   // Returns false if the request whose header has arrived must wait in the socket.
-  bool reserve_request_memory();
+  bool admit_request();
+  void end_request();
   void flush_output();
 
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
-  std::function<void(std::string_view)> on_request_;
-  MemoryReservation request_memory_;  // Until the reply, because a write keeps a copy of its data.
+  std::function<void(Result<std::string_view>)> on_request_;
+  std::shared_ptr<RequestAdmission> admission_;
+  MemoryReservation memory_;  // Counts the request until it is delivered, and then the frame of its reply.
+  std::optional<Status>
+      admission_status_;  // Of the request in `input_`. The body of a refused one is discarded.
+  uint64_t discarded_size_ = 0;
+  bool is_request_large_ = false;
   std::unique_ptr<Timer> retry_timer_;
   std::string input_;
   std::deque<Bytes> output_;

@@ -1,3 +1,4 @@
+#include "base/common/memory_budget.h"
 #include "export_fixture.h"
 
 namespace tgfs {
@@ -101,6 +102,7 @@ TEST_F(FollowTest, SplitsABacklogAtLineEnds) {
 }
 
 TEST_F(FollowTest, BoundsTheUnacknowledgedBatchesOfAllFiles) {
+  get_process_budget()->configure("the test", uint64_t{128} << 20);
   std::string backlog;
   for (int index = 0; index < 100000; ++index) backlog += fmt::format("line {}\n", index);
   write_file("backlog", backlog);

@@ -15,10 +15,12 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::IsEmpty;
 
+constexpr uint64_t kBudgetBytes = 1 << 20;
 constexpr std::string_view kExportedGroup = "nodes/@all/files/data/file";
 
 class FakeGroupService final : public GroupService {
  public:
+  const std::shared_ptr<MemoryBudget>& get_budget() override { return budget; }
   void stat_path(const Path&, Callback<FileStatus> on_done) override { on_done(FileStatus{}); }
   void list_directory(const Path&, Callback<Listing> on_done) override { on_done(Listing{}); }
   void open_group(const Path&, OpenMode, Callback<GroupHandle> on_done) override {
@@ -37,6 +39,7 @@ class FakeGroupService final : public GroupService {
     on_done(Report{writes.size(), member_error, {report}, undecided});
   }
 
+  std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the test", kBudgetBytes);
   std::set<GroupHandle> open_handles;
   std::vector<WriteRequest> writes;
   std::optional<Error> member_error;
@@ -122,12 +125,12 @@ TEST_F(FileSystemTest, OnlyItsOwnReadUnblocksADescriptorAfterAPartialWrite) {
   EXPECT_EQ(service_.writes.size(), 2);
 }
 
-TEST_F(FileSystemTest, ResultsAreBoundedByCountAndBytes) {
+TEST_F(FileSystemTest, OldResultsAreDroppedBeforeTheyExhaustTheBudget) {
   const OpenFilePointer file = open_file("jobs/sim/@all/ctl", O_WRONLY);
-  for (size_t index = 0; index <= ResultStore::kMaxReportCount; ++index) write_file(file, "stop");
+  for (size_t index = 0; index < 2000; ++index) write_file(file, "stop");
   EXPECT_FALSE(open_file("results/1"));
-  EXPECT_TRUE(open_file("results/2"));
-  service_.report = make_bytes(std::string(ResultStore::kMaxTotalBytes + 1, 'x'));
+  EXPECT_TRUE(open_file("results/1990"));
+  service_.report = make_bytes(std::string(kBudgetBytes / 8, 'x'));
   write_file(file, "stop");
   EXPECT_FALSE(open_file(fmt::format("results/{}", service_.writes.size() - 1)));
   EXPECT_TRUE(open_file("results/last"));
@@ -152,13 +155,34 @@ TEST_F(FileSystemTest, PendingReadDoesNotCallTheServiceAfterDestruction) {
   EXPECT_EQ(service_.open_handles.size(), 1);
 }
 
-TEST_F(FileSystemTest, RefusesGroupsAndSelectionsBeyondTheLimits) {
-  for (size_t index = 0; index < GroupsSubtree::kMaxGroupCount; ++index) {
-    ASSERT_TRUE(file_system_->make_directory(fmt::format("groups/{}", index)));
+TEST_F(FileSystemTest, NamedGroupsThatExhaustTheBudgetCanBeRemoved) {
+  size_t count = 0;
+  while (count < kBudgetBytes && file_system_->make_directory(fmt::format("groups/{}", count))) ++count;
+  EXPECT_EQ(file_system_->make_directory("groups/extra").error().code, ENOMEM);
+  while (count > 0) ASSERT_TRUE(file_system_->remove_directory(fmt::format("groups/{}", --count)));
+  EXPECT_EQ(service_.budget->get_used_bytes(), 0);
+}
+
+TEST_F(FileSystemTest, UnfinishedSelectionsShareTheBudget) {
+  ASSERT_TRUE(file_system_->make_directory("groups/a"));
+  const std::string part(kBudgetBytes / 3, '1');
+  OpenFilePointer first = open_file("groups/a/select", O_WRONLY);
+  EXPECT_EQ(write_file(first, part), 0);
+  EXPECT_EQ(write_file(open_file("groups/a/select", O_WRONLY), part), ENOMEM);
+  first.reset();
+  EXPECT_EQ(write_file(open_file("groups/a/select", O_WRONLY), part), 0);
+}
+
+TEST_F(FileSystemTest, OpenFilesAndTheirPathsShareTheBudget) {
+  std::vector<OpenFilePointer> files;
+  while (files.size() < kBudgetBytes && files.emplace_back(open_file("log"))) {
   }
-  EXPECT_EQ(file_system_->make_directory("groups/extra").error().code, ENOSPC);
-  EXPECT_EQ(write_file(open_file("groups/0/select", O_WRONLY), std::string(kMaxSelectionBytes + 1, '1')),
-            EFBIG);
+  EXPECT_FALSE(files.back());
+  files.clear();
+  EXPECT_EQ(service_.budget->get_used_bytes(), 0);
+  std::string path = "nodes";
+  while (path.size() < kBudgetBytes / 50) path += "/a";
+  EXPECT_FALSE(open_file(path));
 }
 
 }  // namespace
