@@ -65,9 +65,22 @@ def test_stuck_members_time_out_and_slow_members_are_awaited(start_cluster):
     cluster.model.check_stacks(report, absent=[17, 400])
     assert report["members"]["timed_out"] == "17,400"
     # Members that are still stuck are not awaited again.
-    cluster.model.check_stacks(cluster.read_job_file("stack", timeout=LONG_TIMEOUT), absent=[17, 400])
-    report = cluster.open_job_file("ctl", timeout=LONG_TIMEOUT).write_command("stop")
+    report = cluster.read_job_file("stack", timeout="3s")
+    cluster.model.check_stacks(report, absent=[17, 400])
+    assert "still blocked in an earlier operation" in str(report["errors"])
+    report = cluster.open_job_file("ctl", timeout="3s").write_command("stop")
     cluster.model.check_accounting(report, absent=[17, 400])
+    assert report["members"]["failed"] == "17,400"
+
+
+def test_short_timeout_fails_no_operation_of_another_client(start_cluster):
+    cluster = start_cluster(generate_workload(delays_ms={17: 2000}))
+    stacks, control = (cluster.open_job_file(name, timeout=LONG_TIMEOUT) for name in ("stack", "ctl"))
+    stacks.read_json()
+    assert cluster.read_job_file("stack", timeout="1s")["status"] == "partial"
+    cluster.model.check_stacks(stacks.read_json())
+    assert cluster.read_job_file("ctl", timeout="1s")["status"] == "partial"
+    cluster.model.check_accounting(control.write_command("stop"))
 
 
 def test_stuck_member_counts_again_after_recovery(start_cluster):

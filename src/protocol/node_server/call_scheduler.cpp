@@ -6,9 +6,10 @@
 namespace tgfs {
 namespace {
 
-// A call that is seen past its deadline may be healthy: its operation had little time, or the node was
-// paused.
+// A call that is seen past its deadline may be healthy, if the node was paused.
 constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
+// An operation with a shorter timeout loses little time by waiting for a call that may still return.
+constexpr Duration kMinStuckTime = std::chrono::seconds(1);
 
 // Calls that are prepared together start alone after this time, so that one that blocks costs the others no
 // more. That repeats their work, so it exceeds the time that a job takes on an oversubscribed core.
@@ -60,8 +61,8 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
   }
   if (deferred_indexes.empty()) return on_done(std::move(results));
 
-  const auto batch = std::make_shared<PendingBatch>(
-      PendingBatch{calls, deadline, std::move(results), 0, std::move(on_done)});
+  const auto batch = std::make_shared<PendingBatch>(PendingBatch{
+      calls, deadline, deadline - environment_.get_time(), std::move(results), 0, std::move(on_done)});
   std::vector<std::shared_ptr<JointJob>> jobs;
   for (const size_t index : deferred_indexes) {
     if (deferred_indexes.size() == 1 || queues_.contains(calls->get_ordering_key(index)) ||
@@ -84,19 +85,34 @@ void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, siz
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);
   auto& queue = queues_[key];
-  // Invariant: a hung call holds one thread, and is awaited by one operation. Later calls with its key fail
-  // without starting, so a write among them is `failed`, not `unknown`.
-  if (!queue.empty() && queue.front().batch->stuck_time <= now) {
+  // Invariant: a hung call holds one thread. Later calls with its key fail without starting, so a write among
+  // them is `failed`, not `unknown`.
+  if (!queue.empty() && queue.front().get_stuck_time(batch->timeout) <= now) {
     batch->results[index] = make_not_started_error();
     return;
   }
-  // The result if the deadline comes first.
-  batch->results[index] = make_error(ETIMEDOUT, "blocked until the deadline");
   ++batch->pending_count;
   const Duration delay =
       joint_job ? std::min(kJointJobTimeout, (batch->deadline - now) / 4) : batch->calls->get_delay(index);
   queue.push_back({batch, index, now + delay, joint_job});
+  if (queue.size() == 1) {
+    queue.front().become_first(now);
+  } else {
+    batch->results[index] = make_error(kNotStartedCode, "blocked in an earlier operation until the deadline");
+  }
   if (!joint_job) run_queue(key);
+}
+
+void CallScheduler::QueuedCall::become_first(TimePoint now) {
+  first_time = now;
+  batch->results[index] = make_error(ETIMEDOUT, "blocked until the deadline");
+}
+
+// Invariant: no operation gives up on a call because one with a shorter timeout did. Equal timeouts of
+// clients reach a node with different margins, hence the tolerance.
+TimePoint CallScheduler::QueuedCall::get_stuck_time(Duration timeout) const {
+  if (expired_timeout < timeout - timeout / 4) return kNever;
+  return std::max(overdue_time, first_time + std::max(timeout, kMinStuckTime));
 }
 
 void CallScheduler::start_joint_job(const std::shared_ptr<PendingBatch>& batch,
@@ -167,10 +183,23 @@ void CallScheduler::finish_first_call(uint64_t key, Result<Bytes> result) {
   if (batch.on_done) batch.results[queue.front().index] = std::move(result);
   --batch.pending_count;
   queue.pop_front();
-  // Invariant: no call starts after its batch was reported. A write would otherwise take effect arbitrarily
-  // long after its operation has returned.
-  while (!queue.empty() && !queue.front().batch->on_done) queue.pop_front();
-  if (queue.empty()) queues_.erase(key);
+  if (queue.empty()) {
+    queues_.erase(key);
+  } else {
+    queue.front().become_first(environment_.get_time());
+  }
+}
+
+void CallScheduler::record_expiry(const std::shared_ptr<PendingBatch>& batch) {
+  for (auto& [key, queue] : queues_) {
+    if (std::ranges::count(queue, batch, &QueuedCall::batch) == 0) continue;
+    QueuedCall& first = queue.front();
+    first.expired_timeout = std::max(first.expired_timeout, batch->timeout);
+    first.overdue_time = std::min(first.overdue_time, environment_.get_time() + kOverdueGracePeriod);
+    // Invariant: no call starts after its batch was reported. A write would otherwise take effect arbitrarily
+    // long after its operation has returned.
+    queue.remove_if([&](const QueuedCall& call) { return call.batch == batch && &call != &first; });
+  }
 }
 
 void CallScheduler::finish_batches() {
@@ -183,20 +212,22 @@ void CallScheduler::finish_batches() {
        position = std::ranges::find_if(batches_, is_finished)) {
     const std::shared_ptr<PendingBatch> batch = *position;
     batches_.erase(position);
-    batch->stuck_time = now + kOverdueGracePeriod;
+    if (batch->pending_count > 0) record_expiry(batch);
     std::exchange(batch->on_done, nullptr)(std::move(batch->results));
   }
 }
 
 void CallScheduler::fail_blocked_calls() {
   for (auto& [key, queue] : queues_) {
-    if (queue.front().batch->stuck_time > environment_.get_time()) continue;
+    const QueuedCall& first = queue.front();
     // The first call stays queued until it returns, so that no later call with its key runs beside it.
-    for (; queue.size() > 1; queue.pop_back()) {
-      PendingBatch& batch = *queue.back().batch;
-      if (batch.on_done) batch.results[queue.back().index] = make_not_started_error();
-      --batch.pending_count;
-    }
+    queue.remove_if([&](const QueuedCall& call) {
+      if (&call == &first || first.get_stuck_time(call.batch->timeout) > environment_.get_time())
+        return false;
+      call.batch->results[call.index] = make_not_started_error();
+      --call.batch->pending_count;
+      return true;
+    });
   }
 }
 
@@ -210,7 +241,8 @@ TimePoint CallScheduler::get_wakeup() const {
   TimePoint wakeup = kNever;
   for (const auto& [key, queue] : queues_) {
     wakeup = std::min(wakeup, queue.front().start_time);
-    if (queue.size() > 1) wakeup = std::min(wakeup, queue.front().batch->stuck_time);
+    for (auto call = std::next(queue.begin()); call != queue.end(); ++call)
+      wakeup = std::min(wakeup, queue.front().get_stuck_time(call->batch->timeout));
   }
   for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->deadline);
   return wakeup;

@@ -15,7 +15,7 @@
 
 namespace tgfs {
 
-// The error code of a call that was never started, because an earlier call with its key is past its deadline.
+// The error code of a call that was never started, because an earlier call with its key has not returned.
 // A call that has not returned at the deadline has ETIMEDOUT, and may still take effect.
 inline constexpr int kNotStartedCode = ETIME;
 
@@ -60,20 +60,29 @@ class CallScheduler {
   struct PendingBatch {
     std::shared_ptr<CallBatch> calls;
     TimePoint deadline;
-    Results results;
+    Duration timeout;
+    Results results;  // For a pending call, the result if the deadline comes first.
     size_t pending_count = 0;
     std::function<void(Results)> on_done;  // Empty once called.
-    TimePoint stuck_time = kNever;         // From then on, no call waits behind one of this batch.
   };
 
   struct JointJob;
 
   struct QueuedCall {
+    void become_first(TimePoint now);
+    // From this time on, a batch with `timeout` does not wait behind this call.
+    TimePoint get_stuck_time(Duration timeout) const;
+
     std::shared_ptr<PendingBatch> batch;
     size_t index = 0;
     TimePoint start_time;  // kNever once the call is on a worker thread.
     std::shared_ptr<JointJob>
         joint_job;  // If set, the call starts alone only if that job is still preparing.
+    // The remaining members apply to the first call of a queue.
+    TimePoint first_time = kNever;
+    TimePoint overdue_time = kNever;
+    Duration
+        expired_timeout{};  // The longest timeout of a batch that has expired while it awaited this call.
   };
 
   void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index,
@@ -83,6 +92,7 @@ class CallScheduler {
   void run_queue(uint64_t key);
   void start_worker(uint64_t key, const QueuedCall& call);
   void finish_first_call(uint64_t key, Result<Bytes> result);
+  void record_expiry(const std::shared_ptr<PendingBatch>& batch);
   void fail_blocked_calls();
   void finish_batches();
 

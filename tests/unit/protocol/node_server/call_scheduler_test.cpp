@@ -71,8 +71,9 @@ class CallSchedulerTest : public testing::Test {
  protected:
   void SetUp() override { start_batch(); }
 
-  void start_batch() {
-    scheduler_.run_batch(calls_, environment_.time + 1s, [this](const CallScheduler::Results& results) {
+  void start_batch(Duration timeout = 1s) {
+    results_.clear();
+    scheduler_.run_batch(calls_, environment_.time + timeout, [this](const CallScheduler::Results& results) {
       results_.clear();
       for (const auto& result : results)
         results_.emplace_back(result ? result->view : get_error_name(result.error().code));
@@ -115,6 +116,39 @@ TEST_F(CallSchedulerTest, BlockedJobCostsOnlyTheCallThatBlocks) {
 
   environment_.run_job(0);
   EXPECT_EQ(calls_->completion_count, 4);
+}
+
+class BlockedCallTest : public CallSchedulerTest {
+ protected:
+  void SetUp() override {
+    start_batch();
+    wait_for_results();
+  }
+
+  Duration wait_for_results() {
+    const TimePoint start_time = environment_.time;
+    while (results_.empty()) advance_to_wakeup();
+    return environment_.time - start_time;
+  }
+};
+
+TEST_F(BlockedCallTest, BatchWithALongerTimeoutAwaitsTheCalls) {
+  environment_.time += 1min;
+  start_batch(5s);
+  environment_.time += 4s;
+  scheduler_.advance_time();
+  for (size_t index = 0; index < environment_.jobs.size(); ++index) environment_.run_job(index);
+  EXPECT_THAT(results_, ElementsAre("alone", "alone", "alone"));
+}
+
+TEST_F(BlockedCallTest, CallsAreAwaitedOnceForEachTimeout) {
+  for (const Duration expected_time : {5s, 0s}) {
+    start_batch(5s);
+    EXPECT_EQ(wait_for_results(), expected_time);
+    EXPECT_THAT(results_, testing::Each(get_error_name(kNotStartedCode)));
+  }
+  for (size_t index = 0; index < environment_.jobs.size(); ++index) environment_.run_job(index);
+  EXPECT_EQ(calls_->completion_count, 3);
 }
 
 TEST_F(CallSchedulerTest, DoesNotRepeatCallsThatTheJobHasCompleted) {
