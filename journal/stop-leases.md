@@ -38,3 +38,34 @@ Reads and writes of a process shared one queue, so a stack read on a hung file s
 already runs a group's operations one at a time, so the node's queue matters only for calls past their deadline. The
 result of such a read is discarded, and nothing needs to be ordered after it. Each file now has its own queue. Writes to
 `ctl` still run in order.
+
+A call first counted as stuck 50 ms after any operation had given it up, so one client with `timeout=100ms` made the reads of
+all others partial. Two rules were considered. By age alone (stuck once it has been blocked for the waiting operation's
+timeout), a short read at 0 s still fails a long one at 5.5 s that would have succeeded at 6 s. Waiting in full each time makes
+every read of a job with one hung rank take its whole timeout. So a call is awaited once for each timeout. What remains is
+that two clients with equal timeouts share one wait.
+
+## A read's own stop
+
+`status`, `stop` and `renew` each read `/proc` for themselves. Beside a client that read `registers`, a third of all
+`where=state=stopped` results were wrong, and `tgfs stacks --stop` resumed ranks that the user had stopped. The state `t` is
+the easy half, since the tracer's name identifies it. The hard half is `R`: a seizure and a detach each wake a stopped thread,
+and after the detach nothing in `/proc/PID/status` tells it from a running one until it gets a CPU.
+
+| option | outcome |
+| --- | --- |
+| One lock for reads and `status` | `status` would wait for a read, up to 5 s for a starved thread. |
+| Trust the node's own record of stops | Wrong after another program's `SIGSTOP` or `SIGCONT`. That was the fault of `renew`. |
+| Confirm every `R` by growing CPU time | Needs no hook, but costs each `status` of a running rank a scheduler tick or more. |
+| The tracer reports seizures and stops; only a suspicious `R` is confirmed | Chosen (`stop_state.h`). It costs a read no system call. |
+
+An `R` is suspicious if the thread was last seen stopped, or if `stat` still shows a stop signal. The second test also covers
+another session's reads, from Linux 5.17 on. Before that, the first look at a stopped thread that another session has just
+woken can say `running`.
+
+The tool selected the running ranks and later sent them `resume`, which also ended a `stop` that a user had sent in between,
+and another tool's snapshot. It now leases all ranks, and `release` ends only one lease.
+
+A stop that another program ends and then replaces with its own is noticed only if a read or command falls in between.
+Context switches, CPU time and the instruction pointer would reveal more, but a debugger changes them too, and a wrong
+conclusion would leave a rank stopped after `tgfs down`.

@@ -25,9 +25,10 @@ struct CommandSyntax {
   std::string_view argument_name;  // Empty if the command takes no argument.
 };
 
-constexpr std::array<CommandSyntax, 8> kCommands{{{"stop", Kind::kStop, ""},
+constexpr std::array<CommandSyntax, 9> kCommands{{{"stop", Kind::kStop, ""},
                                                   {"stop_for", Kind::kStopFor, "DURATION"},
                                                   {"renew", Kind::kRenew, "DURATION"},
+                                                  {"release", Kind::kRelease, ""},
                                                   {"resume", Kind::kResume, ""},
                                                   {"kill", Kind::kKill, ""},
                                                   {"signal", Kind::kSignal, "NAME"},
@@ -85,11 +86,10 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
   const std::string_view argument = trim_text(line.substr(verb.size()));
   const auto* syntax = std::ranges::find(kCommands, verb, &CommandSyntax::verb);
   if (syntax == kCommands.end()) {
-    return make_error(
-        EINVAL,
-        "unknown command {:?}: expected stop, resume, kill or signal NAME, stop_for DURATION or "
-        "renew DURATION, or for simulated processes mark TEXT or step",
-        verb);
+    return make_error(EINVAL,
+                      "unknown command {:?}: expected stop, resume, kill or signal NAME, stop_for DURATION, "
+                      "renew DURATION or release, or for simulated processes mark TEXT or step",
+                      verb);
   }
   if (syntax->argument_name.empty() && !argument.empty()) {
     return make_error(EINVAL, "command '{}' takes no argument, got {:?}", verb, argument);

@@ -10,7 +10,7 @@ namespace tgfs {
 
 struct ControlCommand {
   // Only simulated processes take kMark and kStep.
-  enum class Kind : uint8_t { kStop, kStopFor, kRenew, kResume, kKill, kSignal, kMark, kStep };
+  enum class Kind : uint8_t { kStop, kStopFor, kRenew, kRelease, kResume, kKill, kSignal, kMark, kStep };
 
   Kind kind = Kind::kStop;
   int signal_number = 0;      // For kSignal.
@@ -21,7 +21,7 @@ struct ControlCommand {
 // Parses one command. Returns EINVAL with the cause.
 Result<ControlCommand> parse_control_command(std::string_view data);
 
-// The error of `renew` for a process that is running.
+// The error of `renew` and `release` for a process that is running.
 tl::unexpected<Error> make_no_lease_error();
 
 }  // namespace tgfs

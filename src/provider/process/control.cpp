@@ -5,8 +5,8 @@
 
 #include "base/common/control_command.h"
 #include "base/common/event_log.h"
-#include "provider/process/capture/thread_state.h"
 #include "provider/process/polling.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -19,6 +19,7 @@ Result<int> get_signal_number(const ControlCommand& command) {
     case ControlCommand::Kind::kStop:
     case ControlCommand::Kind::kStopFor:
     case ControlCommand::Kind::kRenew:
+    case ControlCommand::Kind::kRelease:
       return SIGSTOP;
     case ControlCommand::Kind::kResume:
       return SIGCONT;
@@ -35,22 +36,6 @@ bool is_stop_signal(int number) {
   return number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
 }
 
-// A ptrace stop does not count: the tracer decides when it ends.
-Result<bool> is_stopped(const Process& process) {
-  const auto thread_ids = process.list_threads();
-  if (!thread_ids) return forward_error(thread_ids);
-  bool has_live_thread = false;
-  for (const pid_t thread_id : *thread_ids) {
-    const auto status = read_thread_status(process, thread_id);
-    if (!status && status.error().code != ESRCH) return forward_error(status);
-    if (!status || status->has_exited()) continue;
-    if (status->state != 'T') return false;
-    has_live_thread = true;
-  }
-  if (!has_live_thread) return make_exited_error();
-  return true;
-}
-
 Status send_and_log_signal(const Process& process, int signal_number, std::string_view cause) {
   const std::string action = signal_number == SIGCONT   ? "resumed"
                              : signal_number == SIGSTOP ? "stopped"
@@ -58,19 +43,6 @@ Status send_and_log_signal(const Process& process, int signal_number, std::strin
   return process.send_signal(signal_number).map([&] {
     log_event("{} PID {} {}", action, process.get_pid(), cause);
   });
-}
-
-Status wait_until_stopped(const Process& process) {
-  Result<bool> stopped = false;
-  const bool is_decided = wait_until(kStopTimeout, [&] {
-    stopped = is_stopped(process);
-    return stopped ? *stopped : stopped.error().code == ESRCH;
-  });
-  if (is_decided) return stopped ? Status() : forward_error(stopped);
-  return make_error(EINPROGRESS,
-                    "SIGSTOP was sent, but a thread has not stopped after {} s: it is in an uninterruptible "
-                    "sleep or has a tracer",
-                    kStopTimeout.count());
 }
 
 }  // namespace
@@ -87,22 +59,39 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   }
   if (!is_stop_signal(*signal_number)) return send_other_signal(*process, *signal_number);
 
-  const bool is_renewal = command->kind == ControlCommand::Kind::kRenew;
-  const bool has_lease = is_renewal || command->kind == ControlCommand::Kind::kStopFor;
-  const TimePoint expiry = has_lease ? Clock::now() + command->lease_duration : kNever;
-  if (!is_renewal) return stop_process(process, *signal_number, expiry);
-  if (extend_stop(*process, expiry) || is_stopped(*process).value_or(false)) return {};
-  return make_no_lease_error();
+  const TimePoint expiry = Clock::now() + command->lease_duration;
+  if (command->kind == ControlCommand::Kind::kRenew) return change_lease(*process, expiry);
+  if (command->kind == ControlCommand::Kind::kRelease) return change_lease(*process, std::nullopt);
+  return stop_process(process, *signal_number,
+                      command->kind == ControlCommand::Kind::kStopFor ? expiry : kNever);
+}
+
+Status ProcessController::change_lease(const Process& process, std::optional<TimePoint> expiry) {
+  const auto check_stopped = [&] {
+    return read_stop_state(process).and_then(
+        [](StopState state) { return state == StopState::kRunning ? make_no_lease_error() : Status(); });
+  };
+  const Status status = check_stopped();
+  // A release also withdraws a SIGSTOP that is still pending.
+  const bool has_stop =
+      expiry ? status && extend_stop(process, *expiry, /*is_new_holder=*/false) : release_lease(process);
+  // The second check detects a lease that expired after the first.
+  return has_stop ? Status() : status.and_then(check_stopped);
 }
 
 Status ProcessController::stop_process(const ProcessPointer& process, int signal_number,
                                        TimePoint lease_expiry) {
+  // A debugger's stop serves a snapshot, but a `stop` must outlast it.
+  const auto is_stopped = [&] {
+    return read_stop_state(*process).map([&](StopState state) {
+      return state == StopState::kStopped || (state == StopState::kDebugged && lease_expiry != kNever);
+    });
+  };
   // A process that another program stopped is not recorded, so it stays stopped after the session. The second
   // check detects a lease that expired after the first.
-  if (is_stopped(*process).value_or(false) &&
-      (extend_stop(*process, lease_expiry) || is_stopped(*process).value_or(false))) {
-    return {};
-  }
+  Result<bool> stopped = is_stopped();
+  if (stopped == true && !extend_stop(*process, lease_expiry, /*is_new_holder=*/true)) stopped = is_stopped();
+  if (stopped != false) return stopped.map([](bool /*is_stopped*/) {});
   if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, lease_expiry);
   for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
     if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));
@@ -113,6 +102,26 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   return send_stop_signal(process, SIGSTOP, lease_expiry).and_then([&] {
     return wait_until_stopped(*process);
   });
+}
+
+Status ProcessController::wait_until_stopped(const Process& process) {
+  Result<StopState> state;
+  const bool is_decided = wait_until(kStopTimeout, [&] {
+    state = read_stop_state(process);
+    return state ? *state == StopState::kStopped : state.error().code == ESRCH;
+  });
+  if (!is_decided) {
+    return make_error(
+        EINPROGRESS,
+        "SIGSTOP was sent, but a thread has not stopped after {} s: it is in an uninterruptible "
+        "sleep or has a tracer",
+        kStopTimeout.count());
+  }
+  if (!state) return forward_error(state);
+  const std::lock_guard lock(mutex_);
+  if (const auto stop = stops_.find(process.get_key()); stop != stops_.end())
+    stop->second.confirmation_time = Clock::now();
+  return {};
 }
 
 Status ProcessController::send_stop_signal(const ProcessPointer& process, int signal_number,
@@ -157,8 +166,9 @@ Status ProcessController::send_other_signal(const Process& process, int signal_n
   return {};
 }
 
-bool ProcessController::extend_stop(const Process& process, TimePoint expiry) {
+bool ProcessController::extend_stop(const Process& process, TimePoint expiry, bool is_new_holder) {
   const std::lock_guard lock(mutex_);
+  remove_ended_stops();
   const auto position = stops_.find(process.get_key());
   if (position == stops_.end()) return false;
   std::optional<StopLease>& lease = position->second.lease;
@@ -167,15 +177,36 @@ bool ProcessController::extend_stop(const Process& process, TimePoint expiry) {
     save_stop_record();
   }
   if (lease) lease->extend_to(expiry);
+  if (lease && is_new_holder) lease->add_holder();
   return true;
+}
+
+bool ProcessController::release_lease(const Process& process) {
+  const std::lock_guard lock(mutex_);
+  remove_ended_stops();
+  const auto position = stops_.find(process.get_key());
+  if (position == stops_.end()) return false;
+  if (std::optional<StopLease>& lease = position->second.lease; lease && !lease->remove_holder()) {
+    std::ignore = send_and_log_signal(process, SIGCONT, "at the release of its lease");
+    stops_.erase(position);
+  }
+  return true;
+}
+
+void ProcessController::remove_ended_stops() {
+  const auto has_ended = [](const auto& entry) {
+    return was_resumed_since(*entry.second.process, entry.second.confirmation_time);
+  };
+  if (std::erase_if(stops_, has_ended) != 0) save_stop_record();
 }
 
 void ProcessController::expire_leases(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
+    remove_ended_stops();
     TimePoint next_expiry = kNever;
     std::erase_if(stops_, [&](const auto& entry) {
-      const auto& [process, lease] = entry.second;
+      const auto& [process, lease, confirmation_time] = entry.second;
       if (!lease) return false;
       if (lease->get_expiry() > Clock::now()) {
         next_expiry = std::min(next_expiry, lease->get_expiry());
@@ -191,6 +222,7 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
 
 void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
+  remove_ended_stops();
   for (const auto& [key, stop] : stops_)
     std::ignore = send_and_log_signal(*stop.process, SIGCONT, "at shutdown");
   stops_.clear();

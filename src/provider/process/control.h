@@ -28,14 +28,23 @@ class ProcessController {
   struct Stop {
     ProcessPointer process;
     std::optional<StopLease> lease;
+    TimePoint confirmation_time = kNever;  // When every thread had stopped.
   };
 
   // `lease_expiry` is kNever for a stop without a lease.
   Status stop_process(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
   Status send_stop_signal(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
   Status send_other_signal(const Process& process, int signal_number);
+  Status wait_until_stopped(const Process& process);
+  // `renew` if `expiry` is set, else `release`.
+  Status change_lease(const Process& process, std::optional<TimePoint> expiry);
   // Makes an existing stop last at least until `expiry`. Returns whether this controller holds one.
-  bool extend_stop(const Process& process, TimePoint expiry);
+  bool extend_stop(const Process& process, TimePoint expiry, bool is_new_holder);
+  // Returns whether this controller held a stop of `process`.
+  bool release_lease(const Process& process);
+  // Forgets the stops that another program has ended, since a later stop is that program's. Requires
+  // `mutex_`.
+  void remove_ended_stops();
   void expire_leases(const std::stop_token& stop_token);
   void save_stop_record();  // Requires `mutex_`.
 

@@ -20,7 +20,7 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
   const size_t command_end = text.rfind(") ");
   const auto fields =
       split_fields(command_end == std::string_view::npos ? "" : text.substr(command_end + 2), ' ');
-  if (fields.size() < 48)
+  if (fields.size() < 50)
     return make_error(EIO, "/proc/PID/stat has only {} fields after the command", fields.size());
   // Takes the field numbers of proc(5).
   const auto get_number = [&](size_t field_number) { return parse_leading_number(fields[field_number - 3]); };
@@ -32,12 +32,14 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .is_forked = (get_number(9) & kForkedFlag) != 0,
                      .is_exiting = (get_number(9) & kExitingFlag) != 0,
                      .has_reaped_child = get_number(11) != 0,  // The page faults of such children.
+                     .page_fault_count = get_number(10) + get_number(12),
                      .cpu_ticks = get_number(14) + get_number(15),
                      .thread_count = get_number(20),
                      .start_ticks = get_number(22),
                      .virtual_bytes = get_number(23),
                      .resident_pages = get_number(24),
-                     .environment_address = get_number(50)};
+                     .environment_address = get_number(50),
+                     .exit_code = get_number(52)};
 }
 
 Result<std::vector<std::pair<pid_t, uint64_t>>> list_id_entries(const char* path, int directory_descriptor) {

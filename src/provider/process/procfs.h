@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <optional>
 #include <vector>
 
@@ -22,15 +23,18 @@ struct ProcessStat {
   bool is_forked = false;   // It has not called exec since it was forked.
   bool is_exiting = false;  // Also true of a zombie.
   bool has_reaped_child = false;
+  uint64_t page_fault_count = 0;
   uint64_t cpu_ticks = 0;
   uint64_t thread_count = 0;
   uint64_t start_ticks = 0;
   uint64_t virtual_bytes = 0;
   uint64_t resident_pages = 0;
   uint64_t environment_address = 0;
+  uint64_t exit_code = 0;  // During a group stop, its signal.
 
   // A process whose main thread has exited also has the state Z, but keeps its other threads.
   bool is_zombie() const { return state == 'Z' && thread_count <= 1; }
+  bool has_stop_signal() const { return !is_exiting && exit_code >= SIGSTOP && exit_code <= SIGTTOU; }
 };
 
 Result<ProcessStat> parse_process_stat(std::string_view text);

@@ -1,6 +1,9 @@
 #include "provider/process/status.h"
 
+#include <functional>
+
 #include "base/common/text.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -9,9 +12,12 @@ namespace {
 constexpr double kMinIntervalSeconds = 0.2;
 constexpr double kMaxSampleAgeSeconds = 600;
 
-std::string_view get_state_name(const ProcessStat& stat) {
-  if (stat.is_zombie()) return "zombie";
-  return stat.state == 'T' || stat.state == 't' ? "stopped" : "running";
+Result<std::string_view> read_state_name(const Process& process, const ThreadStatus& main_thread) {
+  if (!main_thread.has_exited())
+    return main_thread.state == 'T' || main_thread.state == 't' ? "stopped" : "running";
+  const auto state = read_stop_state(process);
+  if (!state && state.error().code == ESRCH) return "zombie";
+  return state.map([](StopState value) { return value == StopState::kRunning ? "running" : "stopped"; });
 }
 
 }  // namespace
@@ -38,6 +44,9 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
                                 CpuUsageTracker& cpu_usage) {
   const auto stat = process.read_stat();
   if (!stat) return forward_error(stat);
+  const auto main_thread = read_settled_status(process, process.get_pid());
+  const auto state_name = main_thread.and_then(std::bind_front(read_state_name, std::cref(process)));
+  if (!state_name) return forward_error(state_name);
   std::string text;
   const auto append_field = [&](std::string_view name, const auto& value) {
     text += fmt::format("{}: {}\n", name, value);
@@ -48,8 +57,8 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   }
   append_field("node", node_name);
   append_field("pid", process.get_pid());
-  append_field("state", get_state_name(*stat));
-  append_field("scheduler_state", stat->state);
+  append_field("state", *state_name);
+  append_field("scheduler_state", main_thread->state);
   append_field("command", escape_control_characters(stat->command));
   append_field("parent_pid", stat->parent_pid);
   append_field("thread_count", stat->thread_count);

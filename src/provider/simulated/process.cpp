@@ -41,9 +41,15 @@ Status SimulatedProcess::apply_command(const ControlCommand& command) {
       return {};
     case ControlCommand::Kind::kRenew:
       if (!is_stopped()) return make_no_lease_error();
-      [[fallthrough]];
+      extend_stop(Clock::now() + command.lease_duration);
+      break;
     case ControlCommand::Kind::kStopFor:
       extend_stop(Clock::now() + command.lease_duration);
+      ++history_->lease_holder_count;
+      break;
+    case ControlCommand::Kind::kRelease:
+      if (!is_stopped()) return make_no_lease_error();
+      if (history_->stop_expiry != kNever && --history_->lease_holder_count == 0) apply_signal(SIGCONT);
       break;
     case ControlCommand::Kind::kStop:
       apply_signal(SIGSTOP);
@@ -70,6 +76,7 @@ bool SimulatedProcess::is_stopped() const {
 
 void SimulatedProcess::extend_stop(TimePoint expiry) {
   if (!history_) history_ = std::make_unique<History>();
+  if (!is_stopped()) history_->lease_holder_count = 0;
   history_->stop_expiry = is_stopped() ? std::max(history_->stop_expiry, expiry) : expiry;
   state_ = State::kStopped;
 }

@@ -60,6 +60,7 @@ class SimulatedProcess {
     std::string lines;  // A line that is a number stands for so many `step` commands.
     uint64_t step_count = 0;
     TimePoint stop_expiry = kNever;  // Of the last stop.
+    uint64_t lease_holder_count = 0;
   };
 
   void apply_signal(int signal_number);

@@ -6,8 +6,8 @@
 namespace tgfs::stacks {
 namespace {
 
-// A node that misses `resume` ends the stop by itself after this time. Two successive renewals can take their
-// whole timeout before the lease of a healthy node expires.
+// A node that misses `release` ends the stop by itself after this time. Two successive renewals can take
+// their whole timeout before the lease of a healthy node expires.
 constexpr std::string_view kLeaseDuration = "10s";
 constexpr auto kRenewalInterval = std::chrono::seconds(2);
 constexpr std::string_view kRenewalTimeout = "2s";
@@ -29,17 +29,17 @@ Status send_command(client::Session& session, const std::string& control_path, s
 
 Result<bool> run_with_job_stopped(client::Session& session, const std::string& session_directory,
                                   const Options& options, const std::function<void()>& take_snapshot) {
-  const auto group = session.create_group(options.format_selection(options.ranks) + ":where=state=running");
+  const auto group = session.create_group(options.format_selection(options.ranks));
   if (!group) {
     if (group.error().code != ENOENT && group.error().code != EHOSTUNREACH) return forward_error(group);
-    take_snapshot();  // Every rank that answered is already stopped.
+    take_snapshot();  // It names the cause.
     return true;
   }
   const auto get_control_path = [&](std::string_view timeout) {
     return fmt::format("{}/@all:format=json:timeout={}/ctl", *group, timeout);
   };
   // The cleanup process inherits the connection, which keeps the group alive. The group's order of operations
-  // puts `renew` and `resume` after a `stop_for` that is still in progress.
+  // puts `renew` and `release` after a `stop_for` that is still in progress.
   const auto send_from_child = [&](std::string_view timeout, std::string_view command) {
     return client::Session::connect(session_directory).and_then([&](client::Session&& own_session) {
       return send_command(own_session, get_control_path(timeout), command);
@@ -51,7 +51,7 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
     if (renewed) renewed = status;
   };
   const auto cleanup = CleanupProcess::start(
-      [&] { return send_from_child(options.timeout, "resume").and_then([&] { return renewed; }); },
+      [&] { return send_from_child(options.timeout, "release").and_then([&] { return renewed; }); },
       {renew_lease, kRenewalInterval});
   if (!cleanup) return forward_error(cleanup);
   const Status stopped =

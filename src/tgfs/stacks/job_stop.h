@@ -7,8 +7,8 @@
 
 namespace tgfs::stacks {
 
-// Stops the selected ranks that are running, calls `take_snapshot`, and resumes those ranks, even if this
-// process is killed. Returns whether all of them stopped and resumed, and prints those that did not.
+// Holds a stop lease on the selected ranks during `take_snapshot`, and releases it even if this process is
+// killed. Returns whether all of them stayed stopped and were released, and prints the others.
 Result<bool> run_with_job_stopped(client::Session& session, const std::string& session_directory,
                                   const Options& options, const std::function<void()>& take_snapshot);
 

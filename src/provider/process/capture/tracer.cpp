@@ -11,6 +11,7 @@
 
 #include "base/common/thread_pool.h"
 #include "provider/process/polling.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -38,8 +39,8 @@ class Tracee {
   bool has_pending_interrupt() const { return state_ == State::kWaiting && !is_armed_; }
 
   void seize() {
-    if (ptrace(PTRACE_SEIZE, target_->thread_id, nullptr, nullptr) != 0) {
-      target_->error_code = errno;
+    target_->error_code = seize_thread(target_->thread_id, target_->trigger.expected_context.has_value());
+    if (target_->error_code != 0) {
       state_ = State::kDetached;
     } else if (!target_->process->has_thread(target_->thread_id)) {
       state_ = State::kAbandoned;  // ptrace takes no pidfd, and the ID is no longer the pinned process's.
@@ -79,6 +80,7 @@ class Tracee {
     const int event = info.si_status / 256;
     const int signal_number = info.si_status % 256;
     is_group_stop_ = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
+    record_trace_stop(target_->thread_id, is_group_stop_);
     // The thread ignores the timer's signal, so it is passed on like any other.
     intercepted_signal_ = event == 0 ? signal_number : 0;
     if (!is_group_stop_) arch::restart_system_call(target_->thread_id, *registers);

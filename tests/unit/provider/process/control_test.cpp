@@ -67,6 +67,86 @@ TEST_F(ControlTest, EndsLeaseUnlessRenewedOrMadePermanent) {
   EXPECT_EQ(permanent.get_state(), 'T');
 }
 
+TEST_F(ControlTest, ReleasesOnlyTheCallersLease) {
+  const Target target = start_target("sleep");
+  const auto apply_commands = [&](std::initializer_list<const char*> commands) {
+    for (const char* command : commands)
+      EXPECT_EQ(write_path(target.get_path("ctl"), command), "ok") << command;
+    return std::string(find_field(read_path(target.get_path("status")), "state").value_or(""));
+  };
+  EXPECT_EQ(apply_commands({"stop_for 1h", "stop_for 1h", "renew 1h", "release"}), "stopped");
+  EXPECT_EQ(apply_commands({"release"}), "running");
+  EXPECT_THAT(write_path(target.get_path("ctl"), "release"), StartsWith("ENOLCK"));
+  EXPECT_EQ(apply_commands({"stop_for 1h", "stop", "release"}), "stopped");
+}
+
+TEST_F(ControlTest, ForgetsStopThatAnotherProgramHasEnded) {
+  const Target leased = start_target("spin");
+  const Target permanent = start_target("spin");
+  ASSERT_EQ(write_path(leased.get_path("ctl"), "stop_for 1h"), "ok");
+  ASSERT_EQ(write_path(permanent.get_path("ctl"), "stop"), "ok");
+  for (const Target* target : {&leased, &permanent}) {
+    kill(target->get_pid(), SIGCONT);
+    EXPECT_THAT(write_path(target->get_path("ctl"), "renew 1h"), StartsWith("ENOLCK"));
+    kill(target->get_pid(), SIGSTOP);
+    ASSERT_TRUE(target->wait_for_state('T'));
+  }
+  provider_->resume_stopped_processes();
+  EXPECT_EQ(leased.get_state(), 'T');
+  EXPECT_EQ(permanent.get_state(), 'T');
+}
+
+// The parameters are the target's mode and its state while it is not stopped.
+class ControlDuringReadsTest : public ControlTest,
+                               public testing::WithParamInterface<std::pair<const char*, const char*>> {
+ protected:
+  void expect_states(std::string_view state, std::string_view scheduler_state) {
+    for (int iteration = 0; iteration < 20; ++iteration) {
+      EXPECT_THAT(read_path(target_.get_path("status")),
+                  HasSubstr(fmt::format("\nstate: {}\nscheduler_state: {}", state, scheduler_state)));
+    }
+  }
+
+  void apply_command(const char* command) {
+    EXPECT_EQ(write_path(target_.get_path("ctl"), command), "ok") << command;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(target_.wait_for_state(GetParam().second[0]));
+    reader_ = std::jthread([this](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) read_path(target_.get_path("registers"));
+    });
+  }
+
+  const Target target_ = start_target(GetParam().first);
+  std::jthread reader_;
+};
+
+TEST_P(ControlDuringReadsTest, ShowsOnlyTheStopsOfCommands) {
+  expect_states("running", GetParam().second);
+  for (int iteration = 0; iteration < 10; ++iteration) {
+    apply_command("stop");
+    expect_states("stopped", "T");
+    apply_command("resume");
+    expect_states("running", "");
+  }
+}
+
+TEST_P(ControlDuringReadsTest, KeepsTheStopOfAnotherProgram) {
+  kill(target_.get_pid(), SIGSTOP);
+  ASSERT_TRUE(wait_until(
+      kTestTimeout, [&] { return find_field(read_path(target_.get_path("status")), "state") == "stopped"; }));
+  for (int iteration = 0; iteration < 30; ++iteration) {
+    for (const char* command : {"stop_for 1h", "renew 1h", "release"}) apply_command(command);
+  }
+  apply_command("stop");
+  provider_->resume_stopped_processes();
+  expect_states("stopped", "T");
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, ControlDuringReadsTest,
+                         testing::Values(std::pair("spin", "R"), std::pair("sleep", "S")));
+
 TEST_F(ControlTest, EndsLeaseWhenProviderIsKilled) {
   const Target leased = start_target("sleep");
   const Target permanent = start_target("sleep");

@@ -1,0 +1,222 @@
+#include "provider/process/stop_state.h"
+
+#include <sys/ptrace.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <unordered_map>
+
+#include "provider/process/polling.h"
+
+namespace tgfs::process {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a thread that a read has woken may wait for a CPU.
+constexpr Duration kSettlingTimeout = 1s;
+// Such a thread is back in its stop or sleep after about 10 us of CPU time.
+constexpr Duration kMaxSettlingCpuTime = 4ms;
+constexpr Duration kRecordLifetime = 10min;
+
+struct ThreadRecord {
+  // Of seize_thread. They differ during a call.
+  uint64_t started_call_count = 0;
+  uint64_t finished_call_count = 0;
+  // The `started_call_count` of the last successful call, and of the last one that led to a stop.
+  uint64_t seizure_number = 0;
+  uint64_t stop_number = 0;
+  uint64_t interrupted_sleep_count = 0;
+  pid_t tracer_id = 0;
+  // `T` or `S` if the thread returns to that state after a read has woken it, else `R`.
+  char resting_state = 'R';
+  char seized_state = 'R';  // What the tracer of `seizure_number` expects.
+  char traced_state = 'R';  // The resting state at the stop with `stop_number`.
+  TimePoint update_time;    // Of `resting_state`.
+  TimePoint running_time;   // The thread was outside a group stop after this time.
+};
+
+class ThreadRecords {
+ public:
+  ThreadRecord get_record(pid_t thread_id) {
+    const std::lock_guard lock(mutex_);
+    const auto position = records_.find(thread_id);
+    return position == records_.end() ? ThreadRecord() : position->second;
+  }
+
+  template <typename Update>
+  void update_record(pid_t thread_id, const Update& update) {
+    const TimePoint now = Clock::now();
+    const std::lock_guard lock(mutex_);
+    if (now >= cleanup_time_ + kRecordLifetime) {
+      std::erase_if(records_, [this](const auto& entry) {
+        const ThreadRecord& record = entry.second;
+        return record.update_time < cleanup_time_ && record.started_call_count == record.finished_call_count;
+      });
+      cleanup_time_ = now;
+    }
+    update(records_[thread_id]);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<pid_t, ThreadRecord> records_;
+  TimePoint cleanup_time_;
+};
+
+// There is one table for the process, since a thread has at most one tracer.
+ThreadRecords& get_records() {
+  static auto* const records = new ThreadRecords();  // Blocked threads may outlive static destructors.
+  return *records;
+}
+
+// The tracer may belong to another session. One that has just detached or exited has no name.
+bool is_debugger(pid_t tracer_id) {
+  const auto name = read_file(fmt::format("/proc/{}/comm", tracer_id));
+  return name && !name->starts_with("tgfs");
+}
+
+// Observes a thread until its state is certain.
+class StateObserver {
+ public:
+  StateObserver(const Process& process, pid_t thread_id) : process_(process), thread_id_(thread_id) {}
+
+  Result<ThreadStatus> read_status() && {
+    if (!wait_until(kSettlingTimeout, [this] { return observe_state(); }) && may_be_stopped_) {
+      return make_error(EBUSY, "thread {} was stopped, and got no CPU within {} to show whether it still is",
+                        thread_id_, format_duration(kSettlingTimeout));
+    }
+    return std::move(status_);
+  }
+
+ private:
+  // Returns whether `status_` is certain.
+  bool observe_state() {
+    observation_time_ = Clock::now();
+    const uint64_t finished_call_count = get_records().get_record(thread_id_).finished_call_count;
+    status_ = read_thread_status(process_, thread_id_);
+    if (!status_) return true;
+    const char state = status_->state;
+    record_ = get_records().get_record(thread_id_);
+    may_be_stopped_ = false;
+    if (state != 'R' && state != 't') return accept_state();
+    // A whole seizure lies within this call, so a thread that is read without a pause has a state too.
+    if (record_.stop_number > initial_call_count_) return replace_state(record_.traced_state);
+    if (record_.started_call_count != finished_call_count) {
+      may_be_stopped_ = record_.resting_state == 'T';
+      return false;
+    }
+    if (status_->tracer_id != 0 && status_->tracer_id == record_.tracer_id) {
+      // PTRACE_SEIZE returns only when a stopped thread is in the state `t`. It stays there after a SIGCONT.
+      const bool is_known = state == 'R' || record_.stop_number == record_.seizure_number;
+      return is_known && record_.resting_state != 'T' && replace_state(record_.resting_state);
+    }
+    if (state == 't') return is_debugger(status_->tracer_id);
+    return is_running();
+  }
+
+  bool is_running() {
+    // The stop signal also reveals a thread that another session has woken, from Linux 5.17 on, unless the
+    // parent has waited for the stop.
+    may_be_stopped_ =
+        record_.resting_state == 'T' || process_.read_stat().value_or(ProcessStat()).has_stop_signal();
+    const bool may_be_sleeping =
+        record_.resting_state == 'S' && observation_time_ < record_.update_time + kSettlingTimeout;
+    if (!may_be_stopped_ && !may_be_sleeping) return true;
+    const Duration cpu_time = read_thread_cpu_time(process_, thread_id_);
+    if (!initial_cpu_time_) initial_cpu_time_ = cpu_time;
+    return cpu_time - *initial_cpu_time_ > kMaxSettlingCpuTime && accept_state();
+  }
+
+  bool replace_state(char state) {
+    status_->state = state;
+    status_->tracer_id = 0;
+    return true;
+  }
+
+  bool accept_state() {
+    const bool is_stopped = status_->state == 'T';
+    // The cgroup freezer shows a stopped thread in the state D, and a debugger can run one.
+    const bool is_outside_stop = status_->state != 'D' && status_->tracer_id == 0;
+    if (!is_stopped && (record_.resting_state == 'R' || !is_outside_stop)) return true;
+    get_records().update_record(thread_id_, [&](ThreadRecord& record) {
+      if (record.update_time > observation_time_) return;
+      record.resting_state = is_stopped ? 'T' : 'R';
+      record.update_time = observation_time_;
+      if (!is_stopped) record.running_time = start_time_;
+    });
+    return true;
+  }
+
+  const Process& process_;
+  const pid_t thread_id_;
+  const TimePoint start_time_ = Clock::now();
+  const uint64_t initial_call_count_ = get_records().get_record(thread_id_).started_call_count;
+  std::optional<Duration> initial_cpu_time_;
+  // Of the last observation.
+  TimePoint observation_time_;
+  Result<ThreadStatus> status_;
+  ThreadRecord record_;
+  bool may_be_stopped_ = false;
+};
+
+}  // namespace
+
+int seize_thread(pid_t thread_id, bool is_sleeping) {
+  thread_local const pid_t tracer_id = gettid();
+  uint64_t call_number = 0;
+  get_records().update_record(thread_id,
+                              [&](ThreadRecord& record) { call_number = ++record.started_call_count; });
+  const int error_code = ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 ? 0 : errno;
+  get_records().update_record(thread_id, [&](ThreadRecord& record) {
+    ++record.finished_call_count;
+    if (error_code != 0) return;
+    record.seizure_number = call_number;
+    record.tracer_id = tracer_id;
+    record.seized_state = is_sleeping ? 'S' : 'R';
+    // A tracer may give up on a stopped thread before it has seen the stop.
+    if (record.resting_state != 'T') record.resting_state = record.seized_state;
+    record.update_time = Clock::now();
+  });
+  return error_code;
+}
+
+void record_trace_stop(pid_t thread_id, bool is_group_stop) {
+  get_records().update_record(thread_id, [&](ThreadRecord& record) {
+    if (!is_group_stop) record.running_time = record.update_time;
+    record.traced_state = record.resting_state = is_group_stop ? 'T' : record.seized_state;
+    if (record.traced_state == 'S') ++record.interrupted_sleep_count;
+    record.stop_number = record.seizure_number;
+    record.update_time = Clock::now();
+  });
+}
+
+uint64_t count_interrupted_sleeps(pid_t thread_id) {
+  return get_records().get_record(thread_id).interrupted_sleep_count;
+}
+
+Result<ThreadStatus> read_settled_status(const Process& process, pid_t thread_id) {
+  return StateObserver(process, thread_id).read_status();
+}
+
+Result<StopState> read_stop_state(const Process& process) {
+  const auto thread_ids = process.list_threads();
+  if (!thread_ids) return forward_error(thread_ids);
+  std::optional<StopState> state;
+  for (const pid_t thread_id : *thread_ids) {
+    const auto status = read_settled_status(process, thread_id);
+    if (!status && status.error().code != ESRCH) return forward_error(status);
+    if (!status || status->has_exited()) continue;
+    if (status->state != 'T' && status->state != 't') return StopState::kRunning;
+    if (state != StopState::kDebugged)
+      state = status->state == 'T' ? StopState::kStopped : StopState::kDebugged;
+  }
+  if (!state) return make_exited_error();
+  return *state;
+}
+
+bool was_resumed_since(const Process& process, TimePoint time) {
+  return get_records().get_record(process.get_pid()).running_time > time;
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,36 @@
+// Whether a process is stopped, apart from the ptrace stops of tgfs's own reads. Thread-safe.
+//
+// A read shows a running thread in the state `t`. It also wakes a stopped or sleeping thread twice, which is
+// then in the state `R` until it gets a CPU. So tracers report here, and whatever reports a state or depends
+// on one asks here, not /proc.
+#pragma once
+
+#include "provider/process/capture/thread_state.h"
+
+namespace tgfs::process {
+
+// Calls PTRACE_SEIZE, and returns 0 or its errno. `is_sleeping`: the caller will interrupt a sleep of the
+// thread.
+int seize_thread(pid_t thread_id, bool is_sleeping);
+// The tracer calls this for each stop of a thread that it has seized, before it detaches.
+void record_trace_stop(pid_t thread_id, bool is_group_stop);
+// How often reads have stopped the thread during a sleep. Restarts at 0 after 10 minutes without a read.
+uint64_t count_interrupted_sleeps(pid_t thread_id);
+
+// As read_thread_status, with the state that the thread would have without reads: `t` is a debugger's stop.
+// Waits for a thread that a read may have woken, and returns EBUSY if a stopped one gets no CPU to show
+// whether it still is.
+Result<ThreadStatus> read_settled_status(const Process& process, pid_t thread_id);
+
+enum class StopState : uint8_t {
+  kRunning,   // At least one thread is not stopped.
+  kStopped,   // A signal has stopped every thread.
+  kDebugged,  // No thread runs, and a debugger decides when that ends.
+};
+
+Result<StopState> read_stop_state(const Process& process);
+
+// Whether a call above has found the main thread outside a group stop after `time`, at which it was in one.
+bool was_resumed_since(const Process& process, TimePoint time);
+
+}  // namespace tgfs::process
