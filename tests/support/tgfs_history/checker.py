@@ -9,6 +9,7 @@ from tgfs_history.liveness_checks import check_absences, check_completeness
 from tgfs_history.probe_checks import check_probes
 from tgfs_history.rank_sets import RankMasks
 from tgfs_history.result_checks import check_memberships, check_result
+from tgfs_history.stop_checks import check_stop_states
 
 
 def _iterate_range_lists(events: list[Event]) -> Iterator[str]:
@@ -23,6 +24,8 @@ def _iterate_range_lists(events: list[Event]) -> Iterator[str]:
 def check_history(history: History, tolerance_s: float = 0, expect_complete: bool = False) -> list[Violation]:
     """A call may exceed its timeout by `tolerance_s`. With `expect_complete`, no member may be absent."""
     events = history.events
+    if any(event.kind == "state" for event in events):
+        return [*check_deadlines(history, tolerance_s), *check_stop_states(events)]
     masks = RankMasks(_iterate_range_lists(events))
     violations = [violation for event in events if event.report for violation in check_result(event, masks)]
     violations += check_memberships(events, masks)

@@ -7,11 +7,10 @@ import json
 import os
 import random
 import time
-from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, TextIO
 
-from tgfs_history.events import Event
+from tgfs_history.events import Event, record_call
 from tgfs_history.interfaces import File, Interface, LibraryInterface, MountInterface
 from tgfs_history.mark_encoder import MarkEncoder
 from tgfs_history.options import Job, RecorderOptions
@@ -82,19 +81,10 @@ class Client:
             while self._named_groups:
                 stack.callback(self._interface.rmdir, self._named_groups.pop())
 
-    @contextlib.contextmanager
-    def _record_call(self, kind: str, *handled_errors: int, **fields: Any) -> Iterator[Event]:
-        """Record the block as one event, which ends with the block unless the block sets `end`."""
-        event = Event(kind, self._index, start=time.monotonic(), **fields)
-        try:
-            yield event
-        except OSError as error:
-            event.error, event.message = errno.errorcode[error.errno], error.strerror[:200]
-            if error.errno not in handled_errors:
-                raise
-        finally:
-            event.end = event.end or time.monotonic()
-            print(event.format_json(), file=self._output)
+    def _record_call(
+        self, kind: str, *handled_errors: int, **fields: Any
+    ) -> contextlib.AbstractContextManager[Event]:
+        return record_call(Event(kind, self._index, **fields), self._output, *handled_errors)
 
     def _get_classes_file_name(self) -> str:
         return "stack" if self._options.has_real_processes else "history"

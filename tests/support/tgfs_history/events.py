@@ -1,9 +1,14 @@
 """The records of a history, and their files. Times are seconds of CLOCK_MONOTONIC."""
 
+import contextlib
+import errno
 import gzip
 import json
+import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TextIO
 
 from tgfs_testing import Json
 
@@ -47,6 +52,21 @@ class Event:
     def format_json(self) -> str:
         values = {name: value for name, value in vars(self).items() if value or name == "client"}
         return json.dumps(values, separators=(",", ":"))
+
+
+@contextlib.contextmanager
+def record_call(event: Event, output: TextIO, *handled_errors: int) -> Iterator[Event]:
+    """Record the block as `event`, which ends with the block unless the block sets `end`."""
+    event.start = time.monotonic()
+    try:
+        yield event
+    except OSError as error:
+        event.error, event.message = errno.errorcode[error.errno], error.strerror[:200]
+        if error.errno not in handled_errors:
+            raise
+    finally:
+        event.end = event.end or time.monotonic()
+        print(event.format_json(), file=output)
 
 
 @dataclass

@@ -15,7 +15,10 @@ from tgfs_history.client import Client
 from tgfs_history.interfaces import LibraryInterface
 from tgfs_history.options import Job, RecorderOptions
 from tgfs_history.rank_sets import count_ranks
+from tgfs_history.stop_client import StopClient
 from tgfs_testing import Json, wait_until
+
+ClientType = type[Client] | type[StopClient]
 
 
 def read_rank_sum(options: RecorderOptions) -> Json:
@@ -39,13 +42,13 @@ def _describe_job(options: RecorderOptions) -> Job:
     return Job(f"h{secrets.token_hex(2)}", rank_count, selections)
 
 
-def _run_client(index: int, options: RecorderOptions, job: Job, path: Path) -> None:
+def _run_client(client_type: ClientType, index: int, options: RecorderOptions, job: Job, path: Path) -> None:
     with gzip.open(path, "xt", compresslevel=3) as output:
-        Client(index, options, job, output).run_until(time.monotonic() + options.duration_s)
+        client_type(index, options, job, output).run_until(time.monotonic() + options.duration_s)
 
 
 @contextlib.contextmanager
-def run_clients(options: RecorderOptions) -> Iterator[Callable[[], bool]]:
+def run_clients(options: RecorderOptions, client_type: ClientType = Client) -> Iterator[Callable[[], bool]]:
     """Start the clients, yield a function that says whether any still runs, and wait for them."""
     job = _describe_job(options)
     options.output_directory.mkdir(parents=True, exist_ok=True)
@@ -54,7 +57,8 @@ def run_clients(options: RecorderOptions) -> Iterator[Callable[[], bool]]:
             options.output_directory / f"client{index}.jsonl.gz" for index in range(options.client_count)
         ]
         clients = [
-            executor.submit(_run_client, index, options, job, path) for index, path in enumerate(paths)
+            executor.submit(_run_client, client_type, index, options, job, path)
+            for index, path in enumerate(paths)
         ]
         wait_until(lambda: all(path.exists() for path in paths), "the start of every client")
         yield lambda: not all(client.done() for client in clients)

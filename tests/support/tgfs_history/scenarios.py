@@ -11,9 +11,10 @@ from tgfs_history.host_system import HostSystem
 from tgfs_history.local_system import PAIR_COUNT, LocalSystem
 from tgfs_history.options import RecorderOptions
 from tgfs_history.recorder import run_clients
+from tgfs_history.stop_scenario import record_stop_scenario
 from tgfs_testing import Session, wait_until
 
-SCENARIOS = ("relays", "daemons", "network", "real_processes")
+SCENARIOS = ("relays", "daemons", "network", "real_processes", "stop_states")
 
 
 def _wait_until_complete(session: Session) -> None:
@@ -26,6 +27,9 @@ def _wait_until_complete(session: Session) -> None:
 
 def record_scenario(scenario: str, options: RecorderOptions) -> None:
     """Record into `options.output_directory`. Raise TimeoutError unless the system recovers at the end."""
+    if scenario == "stop_states":
+        record_stop_scenario(options)
+        return
     directory = options.output_directory
     with contextlib.ExitStack() as stack:
         system: LocalSystem | HostSystem

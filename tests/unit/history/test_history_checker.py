@@ -272,3 +272,29 @@ def test_successful_write_with_a_missing_rank_is_rejected(history):
     history.open_group("c")
     history.write_mark("c", 1, ok="0-6", missing="7").error = ""
     history.expect_violation("promise 2", "the return value contradicts the report")
+
+
+@pytest.mark.parametrize(
+    ("calls", "expected_promises"),
+    [
+        ([("state", {"members": "0-1,4"}), ("down", {"members": "0-1"})], []),
+        (
+            [("write", {"command": "resume", "error": "EIO", "timeout_s": 1}), ("state", {"members": "0-1"})],
+            [],
+        ),
+        ([("snapshot", {"end": 100, "timeout_s": 100}), ("state", {"members": "0-5"})], []),
+        ([("state", {"members": "0-1"})], ["stop state"]),
+        ([("state", {"members": "0-2,4"})], ["stop state"]),
+        ([("snapshot", {}), ("state", {"members": "1,4"})], ["stop state"]),
+        ([("down", {"members": "0-1,4"})], ["stop state"]),
+        ([("read", {"is_partial": True})], ["liveness"]),
+    ],
+)
+def test_stop_states_need_writes(calls, expected_promises):
+    events = []
+    for index, (kind, fields) in enumerate(
+        [("state", {"members": "0-1"}), ("write", {"command": "stop"}), *calls]
+    ):
+        defaults = {"end": index + 0.5, "timeout_s": 5, "selection": "4" if kind == "write" else "0-5"}
+        events.append(Event(kind, 0, index, **defaults | fields))
+    assert [violation.promise for violation in check_history(History(events))] == expected_promises
