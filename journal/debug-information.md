@@ -65,6 +65,11 @@ unwinder's expression evaluator. A path of members becomes further operations of
   answers, so the read keeps its copy of the stack instead.
 - A library's global that the executable uses lives in the executable (a copy relocation). The address in the library's
   DWARF holds only the initial value, which would have been a wrong answer.
+- That fix covered one binding of several. A COMMON block, or an object file in two libraries, still printed the unused
+  copy. Repeating the loader's search was rejected: its scopes (`RTLD_LOCAL`, `RTLD_DEEPBIND`) are in private structures.
+  The node reads the outcome instead, from the `GLOB_DAT` entries of the global offset tables. A copy is in use if such an
+  entry points to it, or if its file binds locally. Two copies in use are an error.
+- With `-flto`, a variable has an early entry without a location and a late one with it, which counted as two definitions.
 - Searching `ceph-osd` for one global took 7.5-8.7 s, for each name. An index of the names, built by the first search,
   takes the later ones to 0.04-0.11 s.
 - gdb recovers some arguments from the caller's call site (`DW_OP_entry_value`). Here they are `<optimized out>`.

@@ -32,7 +32,7 @@ void run_readers(FakeProcess& process) {
     const auto stack = read_frames(reader, state.address);
     if (!stack) continue;
     require_property(stack->frames.size() <= kMaxFrameCount, "the frame count is bounded");
-    require_property(read_variables(reader, *stack).size() <= kMaxVariableCount,
+    require_property(read_variables(reader, *stack, 0).size() <= kMaxVariableCount,
                      "the variable count is bounded");
     find_global_variable(reader, *stack, find_main_interpreter(process.interpreter, process),
                          "__name__.real");

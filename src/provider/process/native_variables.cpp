@@ -1,10 +1,8 @@
 #include "provider/process/native_variables.h"
 
 #include <absl/strings/str_replace.h>
-#include <dwarf.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <set>
 
 #include "base/common/stack_formats.h"
@@ -12,9 +10,9 @@
 #include "provider/process/capture/thread_capture.h"
 #include "provider/python/variables.h"
 #include "provider/symbols/queried_rules.h"
+#include "provider/symbols/variable_binding.h"
 #include "provider/symbols/variable_tables.h"
 #include "provider/symbols/variable_value.h"
-#include "provider/unwind/dynamic_symbols.h"
 
 namespace tgfs::process {
 namespace {
@@ -46,8 +44,9 @@ class SnapshotMemory final : public unwind::Memory {
 // Keeps one capture while the answers arrive. A running thread would be at a new address in the next.
 class FrameVariableRead {
  public:
-  FrameVariableRead(VariableRead read, AddressSpace&& address_space)
+  FrameVariableRead(VariableRead read, AddressSpace&& address_space, InterpretedVariables interpreted)
       : read_(std::move(read)),
+        interpreted_(std::move(interpreted)),
         address_space_(std::move(address_space)),
         copy_(address_space_.get_code_memory()) {}
 
@@ -88,15 +87,16 @@ class FrameVariableRead {
     const unwind::Registers no_registers;
     SnapshotMemory memory(thread_->stack, copy_, address_space_.get_code_memory().get_direct_memory());
     std::set<std::string_view> unread_files;
-    std::string text;
-    size_t line_count = 0;
+    symbols::VariableBinder binder(address_space_.get_code_memory());
+    std::string text = interpreted_.text;
+    size_t line_count = std::ranges::count(text, '\n');
     const auto append_line = [&](std::string_view name, std::string_view value) {
       if (line_count++ < python::kMaxVariableCount)
         text += escape_control_characters(fmt::format("{}: {}", name, value)) + '\n';
     };
     for (auto frame = frames.begin(); frame != frames.end() && line_count < python::kMaxVariableCount;
          ++frame) {
-      if (!frame->file) continue;
+      if (!frame->file || interpreted_.hides_frame(*frame)) continue;
       const auto variables = symbols::find_frame_variables(queries, *frame);
       if (!variables && unread_files.insert(frame->file->get_name()).second) {
         append_line(fmt::format("[{}]", frame->file->get_name()), kMissingAnswer);
@@ -106,9 +106,9 @@ class FrameVariableRead {
       const symbols::ValueContext context{
           {frame >= first_proven && frame->registers ? *frame->registers : no_registers, memory,
            has_frame_address ? std::optional(frame->frame_address) : std::nullopt},
-          frame->file->load_bias,
           frame + 1 == frames.end() ? std::span(thread_->snapshot.vector_registers) : std::span<uint64_t>()};
-      for (const symbols::Variable& variable : variables.value_or(std::vector<symbols::Variable>())) {
+      for (symbols::Variable& variable : variables.value_or(std::vector<symbols::Variable>())) {
+        binder.bind_location(*frame->file, variable.location);
         append_line(variable.name, symbols::format_value(variable, context));
       }
     }
@@ -116,6 +116,7 @@ class FrameVariableRead {
   }
 
   VariableRead read_;
+  InterpretedVariables interpreted_;
   AddressSpace address_space_;
   StackCopy copy_;
   std::optional<CapturedThread> thread_;
@@ -127,21 +128,9 @@ class FrameVariableRead {
 Result<Bytes> read_until_answered(QueryContext& queries, std::function<Result<Bytes>(QueryContext&)> read) {
   queries.set_continuation([read](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return read(later_queries);
+    return retry_after_exec([&] { return read(later_queries); });
   });
   return read(queries);
-}
-
-// A program that uses a library's variable has its own copy, to which the loader binds the library too.
-uint64_t find_load_bias(AddressSpace& address_space, const unwind::LoadedFile& program,
-                        const unwind::LoadedFile& file, const symbols::GlobalVariable& global) {
-  const unwind::Expression& expression = global.variable.location.expression.operations;
-  if (global.symbol.empty() || expression.empty() || expression.front().atom != DW_OP_addr)
-    return file.load_bias;
-  const auto address = unwind::find_dynamic_symbol(address_space.get_code_memory(), file, global.symbol);
-  const auto copy_address =
-      unwind::find_dynamic_symbol(address_space.get_code_memory(), program, global.symbol);
-  return file.load_bias + (address && copy_address ? *copy_address - *address : 0);
 }
 
 Result<std::string> format_global(const VariableRead& read, const std::string& name, QueryContext& queries) {
@@ -149,9 +138,7 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
   if (!address_space) return forward_error(address_space);
   std::vector<unwind::LoadedFilePointer> files =
       address_space->list_files([](std::string_view /*path*/) { return true; });
-  std::error_code error;
-  const std::string program_path =
-      get_file_path({.path = std::filesystem::read_symlink(read.process->get_pinned_path("exe"), error)});
+  const std::string program_path = get_file_path({.path = read.process->read_link("exe")});
   const auto libraries = std::stable_partition(files.begin(), files.end(),
                                                [&](const auto& file) { return file->path == program_path; });
   const std::string path = absl::StrReplaceAll(name, {{"::", "."}, {"%", "."}, {"->", "."}});
@@ -167,14 +154,17 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
     }
     if (!has_all_answers) return std::string(kMissingAnswer);
     if (definitions.empty()) continue;
-    const auto& [file, global] = definitions.front();
-    if (definitions.size() > 1) {
-      return make_error(ENOTUNIQ, "the global variable {} has a definition in {} and another in {}",
-                        quote_json(name), file->get_name(), definitions[1].first->get_name());
+    symbols::VariableBinder binder(address_space->get_code_memory());
+    const auto& [first_file, first_global] = definitions.front();
+    for (auto& [file, global] : definitions) {
+      if (const Status bound = binder.bind_global(files, *file, global); !bound) return forward_error(bound);
+      if (encode_value(global.variable.location) != encode_value(first_global.variable.location)) {
+        return make_error(ENOTUNIQ, "the global variable {} has a definition in {} and another in {}",
+                          quote_json(name), first_file->get_name(), file->get_name());
+      }
     }
-    return symbols::format_value(global.variable,
-                                 {{{}, address_space->get_code_memory().get_direct_memory()},
-                                  find_load_bias(*address_space, *files.front(), *file, global)});
+    return symbols::format_value(first_global.variable,
+                                 {{{}, address_space->get_code_memory().get_direct_memory()}});
   }
   return make_error(ENOENT, "the process has no global variable {}, or no debug information for it",
                     quote_json(name));
@@ -182,17 +172,30 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
 
 }  // namespace
 
-Result<Bytes> read_native_variables(const VariableRead& read, QueryContext& queries) {
+Result<Bytes> retry_after_exec(const std::function<Result<Bytes>()>& read) {
+  for (int attempt = 1;; ++attempt) {
+    Result<Bytes> result = read();
+    if (result || result.error().code != kReplacedAddressSpaceCode) return result;
+    if (attempt == kMaxCaptureCount) return make_error(ESRCH, "{}", result.error().message);
+  }
+}
+
+Result<Bytes> read_native_variables(const VariableRead& read, InterpretedVariables interpreted,
+                                    QueryContext& queries) {
   auto address_space = open_address_space(*read.process, *read.modules);
   if (!address_space) return forward_error(address_space);
   return read_until_answered(
       queries, std::bind_front(&FrameVariableRead::read_variables,
-                               std::make_shared<FrameVariableRead>(read, std::move(*address_space))));
+                               std::make_shared<FrameVariableRead>(read, std::move(*address_space),
+                                                                   std::move(interpreted))));
 }
 
-Result<Bytes> read_native_global(const VariableRead& read, const std::string& name, QueryContext& queries) {
-  return read_until_answered(queries, [read, name](QueryContext& context) {
-    return format_global(read, name, context).map([&read](const std::string& value) {
+Result<Bytes> read_native_global(const VariableRead& read, const std::string& name,
+                                 std::optional<Result<std::string>> fallback, QueryContext& queries) {
+  return read_until_answered(queries, [read, name, fallback = std::move(fallback)](QueryContext& context) {
+    Result<std::string> result = format_global(read, name, context);
+    if (fallback && !result && result.error().code == ENOENT) result = *fallback;
+    return result.map([&read](const std::string& value) {
       return select_range(make_bytes(escape_control_characters(value) + '\n'), read.range);
     });
   });

@@ -1,6 +1,8 @@
 // The variables of native code, from DWARF. Each function may block, and sets a continuation.
 #pragma once
 
+#include <functional>
+
 #include "provider/entry/file_query.h"
 #include "provider/process/capture/module_cache.h"
 #include "provider/process/process.h"
@@ -13,10 +15,24 @@ struct VariableRead {
   ByteRange range;
 };
 
-// Returns a line `FUNCTION.NAME: VALUE` for each argument and local of the main thread's frames.
-Result<Bytes> read_native_variables(const VariableRead& read, QueryContext& queries);
+// Repeats `read` a few times while an execve replaces the address space under it.
+Result<Bytes> retry_after_exec(const std::function<Result<Bytes>()>& read);
 
-// Returns the value on one line, ENOENT, or ENOTUNIQ for a name with several definitions.
-Result<Bytes> read_native_global(const VariableRead& read, const std::string& name, QueryContext& queries);
+// The part of `variables` that comes from an interpreter.
+struct InterpretedVariables {
+  std::string text;
+  std::function<bool(const unwind::Frame&)> hides_frame = [](const unwind::Frame& /*frame*/) {
+    return false;
+  };
+};
+
+// Returns a line `FUNCTION.NAME: VALUE` for each argument and local of the main thread's frames.
+Result<Bytes> read_native_variables(const VariableRead& read, InterpretedVariables interpreted,
+                                    QueryContext& queries);
+
+// Returns the value on one line, ENOENT, or ENOTUNIQ for a name with several definitions. `fallback` replaces
+// ENOENT.
+Result<Bytes> read_native_global(const VariableRead& read, const std::string& name,
+                                 std::optional<Result<std::string>> fallback, QueryContext& queries);
 
 }  // namespace tgfs::process

@@ -6,8 +6,7 @@
 namespace tgfs::process {
 
 // Returns a line `FUNCTION.NAME: VALUE` for each argument and local variable of the main thread's frames.
-// Those of a Python process are its Python frames, after a line `NAME: VALUE` for each global of the main
-// script.
+// A Python process first has a line `NAME: VALUE` for each global of the main script, and its Python frames.
 Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries);
 
 // Returns the value on one line, or ENOENT. A Python global hides a native one.

@@ -17,8 +17,21 @@ uint64_t find_value(std::span<const Attribute> attributes, std::string_view name
   return attribute == attributes.end() ? 0 : attribute->value;
 }
 
-// `sys.modules` does not do: in a worker of `multiprocessing`, its `__main__` is a copy made at the start.
-std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& stack) {
+uint64_t find_member(ObjectReader& reader, uint64_t object, std::string_view name) {
+  if (const uint64_t value = find_value(list_attributes(reader, object, kMaxMemberCount), name)) return value;
+  return find_value(read_names(reader, list_dict_items(reader, object, kMaxMemberCount)), name);
+}
+
+uint64_t find_module(ObjectReader& reader, uint64_t interpreter_state, std::string_view name) {
+  if (interpreter_state == 0) return 0;
+  return find_member(reader, reader.read_word(interpreter_state + reader.get_layout().interpreter_modules),
+                     name);
+}
+
+bool is_script_name(std::string_view name) { return name == "__main__" || name == "__mp_main__"; }
+
+std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& stack,
+                                           uint64_t interpreter_state) {
   std::unordered_set<std::string_view> visited_files;
   // `python -c` and `python -m` put another `__main__` below the script, so the innermost one counts.
   for (size_t index = stack.frames.size(); index-- > 0;) {
@@ -28,21 +41,20 @@ std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& st
     // `__name__` is the first global of a module.
     const auto first = read_names(reader, std::span(globals).first(std::min<size_t>(1, globals.size())));
     const std::string name = read_value(reader, find_value(first, "__name__")).text;
-    if (name == "__main__" || name == "__mp_main__") return read_names(reader, globals);
+    if (is_script_name(name)) return read_names(reader, globals);
   }
-  return {};
-}
-
-uint64_t find_member(ObjectReader& reader, uint64_t object, std::string_view name) {
-  if (const uint64_t value = find_value(list_attributes(reader, object, kMaxMemberCount), name)) return value;
-  return find_value(read_names(reader, list_dict_items(reader, object, kMaxMemberCount)), name);
+  // The script has no frame while another greenlet runs, and after its end. In a worker of `multiprocessing`,
+  // this module has another `__name__`, and is a copy made at the start.
+  auto globals = list_attributes(reader, find_module(reader, interpreter_state, "__main__"), kMaxMemberCount);
+  if (read_value(reader, find_value(globals, "__name__")).text != "__main__") globals.clear();
+  return globals;
 }
 
 }  // namespace
 
-std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack) {
+std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack, uint64_t interpreter_state) {
   std::vector<Variable> variables;
-  for (const Attribute& global : list_script_globals(reader, stack)) {
+  for (const Attribute& global : list_script_globals(reader, stack, interpreter_state)) {
     if (variables.size() == kMaxVariableCount / 2) break;
     if (global.name.starts_with("__")) continue;
     const Value value = read_value(reader, global.value);
@@ -59,20 +71,19 @@ std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack) {
   return variables;
 }
 
-std::optional<std::string> find_global_variable(ObjectReader& reader, const Stack& stack,
-                                                uint64_t interpreter_state, std::string_view path) {
-  const std::vector<std::string_view> names = split_fields(path, '.');
+std::optional<Global> find_global_variable(ObjectReader& reader, const Stack& stack,
+                                           uint64_t interpreter_state, std::string_view path) {
+  std::vector<std::string_view> names = split_fields(path, '.');
+  if (names.size() > 1 && is_script_name(names.front())) names.erase(names.begin());
   if (names.empty()) return std::nullopt;
-  uint64_t object = find_value(list_script_globals(reader, stack), names.front());
-  if (object == 0) {
-    // A package has each imported submodule as an attribute.
-    const uint64_t modules = reader.read_word(interpreter_state + reader.get_layout().interpreter_modules);
-    object = find_member(reader, modules, names.front());
-  }
+  uint64_t object = find_value(list_script_globals(reader, stack, interpreter_state), names.front());
+  const bool is_in_module = object == 0;
+  // A package has each imported submodule as an attribute.
+  if (is_in_module) object = find_module(reader, interpreter_state, names.front());
   for (size_t index = 1; index < names.size() && object != 0; ++index)
     object = find_member(reader, object, names[index]);
   if (object == 0) return std::nullopt;
-  return format_value(read_value(reader, object));
+  return Global{format_value(read_value(reader, object)), is_in_module};
 }
 
 }  // namespace tgfs::python

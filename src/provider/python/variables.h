@@ -14,11 +14,16 @@ inline constexpr size_t kMaxVariableCount = 8192;
 
 // Returns the globals of the main script as `NAME`, without modules, classes and functions. Then the
 // arguments and locals of each frame as `FUNCTION.NAME`, outermost first. Stops at kMaxVariableCount.
-std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack);
+std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack, uint64_t interpreter_state);
+
+struct Global {
+  std::string value;
+  bool is_in_module = false;  // The path starts with a module that is no global of the main script.
+};
 
 // `path` is a global of the main script or `MODULE.NAME`, and may go on with `.ATTRIBUTE` or `.KEY`. `stack`
 // is the main thread's, and `interpreter_state` the PyInterpreterState that has imported the modules.
-std::optional<std::string> find_global_variable(ObjectReader& reader, const Stack& stack,
-                                                uint64_t interpreter_state, std::string_view path);
+std::optional<Global> find_global_variable(ObjectReader& reader, const Stack& stack,
+                                           uint64_t interpreter_state, std::string_view path);
 
 }  // namespace tgfs::python

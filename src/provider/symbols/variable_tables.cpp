@@ -23,24 +23,38 @@ bool is_named_scope(int tag) {
          tag == DW_TAG_class_type;
 }
 
-// Returns the namespaces, classes or module around `entry`, outermost first.
-std::vector<Dwarf_Die> list_named_scopes(Dwarf_Die entry) {
+Dwarf_Die find_declaration(Dwarf_Die entry) {
   for (int depth = 0; depth < kMaxEntryDepth; ++depth) {
     auto declaration = find_reference(entry, DW_AT_abstract_origin);
     if (!declaration) declaration = find_reference(entry, DW_AT_specification);
     if (!declaration) break;
     entry = *declaration;
   }
+  return entry;
+}
+
+// Returns the scopes around `entry` whose tag satisfies `is_selected`, outermost first.
+std::vector<Dwarf_Die> list_named_scopes(Dwarf_Die entry, bool (*is_selected)(int tag) = is_named_scope) {
+  entry = find_declaration(entry);
   Dwarf_Die* scopes = nullptr;
   const int count = dwarf_getscopes_die(&entry, &scopes);
   std::vector<Dwarf_Die> named_scopes;
   for (int index = count - 1; index > 0; --index) {
-    if (is_named_scope(dwarf_tag(&scopes[index])) && !find_string(scopes[index], DW_AT_name).empty()) {
+    if (is_selected(dwarf_tag(&scopes[index])) && !find_string(scopes[index], DW_AT_name).empty()) {
       named_scopes.push_back(scopes[index]);
     }
   }
   if (count > 0) std::free(scopes);
   return named_scopes;
+}
+
+// Returns the linker's name for the storage of `entry`, or an empty string for a static variable.
+std::string_view find_symbol_name(Dwarf_Die entry) {
+  const auto blocks = list_named_scopes(entry, [](int tag) { return tag == DW_TAG_common_block; });
+  if (blocks.empty() && dwarf_hasattr_integrate(&entry, DW_AT_external) == 0) return {};
+  if (!blocks.empty()) entry = blocks.back();
+  const std::string_view name = find_string(entry, DW_AT_linkage_name);
+  return name.empty() ? find_string(entry, DW_AT_name) : name;
 }
 
 // `extern int x;` in a block is no definition.
@@ -142,7 +156,15 @@ class GlobalSearch {
  public:
   GlobalSearch(const GlobalIndex& index, std::string_view path) : names_(split_fields(path, '.')) {
     for (const std::string_view name : names_) {
-      for (const Dwarf_Die& entry : index.find_candidates(name)) add_if_selected(entry);
+      std::vector<Dwarf_Die> entries = index.find_candidates(name);
+      // With -flto, one unit describes a variable, and one of several later units locates it.
+      const auto has_location = [](Dwarf_Die entry) { return dwarf_hasattr(&entry, DW_AT_location) != 0; };
+      std::stable_partition(entries.begin(), entries.end(), has_location);
+      std::set<const void*> declarations;
+      for (const Dwarf_Die& entry : entries) {
+        if (declarations.insert(find_declaration(entry).addr).second || has_location(entry))
+          add_if_selected(entry);
+      }
     }
   }
 
@@ -150,6 +172,17 @@ class GlobalSearch {
   std::vector<GlobalVariable> take_definitions() {
     const auto is_static = [](const GlobalVariable& global) { return global.symbol.empty(); };
     if (!std::ranges::all_of(definitions_, is_static)) std::erase_if(definitions_, is_static);
+    // The linker keeps one of the definitions of a symbol.
+    const auto is_discarded = [](const GlobalVariable& global) {
+      return global.variable.location.kind == VariableLocation::Kind::kOptimizedOut;
+    };
+    std::set<std::string> kept_symbols;
+    for (const GlobalVariable& global : definitions_) {
+      if (!is_static(global) && !is_discarded(global)) kept_symbols.insert(global.symbol);
+    }
+    std::erase_if(definitions_, [&](const GlobalVariable& global) {
+      return is_discarded(global) && kept_symbols.contains(global.symbol);
+    });
     definitions_.resize(std::min(definitions_.size(), kMaxDefinitionCount));
     return std::move(definitions_);
   }
@@ -163,11 +196,7 @@ class GlobalSearch {
     const VariableLocation location = read_location(entry, nullptr, 0);
     auto variable = describe_variable(entry, location, std::span(names_).subspan(path.size()));
     if (!variable) return;
-    GlobalVariable global{std::move(*variable)};
-    if (dwarf_hasattr_integrate(&entry, DW_AT_external) != 0) {
-      global.symbol = find_string(entry, DW_AT_linkage_name);
-      if (global.symbol.empty()) global.symbol = find_string(entry, DW_AT_name);
-    }
+    GlobalVariable global{std::move(*variable), std::string(find_symbol_name(entry))};
     // Each unit that uses an inline variable, a constant or a COMMON block repeats its definition.
     if (locations_.insert(encode_value(location)).second) definitions_.push_back(std::move(global));
   }

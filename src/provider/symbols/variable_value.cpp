@@ -1,7 +1,5 @@
 #include "provider/symbols/variable_value.h"
 
-#include <dwarf.h>
-
 #include <algorithm>
 #include <bit>
 
@@ -50,12 +48,8 @@ tl::expected<std::string, std::string_view> read_value(const VariableLocation& l
       location.number < context.vector_registers.size() / 2) {
     word = context.vector_registers[2 * location.number];
   } else if (location.kind == LocationKind::kAddress || location.kind == LocationKind::kValue) {
-    unwind::Expression expression = location.expression.operations;
-    for (Dwarf_Op& operation : expression) {
-      if (operation.atom == DW_OP_addr)
-        operation = {.atom = DW_OP_const8u, .number = operation.number + context.load_bias};
-    }
-    word = unwind::evaluate_value(expression, {context.frame.registers, memory, context.frame.frame_address});
+    word = unwind::evaluate_value(location.expression.operations,
+                                  {context.frame.registers, memory, context.frame.frame_address});
   }
   if (word && location.kind == LocationKind::kAddress) {
     if (std::string bytes = read_up_to(memory, *word, size); !memory.has_failed) return bytes;

@@ -9,11 +9,11 @@ namespace tgfs::symbols {
 
 struct ValueContext {
   unwind::ExpressionContext frame;
-  uint64_t load_bias = 0;
   std::span<const uint64_t> vector_registers;  // Two words each. Empty in a caller's frame.
 };
 
-// Returns text without addresses, so that equal processes merge, or a mark in angle brackets.
+// Returns text without addresses, so that equal processes merge, or a mark in angle brackets. A
+// VariableBinder has bound the location.
 std::string format_value(const Variable& variable, const ValueContext& context);
 
 }  // namespace tgfs::symbols

@@ -2,6 +2,8 @@
 
 #include <libelf.h>
 
+#include <algorithm>
+
 namespace tgfs::unwind {
 namespace {
 
@@ -15,7 +17,7 @@ class SymbolFinder {
   SymbolFinder(Memory& memory, const ElfImage& image, uint64_t load_bias, std::string_view name)
       : memory_(memory), image_(image), load_bias_(load_bias), name_(name) {}
 
-  std::optional<uint64_t> find_address() {
+  std::optional<DynamicSymbol> find_symbol() {
     read_table_addresses();
     if (symbols_ == 0 || strings_ == 0) return std::nullopt;
     if (gnu_hash_ != 0) return search_gnu_hash();
@@ -43,6 +45,30 @@ class SymbolFinder {
     return tables;
   }
 
+  std::optional<std::vector<SymbolBinding>> read_bindings() {
+    read_table_addresses();
+    // The relative relocations come first, and name no symbol.
+    const uint64_t skipped_byte_count = relative_count_ * sizeof(Elf64_Rela);
+    if (relocation_byte_count_ - skipped_byte_count > kMaxTableBytes) return std::nullopt;
+    if (symbols_ == 0 && image_.find_segment(PT_DYNAMIC) != nullptr) return std::nullopt;
+    std::vector<Elf64_Rela> relocations((relocation_byte_count_ - skipped_byte_count) / sizeof(Elf64_Rela));
+    const auto bytes = std::as_writable_bytes(std::span(relocations));
+    if (memory_.read_bytes(relocations_ + skipped_byte_count, bytes) != bytes.size()) return std::nullopt;
+    const uint64_t binding_type =
+        image_.header.e_machine == EM_X86_64 ? R_X86_64_GLOB_DAT : R_AARCH64_GLOB_DAT;
+    std::vector<SymbolBinding> bindings;
+    for (const Elf64_Rela& relocation : relocations) {
+      if (ELF64_R_TYPE(relocation.r_info) != binding_type) continue;
+      const auto symbol =
+          memory_.read_value<Elf64_Sym>(symbols_ + ELF64_R_SYM(relocation.r_info) * sizeof(Elf64_Sym));
+      const auto bound_address = memory_.read_value<uint64_t>(load_bias_ + relocation.r_offset);
+      if (!symbol || !bound_address) return std::nullopt;
+      bindings.push_back({*bound_address, load_bias_ + symbol->st_value,
+                          symbol->st_shndx == SHN_UNDEF ? 0 : symbol->st_size});
+    }
+    return bindings;
+  }
+
  private:
   void read_table_addresses() {
     const Elf64_Phdr* segment = image_.find_segment(PT_DYNAMIC);
@@ -60,6 +86,11 @@ class SymbolFinder {
       if (tag.d_tag == DT_VERSYM) versions_ = address;
       if (tag.d_tag == DT_STRSZ) string_byte_count_ = tag.d_un.d_val;
       if (tag.d_tag == DT_HASH) system_v_hash_ = address;
+      if (tag.d_tag == DT_RELA) relocations_ = address;
+      if (tag.d_tag == DT_RELASZ) relocation_byte_count_ = tag.d_un.d_val;
+      if (tag.d_tag == DT_RELACOUNT) relative_count_ = tag.d_un.d_val;
+      is_symbolic_ |=
+          tag.d_tag == DT_SYMBOLIC || (tag.d_tag == DT_FLAGS && (tag.d_un.d_val & DF_SYMBOLIC) != 0);
     }
   }
 
@@ -67,16 +98,17 @@ class SymbolFinder {
     return memory_.read_value<uint32_t>(table + index * sizeof(uint32_t)).value_or(0);
   }
 
-  std::optional<uint64_t> match_symbol(uint64_t index) {
+  std::optional<DynamicSymbol> match_symbol(uint64_t index) {
     const auto symbol = memory_.read_value<Elf64_Sym>(symbols_ + index * sizeof(Elf64_Sym));
     if (!symbol || symbol->st_shndx == SHN_UNDEF) return std::nullopt;
     std::string text(name_.size() + 1, '?');
     memory_.read_bytes(strings_ + symbol->st_name, std::as_writable_bytes(std::span(text)));
     if (text != name_ + '\0') return std::nullopt;
-    return load_bias_ + symbol->st_value;
+    return DynamicSymbol{load_bias_ + symbol->st_value, symbol->st_size,
+                         is_symbolic_ || ELF64_ST_VISIBILITY(symbol->st_other) != STV_DEFAULT};
   }
 
-  std::optional<uint64_t> search_gnu_hash() {
+  std::optional<DynamicSymbol> search_gnu_hash() {
     const auto header = memory_.read_value<std::array<uint32_t, 4>>(gnu_hash_);
     if (!header || (*header)[0] == 0) return std::nullopt;
     const auto [bucket_count, first_index, bloom_word_count, bloom_shift] = *header;
@@ -86,18 +118,18 @@ class SymbolFinder {
     if (start == 0 || start < first_index) return std::nullopt;
     for (uint64_t index = start; index < start + kMaxChainLength; ++index) {
       const uint32_t entry = read_word(buckets, bucket_count + index - first_index);
-      if (const auto address = (entry | 1) == (hash | 1) ? match_symbol(index) : std::nullopt) return address;
+      if (const auto symbol = (entry | 1) == (hash | 1) ? match_symbol(index) : std::nullopt) return symbol;
       if (entry == 0 || (entry & 1) != 0) break;
     }
     return std::nullopt;
   }
 
-  std::optional<uint64_t> search_system_v_hash() {
+  std::optional<DynamicSymbol> search_system_v_hash() {
     const uint64_t bucket_count = read_word(system_v_hash_, 0);
     if (bucket_count == 0) return std::nullopt;
     uint32_t index = read_word(system_v_hash_, 2 + elf_hash(name_.c_str()) % bucket_count);
     for (size_t step = 0; index != STN_UNDEF && step < kMaxChainLength; ++step) {
-      if (const auto address = match_symbol(index)) return address;
+      if (const auto symbol = match_symbol(index)) return symbol;
       index = read_word(system_v_hash_, 2 + bucket_count + index);
     }
     return std::nullopt;
@@ -113,6 +145,10 @@ class SymbolFinder {
   uint64_t versions_ = 0;
   uint64_t gnu_hash_ = 0;
   uint64_t system_v_hash_ = 0;
+  uint64_t relocations_ = 0;
+  uint64_t relocation_byte_count_ = 0;
+  uint64_t relative_count_ = 0;
+  bool is_symbolic_ = false;
 };
 
 }  // namespace
@@ -123,7 +159,17 @@ std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& fi
 
 std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const ElfImage& image, uint64_t load_bias,
                                             std::string_view name) {
-  return SymbolFinder(memory, image, load_bias, name).find_address();
+  const auto symbol = SymbolFinder(memory, image, load_bias, name).find_symbol();
+  return symbol ? std::optional(symbol->address) : std::nullopt;
+}
+
+std::optional<DynamicSymbol> describe_dynamic_symbol(Memory& memory, const LoadedFile& file,
+                                                     std::string_view name) {
+  return SymbolFinder(memory, file.code->get_image(), file.load_bias, name).find_symbol();
+}
+
+std::optional<std::vector<SymbolBinding>> read_symbol_bindings(Memory& memory, const LoadedFile& file) {
+  return SymbolFinder(memory, file.code->get_image(), file.load_bias, "").read_bindings();
 }
 
 std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const LoadedFile& file) {

@@ -10,6 +10,23 @@ std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const LoadedFile& fi
 std::optional<uint64_t> find_dynamic_symbol(Memory& memory, const ElfImage& image, uint64_t load_bias,
                                             std::string_view name);
 
+struct DynamicSymbol {
+  uint64_t address = 0;  // Run-time.
+  uint64_t size = 0;
+  bool is_bound_locally = false;  // By -Bsymbolic or its visibility, so that no other definition replaces it.
+};
+std::optional<DynamicSymbol> describe_dynamic_symbol(Memory& memory, const LoadedFile& file,
+                                                     std::string_view name);
+
+// An entry of the global offset table, through which a file's code reaches a variable. Run-time addresses.
+struct SymbolBinding {
+  uint64_t bound_address = 0;
+  uint64_t own_address = 0;
+  uint64_t own_size = 0;  // 0 if the file does not define the symbol.
+};
+// Returns nothing if the tables cannot be read.
+std::optional<std::vector<SymbolBinding>> read_symbol_bindings(Memory& memory, const LoadedFile& file);
+
 struct DynamicSymbols {
   std::vector<Elf64_Sym> symbols;
   std::string names;

@@ -82,9 +82,35 @@ if __name__ == "__main__":
 """)
     with subprocess.Popen([sys.executable, script], stdout=subprocess.PIPE) as parent:
         try:
-            assert read_process_file(int(parent.stdout.readline()), "globals/step") == "5\n"
+            pid = int(parent.stdout.readline())
+            for name in ["step", "__main__.step"]:
+                assert read_process_file(pid, f"globals/{name}") == "5\n"
         finally:
             parent.kill()
+
+
+@pytest.mark.parametrize(
+    ("statement", "function"),
+    [
+        ("import gevent; gevent.sleep(600)", "Hub.run"),
+        ("threading.Thread(target=threading.Event().wait).start()", "_shutdown"),
+    ],
+)
+def test_globals_of_script_without_a_frame(statement, function, read_process_file):
+    source = f"import threading; epoch = 8; print(flush=True); {statement}"
+    with run_target(sys.executable, "-c", source) as process:
+        wait_until(lambda: function in read_process_file(process.pid, "stack"), function)
+        assert read_process_file(process.pid, "globals/epoch") == "8\n"
+        assert read_process_file(process.pid, "variables").startswith("epoch: 8\n")
+
+
+def test_variables_include_a_native_library(read_process_file, tmp_path):
+    library = tmp_path / "libkernel.so"
+    source = b'void relax(int sweep) { write(1, "\\n", 1); pause(); }'
+    subprocess.run(["gcc", "-w", "-g", "-shared", "-o", library, "-xc", "-"], input=source, check=True)
+    script = f"import ctypes; epoch = 8; ctypes.CDLL('{library}').relax(5)"
+    with run_target(sys.executable, "-c", script) as process:
+        assert read_process_file(process.pid, "variables") == "epoch: 8\nrelax.sweep: 5\n"
 
 
 @pytest.mark.parametrize(

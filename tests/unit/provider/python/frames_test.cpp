@@ -58,7 +58,8 @@ TEST_P(FramesTest, UnreadableValueDoesNotHideOtherVariables) {
   process_.write_value(process_.outer_frame + layout_.frame_locals, 8);
   ObjectReader reader(process_.interpreter, process_);
   std::vector<std::string> lines;
-  for (const auto& [name, value] : read_variables(reader, read_frames(reader, process_.thread_state).value()))
+  for (const auto& [name, value] :
+       read_variables(reader, read_frames(reader, process_.thread_state).value(), 0))
     lines.push_back(fmt::format("{}: {}", name, value));
   EXPECT_THAT(lines, ElementsAre("outer.step: <unreadable>", "outer.items: <tuple, length 1>",
                                  "inner.step: 7", "inner.items: <tuple, length 1>"));

@@ -1,0 +1,71 @@
+#include "provider/symbols/variable_binding.h"
+
+#include <dwarf.h>
+
+#include <set>
+
+#include "base/common/text.h"
+
+namespace tgfs::symbols {
+
+const VariableBinder::Bindings& VariableBinder::get_bindings(const unwind::LoadedFile& file) {
+  const auto [entry, is_new] = bindings_.try_emplace(file.base_address);
+  if (is_new) entry->second = unwind::read_symbol_bindings(memory_, file);
+  return entry->second;
+}
+
+void VariableBinder::bind_location(const unwind::LoadedFile& file, VariableLocation& location) {
+  for (Dwarf_Op& operation : location.expression.operations) {
+    if (operation.atom != DW_OP_addr) continue;
+    const uint64_t address = operation.number + file.load_bias;
+    operation = {.atom = DW_OP_const8u, .number = address};
+    const Bindings& bindings = get_bindings(file);
+    if (!bindings) {
+      location.kind = VariableLocation::Kind::kUnsupported;
+      return;
+    }
+    for (const unwind::SymbolBinding& binding : *bindings) {
+      if (const uint64_t offset = address - binding.own_address; offset < binding.own_size)
+        operation.number = binding.bound_address + offset;
+    }
+  }
+}
+
+Status VariableBinder::bind_global(std::span<const unwind::LoadedFilePointer> files,
+                                   const unwind::LoadedFile& file, GlobalVariable& global) {
+  unwind::Expression& expression = global.variable.location.expression.operations;
+  const bool has_address = !expression.empty() && expression.front().atom == DW_OP_addr;
+  const uint64_t own_address = has_address ? expression.front().number + file.load_bias : 0;
+  bind_location(file, global.variable.location);
+  if (!has_address) return {};
+  const auto own_symbol = unwind::describe_dynamic_symbol(memory_, file, global.symbol);
+  if (!own_symbol || own_address - own_symbol->address >= own_symbol->size) return {};
+
+  std::vector<std::pair<const unwind::LoadedFile*, unwind::DynamicSymbol>> copies;
+  for (const unwind::LoadedFilePointer& other : files) {
+    if (const auto copy = unwind::describe_dynamic_symbol(memory_, *other, global.symbol))
+      copies.emplace_back(other.get(), *copy);
+  }
+  if (copies.size() == 1) return {};
+  std::set<uint64_t> bound_addresses;
+  for (const unwind::LoadedFilePointer& other : files) {
+    const Bindings& bindings = get_bindings(*other);
+    if (!bindings) return make_error(EIO, "cannot read the relocations of {}", other->get_name());
+    for (const unwind::SymbolBinding& binding : *bindings) bound_addresses.insert(binding.bound_address);
+  }
+  const unwind::LoadedFile* owner = nullptr;
+  for (const auto& [other, copy] : copies) {
+    // The executable always uses its own copy.
+    if (other != files.front().get() && !copy.is_bound_locally && !bound_addresses.contains(copy.address))
+      continue;
+    if (owner != nullptr) {
+      return make_error(ENOTUNIQ, "the process uses a copy of {} in {} and another in {}",
+                        quote_json(global.symbol), owner->get_name(), other->get_name());
+    }
+    owner = other;
+    expression.front().number = copy.address + (own_address - own_symbol->address);
+  }
+  return {};
+}
+
+}  // namespace tgfs::symbols
