@@ -1,6 +1,9 @@
 #include "filter/line_pattern.h"
 
+#include <absl/strings/str_replace.h>
 #include <re2/re2.h>
+
+#include "base/common/stack_formats.h"
 
 namespace tgfs {
 namespace {
@@ -40,7 +43,14 @@ size_t LinePattern::find_match(std::string_view content, size_t offset) const {
 
 std::optional<Range> LinePattern::find_line(std::string_view content, size_t offset) const {
   if (offset >= content.size()) return std::nullopt;
-  const size_t position = find_match(content, offset);
+  size_t position = find_match(content, offset);
+  if (ignores_ordinals_ && regex_ && content.find(kOrdinalPrefix, offset) < position) {
+    // With each ordinal on a line of its own, the offsets stay the same.
+    position =
+        std::min(position,
+                 find_match(absl::StrReplaceAll(std::string(content), {{std::string(kOrdinalPrefix), "\n#"}}),
+                            offset));
+  }
   if (position == std::string_view::npos) return std::nullopt;
   const size_t begin = content.substr(0, position).rfind('\n') + 1;
   if (begin == content.size()) return std::nullopt;  // An empty match after the last newline.

@@ -24,6 +24,8 @@ class LinePattern {
 
   // Returns the offsets of the first matching line, with its newline, from the line that starts at `offset`.
   std::optional<Range> find_line(std::string_view content, size_t offset) const;
+  // Makes a frame such as `helper #2` also match as `helper`.
+  void ignore_ordinals() { ignores_ordinals_ = true; }
   // As find_line at offset 0, but caches the answer by the digest of `content`: most members repeat a few
   // contents, and a digest is far cheaper than a search.
   std::optional<Range> find_first_line(std::string_view content);
@@ -38,6 +40,7 @@ class LinePattern {
 
   std::string literal_;                    // An expression without operators, which needs no automaton.
   std::shared_ptr<const re2::RE2> regex_;  // Null for a literal.
+  bool ignores_ordinals_ = false;
   std::vector<CacheEntry> cache_;
   DigestIndex cache_index_;
 };

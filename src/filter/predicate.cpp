@@ -17,9 +17,10 @@ using Matcher = std::function<bool(std::string_view)>;
 constexpr auto kOperators =
     std::to_array<std::string_view>({"!~", "~", "!=", "==", "=", "<=", "<", ">=", ">"});
 
-Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view operand) {
+Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view operand, bool is_stack) {
   auto pattern = LinePattern::compile(operand);
   if (!pattern) return forward_error(pattern);
+  if (is_stack) pattern->ignore_ordinals();
   return [pattern = std::move(*pattern), expects_match = symbol == "~"](std::string_view text) mutable {
     return pattern.find_first_line(text).has_value() == expects_match;
   };
@@ -55,7 +56,7 @@ Result<Predicate> create_predicate(std::string_view expression) {
   const std::string_view operand = expression.substr(symbol->size());
   const bool is_pattern = symbol->ends_with('~');
   if (subject == "stack" && !is_pattern) return make_error(EINVAL, "stack takes only the operators ~ and !~");
-  auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand)
+  auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand, subject == "stack")
                             : create_comparison_matcher(*symbol, trim_text(operand));
   if (!matcher) return forward_error(matcher);
   if (subject == "stack") return Predicate{"stack", std::move(*matcher)};

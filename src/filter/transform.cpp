@@ -112,6 +112,7 @@ Transform create_cut_transform(FilterOptions& options) {
   if (options.get_text("cut") == kCommunicationCut) return cut_at_communication_frame;
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
+  pattern->ignore_ordinals();
   return [pattern = std::move(*pattern)](Result<Bytes>& member, TransformProgress& progress) mutable {
     if (const auto line = find_first_line(pattern, member->view, progress)) {
       progress.is_last = true;

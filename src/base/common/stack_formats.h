@@ -2,6 +2,7 @@
 // characters.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,12 @@ namespace tgfs {
 // Follows the frames that the unwinder has inferred, but not proven.
 inline constexpr std::string_view kInferredCallersFrame = "[inferred callers]";
 inline constexpr std::string_view kGeneratedCodeFrame = "[anonymous]";
+// Precedes the number that distinguishes a function from an earlier one with its label, as in `helper #2`.
+inline constexpr std::string_view kOrdinalPrefix = " #";
+
+// Returns `[FILE+0xOFFSET]`.
+std::string format_unnamed_frame(std::string_view file_name, uint64_t offset);
+bool is_unnamed_frame(std::string_view frame);
 
 // Returns `text` for a quoted Graphviz label, which interprets backslash sequences and HTML entities.
 std::string escape_dot_label(const std::string& text);

@@ -9,7 +9,7 @@ Accounting::Accounting(const Membership& membership, const Roster& roster, const
     : membership_(membership), roster_(roster) {
   members_.front() = RangeSet::from_range(0, membership.table.names.size());
   for (const Failure& failure : coverage.failures) {
-    const Outcome outcome = std::clamp(failure.outcome, Outcome::kFailed, Outcome::kUnknown);
+    const Outcome outcome = std::min(failure.outcome, Outcome::kUnknown);
     exclude_members(find_indexes(failure.nodes, failure.members), outcome, failure.error);
   }
   const RangeSet absent = membership.nodes - coverage.covered;

@@ -18,7 +18,8 @@ class Accounting {
   Accounting(const Membership& membership, const Roster& roster, const Coverage& coverage, Duration timeout,
              bool is_write);
 
-  // Gives `outcome` to those of the members at `indexes` that are still `ok`.
+  // Gives `outcome` to those of the members at `indexes` that are still `ok`. With kOk they contribute, but
+  // are undecided.
   void exclude_members(const RangeSet& indexes, Outcome outcome, Error error);
 
   const Membership& get_membership() const { return membership_; }

@@ -257,24 +257,27 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
                });
 }
 
-void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callback<Bytes> on_done) {
+void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) {
   auto open_handle = prepare_operation(handle);
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
-  enqueue_read(handle, *open_handle, filters_.get_filter(options.filter).value(), /*will_render=*/false,
-               [on_done = std::move(on_done)](Result<ReadResult> result) {
-                 if (!result) return on_done(forward_error(result));
-                 const Accounting& accounting = result->accounting;
-                 Collector& collector = *result->collector;
-                 const std::vector<ErrorRecord>& errors = accounting.get_errors();
-                 if (!errors.empty()) return on_done(tl::unexpected(errors.front().error));
-                 if (collector.get_contents().size() != 1)
-                   return on_done(make_error(EISDIR, "the path names several files"));
-                 const Bytes& bytes = collector.get_contents().front().bytes;
-                 on_done(attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
-                                            std::move(result->memory)));
-               });
+  enqueue_read(
+      handle, *open_handle, filters_.get_filter(options.filter).value(), /*will_render=*/false,
+      [on_done = std::move(on_done)](Result<ReadResult> result) {
+        if (!result) return on_done(forward_error(result));
+        const Accounting& accounting = result->accounting;
+        Collector& collector = *result->collector;
+        const std::vector<ErrorRecord>& errors = accounting.get_errors();
+        if (!errors.empty() && accounting.get_members(Outcome::kOk).empty())
+          return on_done(tl::unexpected(errors.back().error));
+        if (collector.get_contents().size() != 1)
+          return on_done(make_error(EISDIR, "the path names several files"));
+        const Bytes& bytes = collector.get_contents().front().bytes;
+        on_done(FileContent{attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
+                                               std::move(result->memory)),
+                            errors.empty()});
+      });
 }
 
 void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) {

@@ -30,7 +30,7 @@ class GroupManager final : public GroupService {
   std::string format_members(GroupHandle handle) override;
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
   void read_group(GroupHandle handle, Callback<Report> on_done) override;
-  void read_file(GroupHandle handle, const ByteRange& range, Callback<Bytes> on_done) override;
+  void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;
 
   void stop_idle_plugins() { filters_.stop_idle_plugins(coordinator_.get_time()); }

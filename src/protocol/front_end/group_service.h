@@ -40,6 +40,11 @@ struct Report {
   bool is_complete() const { return !member_error && undecided.empty(); }
 };
 
+struct FileContent {
+  Bytes bytes;
+  bool is_complete = true;  // False if it depends on a failed lookup of symbols.
+};
+
 struct FileStatus {
   Attributes attributes;
   std::optional<uint64_t> size;  // Only for one real file.
@@ -93,7 +98,7 @@ class GroupService {
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
   // Returns the unfiltered bytes of a group's only member, or that member's error.
-  virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<Bytes> on_done) = 0;
+  virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;
 };

@@ -17,23 +17,29 @@ constexpr size_t kMaxAttemptCount = 8;
 constexpr size_t kMaxNodeCountWithoutFile = 64;
 // Resolution continues for this long after the last read has given up, so that the next has the answers.
 constexpr Duration kQuestionLifetime = 20s;
-// After this time, nodes that had no answer are asked again.
-constexpr Duration kRetryInterval = 2s;
 
-// A provisional answer is cached for one exchange, so that its slower nodes get the same.
-Digest compute_provisional_key(const Digest& key, GatherId gather) { return {key.low + gather, ~key.high}; }
+// An answer that is not final is cached for one exchange, so that its slower nodes get the same.
+Digest compute_cache_key(const Digest& key, AnswerStatus status, GatherId gather) {
+  return status == AnswerStatus::kFinal ? key
+                                        : Digest{key.low + gather, key.high + static_cast<uint8_t>(status)};
+}
 
 }  // namespace
 
 void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   ++request_count_;
+  for (const DebugFileReport& report : request.debug_files) add_debug_file(report);
   const auto exchange = coordinator_.find_exchange(request.gather);
   // The operation has ended, so no node waits for these answers.
   if (!exchange) return;
   if (subjects_.size() >= kMaxSubjectCount) evict_idle_subjects();
+  if (labels_.is_full()) {
+    labels_ = {};
+    invalidate_answers();
+  }
   const TimePoint now = coordinator_.get_time();
-  const Asker asker{link, request.gather};
-  AnswerSender sender(environment_);
+  const QuerySource source{link, request.gather};
+  AnswerSender sender(environment_, get_generation());
   for (SubjectQuestions& asked : request.subjects) {
     Subject& subject = subjects_[asked.subject];
     subject.name = asked.subject;
@@ -45,27 +51,47 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
     subject.request_time = now;
     subject.timeout = exchange->deadlines.timeout;
     subject.expiry_time = std::max(subject.expiry_time, exchange->deadlines.end + kQuestionLifetime);
-    const bool is_idle = subject.questions.empty() && !subject.is_resolver_chosen;
-    if (is_idle && (subject.compared_nodes.empty() || now >= subject.selection_time + kRetryInterval)) {
-      begin_selection(subject);
-    }
+    if (subject.questions.empty() && !subject.is_resolver_chosen) begin_selection(subject);
     for (std::string& text : asked.questions) {
       const Digest key = compute_question_key(asked.subject, text);
-      if (const auto answer = answers_.find_content(key)) {
-        sender.add_answer(asker, key, AnswerStatus::kFinal, *answer);
-      } else if (const auto provisional =
-                     answers_.find_content(compute_provisional_key(key, request.gather))) {
-        sender.add_answer(asker, key, AnswerStatus::kProvisional, *provisional);
-      } else if (subject.questions.size() < kMaxQuestionCount || subject.questions.contains(key)) {
-        auto& askers = subject.questions.try_emplace(key, Question{std::move(text)}).first->second.askers;
-        std::erase_if(askers,
-                      [this](const Asker& other) { return !coordinator_.has_exchange(other.second); });
-        askers.insert(asker);
+      if (add_cached_answer(sender, source, key)) continue;
+      if (subject.questions.size() < kMaxQuestionCount || subject.questions.contains(key)) {
+        auto& sources = subject.questions.try_emplace(key, Question{std::move(text)}).first->second.sources;
+        std::erase_if(sources,
+                      [this](const QuerySource& other) { return !coordinator_.has_exchange(other.second); });
+        sources.insert(source);
       }
     }
     advance_subject(subject);
   }
   sender.send_answers();
+}
+
+bool QueryBroker::add_cached_answer(AnswerSender& sender, const QuerySource& source, const Digest& key) {
+  for (const auto status : {AnswerStatus::kFinal, AnswerStatus::kWithoutFile, AnswerStatus::kProvisional}) {
+    if (const auto answer = answers_.find_content(compute_cache_key(key, status, source.second))) {
+      sender.add_answer(source, key, status, *answer);
+      return true;
+    }
+  }
+  return false;
+}
+
+void QueryBroker::add_debug_file(const DebugFileReport& report) {
+  Subject& subject = subjects_[report.subject];
+  subject.name = report.subject;
+  subject.holders.insert(report.node);
+  subject.debug_file_holders.insert(report.node);
+  if (subject.quality != AnswerQuality::kFull) {
+    cancel_attempts(subject);
+    begin_selection(subject);
+  }
+  if (report.generation == get_generation()) invalidate_answers();
+}
+
+void QueryBroker::invalidate_answers() {
+  answers_ = ContentCache(kMaxCacheBytes);
+  coordinator_.begin_answer_generation();
 }
 
 void QueryBroker::advance_subject(Subject& subject) {
@@ -78,8 +104,8 @@ void QueryBroker::advance_subject(Subject& subject) {
     if (!is_stalled(subject, attempt->second)) return;
     begin_selection(subject);
   }
-  // Invariant: no answer is published before the resolver is chosen. A final answer holds for the session, so
-  // that of a node without the debug file would hide a better one.
+  // No answer is published before the resolver is chosen: that of a node without the debug file would cost
+  // a partial result and a new generation.
   if (!advance_selection(subject)) return report_timeouts(subject);
   cancel_attempts(subject);
   subject.is_resolver_chosen = subject.quality != AnswerQuality::kNone;
@@ -92,6 +118,14 @@ void QueryBroker::advance_subject(Subject& subject) {
 }
 
 void QueryBroker::begin_selection(Subject& subject) {
+  if (subject.quality < AnswerQuality::kWithoutDebugFile &&
+      subject.compared_nodes.size() >= kMaxNodeCountWithoutFile) {
+    subject.skipped_nodes |= subject.compared_nodes;
+  } else if (!subject.compared_nodes.empty()) {
+    subject.skipped_nodes = {};
+  }
+  if (subject.skipped_nodes.includes(subject.holders - coordinator_.get_roster().get_failed_daemons()))
+    subject.skipped_nodes = {};
   subject.resolver = kNoNode;
   subject.quality = AnswerQuality::kNone;
   subject.held_answers.clear();
@@ -104,15 +138,16 @@ bool QueryBroker::advance_selection(Subject& subject) {
   if (subject.quality == AnswerQuality::kFull) return true;
   const size_t max_compared_count =
       subject.quality == AnswerQuality::kWithoutDebugFile ? kComparedResolverCount : kMaxNodeCountWithoutFile;
-  RangeSet candidates =
-      subject.holders - subject.compared_nodes - coordinator_.get_roster().get_failed_daemons();
+  RangeSet candidates = subject.holders - subject.compared_nodes - subject.skipped_nodes -
+                        coordinator_.get_roster().get_failed_daemons();
   size_t active_count = 0;
   for (const auto& [node, attempt] : subject.attempts) {
     candidates.erase(node);
     if (!is_stalled(subject, attempt)) ++active_count;
   }
   // The first node usually has everything. If it has not, the others are asked at once, in one round trip.
-  const size_t max_active_count = subject.compared_nodes.empty() ? 1 : kComparedResolverCount - 1;
+  const size_t max_active_count =
+      std::max<size_t>(1, subject.compared_nodes.size() * (kComparedResolverCount - 1));
   for (;
        !candidates.empty() && active_count < max_active_count && subject.attempts.size() < kMaxAttemptCount &&
        subject.compared_nodes.size() + active_count < max_compared_count;
@@ -137,6 +172,8 @@ std::vector<NodeId> QueryBroker::list_file_resolvers(const Digest& file) const {
 }
 
 NodeId QueryBroker::select_holder(const Subject& subject, const RangeSet& candidates) const {
+  if (const RangeSet nodes = candidates & subject.debug_file_holders; !nodes.empty())
+    return static_cast<NodeId>(nodes.front());
   const std::vector<NodeId> resolvers = list_file_resolvers(subject.name.file);
   const auto resolver =
       std::ranges::find_if(resolvers, [&](NodeId node) { return candidates.contains(node); });
@@ -151,8 +188,8 @@ bool QueryBroker::are_more_holders_expected(const Subject& subject) const {
   const Timing& timing = coordinator_.get_timing();
   const Duration max_wait =
       subject.quality == AnswerQuality::kWithoutDebugFile ? timing.progress_interval / 2 : timing.hedge_delay;
-  return std::ranges::any_of(subject.questions.begin()->second.askers, [&](const Asker& asker) {
-    const auto exchange = coordinator_.find_exchange(asker.second);
+  return std::ranges::any_of(subject.questions.begin()->second.sources, [&](const QuerySource& source) {
+    const auto exchange = coordinator_.find_exchange(source.second);
     return exchange && !subject.holders.includes(exchange->awaited_nodes) &&
            coordinator_.get_time() <
                subject.selection_time + std::min(max_wait, exchange->deadlines.timeout / 4);
@@ -233,9 +270,8 @@ void QueryBroker::record_result(Subject& subject, NodeId node, ResolveState stat
   const std::vector<std::string> questions = std::move(subject.attempts.extract(node).mapped().questions);
   Answers answers;
   for (size_t index = 0; index < std::min(questions.size(), state.answers.size()); ++index) {
-    std::optional<std::string>& answer = state.answers[index];
     answers.emplace_back(compute_question_key(subject.name, questions[index]),
-                         answer ? std::optional(make_bytes(std::move(*answer))) : std::nullopt);
+                         std::move(state.answers[index]));
   }
   const AnswerQuality quality = answers.empty() ? AnswerQuality::kNone : state.quality;
   if (state.is_provisional && quality != AnswerQuality::kNone) {
@@ -265,28 +301,41 @@ void QueryBroker::cancel_attempts(Subject& subject) {
 }
 
 void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool is_provisional) {
-  AnswerSender sender(environment_);
-  const AnswerStatus status = is_provisional ? AnswerStatus::kProvisional : AnswerStatus::kFinal;
+  AnswerSender sender(environment_, get_generation());
+  const bool has_file = subject.quality >= AnswerQuality::kWithoutDebugFile;
+  const auto get_status = [&](const std::optional<FileAnswer>& answer) {
+    if (!answer) return AnswerStatus::kUnavailable;
+    if (answer->is_exact) return AnswerStatus::kFinal;
+    if (is_provisional) return AnswerStatus::kProvisional;
+    return has_file ? AnswerStatus::kFinal : AnswerStatus::kWithoutFile;
+  };
   std::map<GatherId, bool> is_in_time;
   for (const auto& [key, answer] : answers) {
     // Invariant: a question is answered once, so two resolvers cannot give nodes different names for it.
     const auto question = subject.questions.extract(key);
     if (question.empty()) continue;
-    if (answer && !is_provisional) answers_.add_content(key, *answer);
+    const AnswerStatus status = get_status(answer);
+    Bytes bytes;
+    if (answer)
+      bytes = make_bytes(answer->bytes + (answer->claim ? labels_.assign_label(*answer->claim) : ""));
+    if (status == AnswerStatus::kFinal) answers_.add_content(key, bytes);
     answer_count_ += answer.has_value();
-    for (const Asker& asker : question.mapped().askers) {
-      const auto [position, is_new] = is_in_time.try_emplace(asker.second);
+    for (const QuerySource& source : question.mapped().sources) {
+      const auto [position, is_new] = is_in_time.try_emplace(source.second);
       // Just before the deadline, an answer would reach only some nodes in time, and split their class.
-      if (const auto exchange = is_new ? coordinator_.find_exchange(asker.second) : std::nullopt) {
+      if (const auto exchange = is_new ? coordinator_.find_exchange(source.second) : std::nullopt) {
         position->second =
             coordinator_.get_time() < exchange->deadlines.node - exchange->deadlines.timeout / 16;
       }
       if (!position->second) continue;
-      if (answer && is_provisional) answers_.add_content(compute_provisional_key(key, asker.second), *answer);
-      sender.add_answer(asker, key, answer ? status : AnswerStatus::kUnavailable, answer.value_or(Bytes()));
+      if (answer && status != AnswerStatus::kFinal)
+        answers_.add_content(compute_cache_key(key, status, source.second), bytes);
+      sender.add_answer(source, key, status, bytes);
     }
   }
   sender.send_answers();
+  // Invariant: a failure is never final. The next question starts a new selection.
+  if (!has_file && !is_provisional && subject.questions.empty()) subject.is_resolver_chosen = false;
 }
 
 // A read's timeout counts from the last progress of a resolver, so a hung file delays only the first read by
@@ -298,12 +347,12 @@ void QueryBroker::report_timeouts(Subject& subject) {
   for (const auto& [node, attempt] : subject.attempts)
     progress_time = std::max(progress_time, attempt.progress_time);
   if (now < progress_time + subject.timeout) return;
-  AnswerSender sender(environment_);
+  AnswerSender sender(environment_, get_generation());
   for (auto& [key, question] : subject.questions) {
-    std::erase_if(question.askers, [&, &key = key](const Asker& asker) {
-      const auto exchange = coordinator_.find_exchange(asker.second);
+    std::erase_if(question.sources, [&, &key = key](const QuerySource& source) {
+      const auto exchange = coordinator_.find_exchange(source.second);
       if (exchange && now < progress_time + exchange->deadlines.timeout) return false;
-      if (exchange) sender.add_answer(asker, key, AnswerStatus::kTimedOut);
+      if (exchange) sender.add_answer(source, key, AnswerStatus::kTimedOut);
       return true;
     });
   }

@@ -1,12 +1,13 @@
 // Has each question about a file answered by one node, the file's resolver, and caches the answers.
 //
-// Invariant: the answers about a subject come from its resolver only, so all nodes show the same name for an
-// address. Until the resolver is chosen, answers are held back.
+// Invariant: a question has one final answer in each answer generation, so all nodes show the same label for
+// a function. Until the resolver is chosen, answers are held back.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "protocol/front_end/label_registry.h"
 #include "protocol/overlay/answer_sender.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -25,7 +26,7 @@ class QueryBroker {
 
   struct Question {
     std::string text;
-    std::set<Asker> askers;
+    std::set<QuerySource> sources;
   };
 
   // One batch of questions at one node. It takes one exchange for each poll.
@@ -38,12 +39,13 @@ class QueryBroker {
     TimePoint progress_time;  // The start, or the last increase of a count.
   };
 
-  using Answers = std::vector<std::pair<Digest, std::optional<Bytes>>>;
+  using Answers = std::vector<std::pair<Digest, std::optional<FileAnswer>>>;
 
   struct Subject {
     QuerySubject name;
     std::map<Digest, Question> questions;  // Without an answer.
     RangeSet holders;
+    RangeSet debug_file_holders;
     std::map<NodeId, Attempt> attempts;
     TimePoint request_time;  // Of the latest question.
     TimePoint expiry_time;   // Of the questions.
@@ -55,8 +57,15 @@ class QueryBroker {
     Answers held_answers;
     bool is_resolver_chosen = false;
     RangeSet compared_nodes;  // That have answered since the selection began.
+    RangeSet skipped_nodes;   // That lacked the file in earlier selections. The other holders come first.
     TimePoint selection_time;
   };
+
+  void add_debug_file(const DebugFileReport& report);
+  void invalidate_answers();
+  // Returns false if no cache has the answer.
+  bool add_cached_answer(AnswerSender& sender, const QuerySource& source, const Digest& key);
+  uint64_t get_generation() const { return coordinator_.get_session().answer_generation; }
 
   void advance_subject(Subject& subject);
   void begin_selection(Subject& subject);
@@ -82,6 +91,7 @@ class QueryBroker {
   Environment& environment_;
   Coordinator& coordinator_;
   ContentCache answers_{kMaxCacheBytes};
+  LabelRegistry labels_;
   std::map<QuerySubject, Subject> subjects_;
   bool is_tick_scheduled_ = false;
   uint64_t request_count_ = 0;

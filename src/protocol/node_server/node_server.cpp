@@ -43,7 +43,8 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
     : ChildDaemon(environment, std::move(config)),
       scheduler_(environment, [this] { update_wakeup(); }),
       resolver_(environment, [this] { update_wakeup(); }),
-      queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this)),
+      queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this),
+               [this] { update_wakeup(); }),
       runner_(scheduler_, queries_,
               {environment, FilterJobs(environment, [this] { update_wakeup(); }), get_config().budget},
               {get_config().identity.name, std::move(root), get_config().budget}, get_config().plugins),
@@ -197,8 +198,8 @@ void NodeServer::handle_heartbeat(LinkId link, const Heartbeat& /*heartbeat*/) {
   send_message(get_environment(), link, HealthReport{});
 }
 
-std::vector<Asker> NodeServer::list_parents(uint64_t operation_number) const {
-  std::vector<Asker> parents;
+std::vector<QuerySource> NodeServer::list_parents(uint64_t operation_number) const {
+  std::vector<QuerySource> parents;
   const LedgerEntry* entry = find_entry({get_session().epoch, operation_number});
   // Until a first read has a request of its own, its questions take the path of the open.
   if (entry != nullptr && entry->waiting_attempts.empty())
@@ -226,7 +227,7 @@ TimePoint NodeServer::finish_event() {
 
 void NodeServer::reconcile_session() {
   const SessionState& session = get_session();
-  queries_.set_epoch(session.epoch);
+  queries_.set_session(session);
   // Groups outlive an epoch, which a front end may raise while they are open. A group of an earlier front end
   // can have the ID of an open one, but is never addressed: only an open, which replaces it, adds a node.
   runner_.retain_groups(session.open_groups);

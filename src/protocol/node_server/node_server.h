@@ -49,7 +49,7 @@ class NodeServer final : public ChildDaemon {
   Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
   void reply_to_waiting_attempts(OperationId id);
   const LedgerEntry* find_entry(OperationId id) const;
-  std::vector<Asker> list_parents(uint64_t operation_number) const;
+  std::vector<QuerySource> list_parents(uint64_t operation_number) const;
   void shut_down(bool should_resume);
 
   std::map<OperationId, LedgerEntry> ledger_;

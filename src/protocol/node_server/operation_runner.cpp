@@ -61,6 +61,17 @@ std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results&
   return failures;
 }
 
+using UndecidedMembers = std::map<EntryPointer, Error>;
+
+void add_undecided_members(NodeId node, const Entries& members, const UndecidedMembers& causes,
+                           std::vector<Failure>& failures) {
+  for (uint32_t index = 0; !causes.empty() && index < members.size(); ++index) {
+    if (const auto cause = causes.find(members[index]); cause != causes.end())
+      add_failure(failures,
+                  {Outcome::kOk, cause->second, {}, RangeSet::from_value(pack_member_id({node, index}))});
+  }
+}
+
 void add_undecided_match(OpenRecord& record, std::string_view name, const Error& error) {
   const Error cause{error.code == kNotStartedCode ? ETIMEDOUT : error.code,
                     "where= could not be evaluated: " + error.message};
@@ -162,7 +173,6 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
                         .deadline = context.deadline,
                         .calls = calls,
                         .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                        .unanswered_read = UnansweredRead::kTimeoutError,
                         .on_done = [node = context.node, members, predicate, record,
                                     on_done](const CallScheduler::Results& contents) mutable {
                           apply_predicate(predicate, contents, *members, record);
@@ -179,22 +189,28 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
   if (!members) return on_done(forward_error(members));
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return on_done(forward_error(filter));
-  auto run_batch = [this, context, path = std::move(operation.files.relative_path)](
+  const auto undecided = std::make_shared<UndecidedMembers>();
+  auto run_batch = [this, context, undecided, path = std::move(operation.files.relative_path)](
                        std::shared_ptr<const Entries> files, MemberReader reader,
                        std::function<void(CallScheduler::Results)> on_batch_done) {
-    const auto calls =
-        std::make_shared<MemberCalls>(std::move(files), path, std::move(reader), queries_.get_cache());
+    const auto calls = std::make_shared<MemberCalls>(files, path, std::move(reader), queries_.get_cache());
     queries_.run_batch({.node = context.node,
                         .operation_number = context.number,
                         .deadline = context.deadline,
                         .calls = calls,
                         .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                        .on_undecided =
+                            [undecided, files](size_t index, const Error& cause) {
+                              undecided->emplace((*files)[index], cause);
+                            },
                         .on_done = std::move(on_batch_done)});
   };
-  auto send_result = [node = context.node, on_done = std::move(on_done)](Result<MappedMembers> mapped) {
+  auto send_result = [node = context.node, members = *members, undecided,
+                      on_done = std::move(on_done)](Result<MappedMembers> mapped) {
     if (!mapped) return on_done(forward_error(mapped));
-    on_done(NodeResult{collect_failures(node, mapped->contents, /*is_write=*/false), std::move(mapped->state),
-                       std::move(mapped->retained)});
+    std::vector<Failure> failures = collect_failures(node, mapped->contents, /*is_write=*/false);
+    add_undecided_members(node, *members, *undecided, failures);
+    on_done(NodeResult{std::move(failures), std::move(mapped->state), std::move(mapped->retained)});
   };
   start_node_read(read_resources_, {context.node, context.deadline, std::move(*members), operation.range,
                                     std::move(operation.filter.name), std::move(*filter),

@@ -24,13 +24,29 @@ class ContinuationCall final : public CallBatch {
   std::shared_ptr<AnswerCache> cache_;  // `queries_` points to it, and the call may outlive the node server.
 };
 
+std::optional<Error> explain_status(AnswerStatus status) {
+  switch (status) {
+    case AnswerStatus::kFinal:
+      return std::nullopt;
+    case AnswerStatus::kWithoutFile:
+      return Error{ENODATA, "the file or its debug file is deleted or unreadable, so symbols may be missing"};
+    case AnswerStatus::kProvisional:
+      return Error{EAGAIN, "the debug file has not arrived from the servers in DEBUGINFOD_URLS"};
+    case AnswerStatus::kTimedOut:
+      return make_answer_timeout_error();
+    default:
+      return Error{EIO, "no node server could read the symbols"};
+  }
+}
+
 }  // namespace
 
 Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRange& range,
                                         Blocking blocking) {
   QueryContext queries(*cache_);
   Result<Bytes> content = file.read_with_queries(range, blocking, queries);
-  if (content && queries.needs_continuation()) {
+  if (queries.has_used_answers()) has_used_answers_.store(true, std::memory_order_relaxed);
+  if (content && !queries.is_decided()) {
     const std::lock_guard lock(mutex_);
     reads_.push_back({index, std::move(queries)});
   }
@@ -69,14 +85,18 @@ TimePoint QueryClient::finish_event() {
 // Questions leave as soon as their member has been read, so a member that hangs costs no other its answers.
 bool QueryClient::advance_batch(const BatchPointer& pending) {
   for (SuspendedReads::Read& read : pending->batch.suspended_reads->take_reads()) {
-    pending->members[read.index].queries = std::make_shared<QueryContext>(std::move(read.queries));
+    Member& member = pending->members[read.index];
+    member.queries = std::make_shared<QueryContext>(std::move(read.queries));
+    member.is_finished = !member.queries->needs_continuation();
+    if (member.queries->get_failure()) member.failure = member.queries->get_failure();
   }
   bool is_finished = true;
   if (!pending->members.empty() && environment_.get_time() < pending->batch.deadline) {
-    for (auto& [index, member] : pending->members) {
-      advance_member(pending, index, member);
-      is_finished &= member.is_finished;
+    for (bool has_news = true; has_news; has_news = poll_searches(*pending)) {
+      for (auto& [index, member] : pending->members) advance_member(pending, index, member);
     }
+    is_finished =
+        std::ranges::all_of(pending->members, [](const auto& entry) { return entry.second.is_finished; });
     send_questions(*pending);
   }
   if (!is_finished || !pending->results) return false;
@@ -109,6 +129,9 @@ void QueryClient::advance_member(const BatchPointer& pending, size_t index, Memb
 
 void QueryClient::record_content(Member& member, Result<Bytes> content) {
   member.is_finished = !content || !member.queries->needs_continuation();
+  if (member.is_finished) member.failure = member.queries->get_failure();
+  // "Not found" needs every answer.
+  if (member.failure && !content && content.error().code == ENOENT) content = tl::unexpected(*member.failure);
   member.content = std::move(content);
 }
 
@@ -120,6 +143,8 @@ void QueryClient::collect_questions(PendingBatch& pending, QueryContext& queries
     // The answer may have arrived while the member was on its worker thread.
     if (const auto answer = cache_->find_answer(key)) {
       queries.set_answer(key, answer);
+    } else if (missing.searched_file) {
+      pending.open_searches.try_emplace(key, std::move(missing));
     } else {
       pending.open_questions.insert(key);
       pending.unsent_questions[missing.subject].push_back(std::move(missing.question));
@@ -129,15 +154,41 @@ void QueryClient::collect_questions(PendingBatch& pending, QueryContext& queries
 
 void QueryClient::send_questions(PendingBatch& pending) {
   if (pending.unsent_questions.empty()) return;
-  Message message = QueryRequest{};
-  auto& request = std::get<QueryRequest>(message);
+  QueryRequest request;
   for (auto& [subject, questions] : std::exchange(pending.unsent_questions, {})) {
     request.subjects.push_back({subject, RangeSet::from_value(pending.batch.node), std::move(questions)});
   }
+  send_request(pending, std::move(request));
+}
+
+void QueryClient::send_request(const PendingBatch& pending, QueryRequest request) {
+  Message message = std::move(request);
   for (const auto& [link, gather] : list_parents_(pending.batch.operation_number)) {
-    request.gather = gather;
+    std::get<QueryRequest>(message).gather = gather;
     send_message(environment_, link, message);
   }
+}
+
+bool QueryClient::poll_searches(PendingBatch& pending) {
+  const auto finish_search = [&](const auto& entry) {
+    const auto& [key, question] = entry;
+    const std::optional<Result<bool>> has_debug_file =
+        searches_.poll_search(key, question, pending.batch.deadline);
+    if (!has_debug_file) return false;
+    std::optional<Error> failure;
+    if (!has_debug_file->has_value()) {
+      failure = has_debug_file->error();
+    } else if (**has_debug_file) {
+      failure = {EAGAIN, "a debug file was found after the symbols had been read; the next read uses it"};
+      resolver_.prefer_file(question.subject, *question.searched_file);
+      send_request(pending, {.debug_files = {{question.subject, pending.batch.node, generation_}}});
+    } else {
+      cache_->add_answer(key, {});
+    }
+    set_answer(pending, key, Bytes(), failure);
+    return true;
+  };
+  return std::erase_if(pending.open_searches, finish_search) > 0;
 }
 
 void QueryClient::repeat_questions(uint64_t operation_number) {
@@ -155,46 +206,76 @@ void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
   for (const BatchPointer& pending : batches_) {
     // Invariant: a batch takes answers only from its own operation. A timeout or a provisional answer holds
     // for one operation, whose nodes must all show the same names.
-    if (std::ranges::count(list_parents_(pending->batch.operation_number), Asker{link, reply.gather}) == 0) {
+    if (std::ranges::count(list_parents_(pending->batch.operation_number), QuerySource{link, reply.gather}) ==
+        0) {
       continue;
     }
+    raise_generation(reply.generation);
     for (const QueryAnswer& received : reply.answers) {
       if (pending->open_questions.erase(received.key) == 0) continue;
       std::optional<Bytes> answer;
       if (received.status <= AnswerStatus::kProvisional) answer = make_bytes(std::string(received.bytes));
-      if (received.status == AnswerStatus::kFinal) cache_->add_answer(received.key, *answer);
-      for (auto& [index, member] : pending->members) {
-        // A worker thread is using the member's context.
-        if (member.is_running) continue;
-        if (received.status == AnswerStatus::kTimedOut) member.queries->set_timeout(received.key);
-        member.queries->set_answer(received.key, answer);
-      }
+      if (answer && received.status == AnswerStatus::kFinal && reply.generation == generation_)
+        cache_->add_answer(received.key, *answer);
+      set_answer(*pending, received.key, answer, explain_status(received.status));
     }
+  }
+}
+
+void QueryClient::set_answer(PendingBatch& pending, const Digest& key, const std::optional<Bytes>& answer,
+                             const std::optional<Error>& failure) {
+  for (auto& [index, member] : pending.members) {
+    // Otherwise a worker thread is using the member's context.
+    if (!member.is_running) member.queries->set_answer(key, answer, failure);
   }
 }
 
 void QueryClient::finish_batch(PendingBatch& pending) {
   CallScheduler::Results& results = *pending.results;
+  const auto mark_undecided = [&](size_t index, const Error& cause) {
+    if (!results[index]) return;
+    if (pending.batch.on_undecided) return pending.batch.on_undecided(index, cause);
+    results[index] = tl::unexpected(cause);
+  };
   for (auto& [index, member] : pending.members) {
-    const bool has_timeout = !member.is_finished || member.queries->has_timeout();
-    if (has_timeout && pending.batch.unanswered_read == UnansweredRead::kTimeoutError) {
-      member.content = make_error(ETIMEDOUT, "no node server had read the symbols by the deadline");
-    } else if (!member.is_finished && !member.is_running) {
+    if (!member.is_finished && !member.is_running) {
       member.queries->abandon_questions();
       Result<Bytes> content = member.queries->run_continuation(Blocking::kForbidden);
-      if (content) member.content = std::move(content);
+      member.queries->abandon_questions();
+      if (content) record_content(member, std::move(content));
     }
     if (member.content) results[index] = std::move(*member.content);
+    if (member.failure) mark_undecided(index, *member.failure);
+  }
+  const bool has_used_answers = pending.batch.suspended_reads->has_used_answers();
+  // Invariant: the decided members of an operation all have the answers of the generation in which it began.
+  if (has_used_answers && pending.batch.operation_number < generation_) {
+    for (size_t index = 0; index < results.size(); ++index)
+      mark_undecided(index, {EAGAIN, "the symbols were reloaded during the read; the next read uses them"});
   }
   std::exchange(pending.batch.on_done, nullptr)(std::move(results));
+  if (has_used_answers) searches_.repeat_searches();
 }
 
-void QueryClient::set_epoch(uint64_t epoch) {
-  // Invariant: all nodes have the answers of one front end. A new one may choose another resolver, with other
-  // names.
-  if (std::exchange(epoch_, epoch) == epoch) return;
-  batches_.clear();
+void QueryClient::set_session(const SessionState& session) {
+  // Invariant: all nodes have the answers of one front end. A new one may assign other labels.
+  if (std::exchange(epoch_, session.epoch) != session.epoch) {
+    batches_.clear();
+    generation_ = 0;
+    clear_answers();
+  }
+  raise_generation(session.answer_generation);
+}
+
+void QueryClient::raise_generation(uint64_t generation) {
+  if (generation <= generation_) return;
+  generation_ = generation;
+  clear_answers();
+}
+
+void QueryClient::clear_answers() {
   cache_->clear();
+  searches_.clear();
 }
 
 }  // namespace tgfs

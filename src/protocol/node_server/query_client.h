@@ -7,12 +7,13 @@
 
 #include "base/sets/member_table.h"
 #include "protocol/node_server/call_scheduler.h"
-#include "protocol/node_server/query_resolver.h"
+#include "protocol/node_server/debug_file_searches.h"
 #include "protocol/overlay/answer_sender.h"
+#include "protocol/overlay/operation.h"
 
 namespace tgfs {
 
-// The reads of one batch that lack answers, on their way from worker threads to the event loop.
+// The reads of one batch that lack final answers, on their way from worker threads to the event loop.
 class SuspendedReads {
  public:
   struct Read {
@@ -25,15 +26,14 @@ class SuspendedReads {
   // Reads `file` as the call `index` of the batch.
   Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking);
   std::vector<Read> take_reads();
+  bool has_used_answers() const { return has_used_answers_; }
 
  private:
   std::shared_ptr<AnswerCache> cache_;
   std::mutex mutex_;
   std::vector<Read> reads_;
+  std::atomic<bool> has_used_answers_ = false;
 };
-
-// What a read returns if it still lacks an answer at the deadline.
-enum class UnansweredRead : uint8_t { kProvisionalContent, kTimeoutError };
 
 struct QueryingBatch {
   NodeId node = kNoNode;
@@ -41,21 +41,23 @@ struct QueryingBatch {
   TimePoint deadline;
   std::shared_ptr<CallBatch> calls;
   std::shared_ptr<SuspendedReads> suspended_reads;  // Through which `calls` reads.
-  UnansweredRead unanswered_read = UnansweredRead::kProvisionalContent;
+  // Gets each content that depends on a failed lookup. Without it, the cause replaces such a content.
+  std::function<void(size_t index, const Error& cause)> on_undecided;
   std::function<void(CallScheduler::Results)> on_done;
 };
 
 class QueryClient {
  public:
   // Returns the parents that await the result of an operation.
-  using ParentLister = std::function<std::vector<Asker>(uint64_t operation_number)>;
+  using ParentLister = std::function<std::vector<QuerySource>(uint64_t operation_number)>;
 
   QueryClient(Environment& environment, CallScheduler& scheduler, QueryResolver& resolver,
-              ParentLister list_parents)
+              ParentLister list_parents, std::function<void()> on_worker_done)
       : environment_(environment),
         scheduler_(scheduler),
         resolver_(resolver),
-        list_parents_(std::move(list_parents)) {}
+        list_parents_(std::move(list_parents)),
+        searches_(environment, resolver, *cache_, std::move(on_worker_done)) {}
 
   const std::shared_ptr<AnswerCache>& get_cache() const { return cache_; }
   // As CallScheduler::run_batch.
@@ -63,8 +65,8 @@ class QueryClient {
   // Sends the open questions of an operation again, because its request has arrived by another path.
   void repeat_questions(uint64_t operation_number);
   void handle_reply(LinkId link, const QueryReply& reply);
-  // Another front end may choose other resolvers, so its epoch ends all reads and empties the cache.
-  void set_epoch(uint64_t epoch);
+  // A new epoch ends all reads. It empties the cache, as does a new answer generation.
+  void set_session(const SessionState& session);
   // Does all work that is due, also the resolver's, and returns the next deadline.
   TimePoint finish_event();
 
@@ -72,6 +74,7 @@ class QueryClient {
   struct Member {
     std::shared_ptr<QueryContext> queries;  // Belongs to a worker thread while `is_running`.
     std::optional<Result<Bytes>> content;   // From the latest continuation.
+    std::optional<Error> failure = make_answer_timeout_error();
     bool is_running = false;
     bool is_finished = false;
   };
@@ -82,6 +85,7 @@ class QueryClient {
     std::map<size_t, Member> members;               // Those that have lacked an answer, by index.
     std::set<Digest> open_questions;
     std::map<QuerySubject, std::vector<std::string>> unsent_questions;
+    std::map<Digest, QueryContext::MissingQuestion> open_searches;
   };
   using BatchPointer = std::shared_ptr<PendingBatch>;
 
@@ -91,15 +95,24 @@ class QueryClient {
   static void record_content(Member& member, Result<Bytes> content);
   void collect_questions(PendingBatch& pending, QueryContext& queries);
   void send_questions(PendingBatch& pending);
-  static void finish_batch(PendingBatch& pending);
+  void send_request(const PendingBatch& pending, QueryRequest request);
+  // Returns whether a search has ended.
+  bool poll_searches(PendingBatch& pending);
+  static void set_answer(PendingBatch& pending, const Digest& key, const std::optional<Bytes>& answer,
+                         const std::optional<Error>& failure);
+  void finish_batch(PendingBatch& pending);
+  void raise_generation(uint64_t generation);
+  void clear_answers();
 
   Environment& environment_;
   CallScheduler& scheduler_;
   QueryResolver& resolver_;
   ParentLister list_parents_;
   std::shared_ptr<AnswerCache> cache_ = std::make_shared<AnswerCache>();
+  DebugFileSearches searches_;
   std::list<BatchPointer> batches_;
   uint64_t epoch_ = 0;
+  uint64_t generation_ = 0;
 };
 
 }  // namespace tgfs

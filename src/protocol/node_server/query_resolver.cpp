@@ -13,6 +13,7 @@ constexpr size_t kMaxRunningJobCount = 4;
 constexpr Duration kStallTimeout = std::chrono::milliseconds(200);
 // Most files have no debug file anywhere, and each search costs their file system several lookups.
 constexpr size_t kMaxSearchCount = 2;
+constexpr Duration kExitCheckInterval = std::chrono::seconds(2);
 
 bool is_best_possible(const QueryAnswers& answers) {
   return answers.quality == AnswerQuality::kFull || answers.is_provisional;
@@ -22,11 +23,12 @@ ResolveState make_result(QueryAnswers answers) {
   ResolveState state{
       .has_result = true, .is_provisional = answers.is_provisional, .quality = answers.quality};
   size_t byte_count = 0;
-  for (std::string& answer : answers.answers) {
+  for (FileAnswer& answer : answers.answers) {
     if (byte_count >= kMaxAnswerBatchBytes) break;
     auto& added = state.answers.emplace_back();
-    if (answer.size() > kMaxAnswerBytes) continue;
-    byte_count += answer.size();
+    const size_t size = answer.bytes.size() + (answer.claim ? answer.claim->label.size() : 0);
+    if (size > kMaxAnswerBytes) continue;
+    byte_count += size;
     added = std::move(answer);
   }
   return state;
@@ -43,6 +45,16 @@ void QueryResolver::add_file(const QuerySubject& subject, std::shared_ptr<Querya
   if (state.unused_files.size() > kMaxUnusedFileCount) state.unused_files.pop_back();
 }
 
+void QueryResolver::prefer_file(const QuerySubject& subject, const QueryableFile& file) {
+  add_file(subject, file.make_copy());
+  close_file(std::exchange(subjects_.at(subject).file, file.make_copy()));
+}
+
+bool QueryResolver::is_resolver(const QuerySubject& subject) const {
+  const auto position = subjects_.find(subject);
+  return position != subjects_.end() && position->second.file;
+}
+
 void QueryResolver::add_file_of_other_topic(const QuerySubject& subject) {
   for (auto other = subjects_.lower_bound({subject.file, 0});
        other != subjects_.end() && other->first.file == subject.file; ++other) {
@@ -56,6 +68,19 @@ void QueryResolver::evict_subject() {
   });
   // A job refers to its subject.
   if (oldest->second.running_paths.empty()) close_file(std::move(subjects_.extract(oldest).mapped().file));
+}
+
+void QueryResolver::close_files_of_exited_processes() {
+  exit_check_time_ = kNever;
+  for (auto& [name, subject] : subjects_) {
+    if (!subject.file || !subject.is_file_used) continue;
+    subject.is_file_used = subject.file->has_process();
+    if (subject.is_file_used) {
+      exit_check_time_ = environment_.get_time() + kExitCheckInterval;
+    } else {
+      close_file(std::exchange(subject.file, subject.file->make_copy()));
+    }
+  }
 }
 
 // Closing a file waits for its file server.
@@ -77,6 +102,8 @@ void QueryResolver::resolve_questions(ResolveOperation operation, TimePoint dead
 }
 
 void QueryResolver::advance_time() {
+  if (exit_check_time_ != kNever && environment_.get_time() >= exit_check_time_)
+    close_files_of_exited_processes();
   for (auto position = waiting_operations_.begin(); position != waiting_operations_.end();) {
     auto state = advance_operation(*position);
     if (state) position->on_done(std::move(*state));
@@ -85,7 +112,7 @@ void QueryResolver::advance_time() {
 }
 
 TimePoint QueryResolver::get_wakeup() const {
-  TimePoint wakeup = kNever;
+  TimePoint wakeup = exit_check_time_;
   for (const WaitingOperation& waiting : waiting_operations_) wakeup = std::min(wakeup, waiting.deadline);
   return wakeup;
 }
@@ -174,6 +201,8 @@ void QueryResolver::finish_job(SubjectState& subject, Job& job) {
   if (is_better) subject.answers = std::move(job.answers);
   if (is_better || !subject.file) std::swap(subject.file, file);
   close_file(std::move(file));
+  subject.is_file_used = true;
+  exit_check_time_ = std::min(exit_check_time_, environment_.get_time() + kExitCheckInterval);
 }
 
 }  // namespace tgfs

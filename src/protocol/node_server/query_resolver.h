@@ -20,6 +20,10 @@ class QueryResolver {
       : environment_(environment), on_worker_done_(std::move(on_worker_done)) {}
 
   void add_file(const QuerySubject& subject, std::shared_ptr<QueryableFile> file);
+  // Makes `file` the first to be tried.
+  void prefer_file(const QuerySubject& subject, const QueryableFile& file);
+  // Whether this node has been asked about `subject`.
+  bool is_resolver(const QuerySubject& subject) const;
   // Calls `on_done` once, with the result or at `deadline`, from `advance_time`.
   void resolve_questions(ResolveOperation operation, TimePoint deadline, Completion on_done);
   // Tells whether processes are being read whose files may be added.
@@ -39,7 +43,8 @@ class QueryResolver {
   };
 
   struct SubjectState {
-    FilePointer file;  // Has given the best answers. Null while a job has it.
+    FilePointer file;           // Has given the best answers. Null while a job has it.
+    bool is_file_used = false;  // Only then does it hold descriptors and tables.
     // Unused files of the latest processes that asked, newest first. One replaces `file` if its answers are
     // better: a process may have exited, have lost its file, or be in a container without the debug file.
     std::list<FilePointer> unused_files;
@@ -72,6 +77,8 @@ class QueryResolver {
   // The front end may choose the resolver of another topic before that node has asked about this one.
   void add_file_of_other_topic(const QuerySubject& subject);
   void evict_subject();
+  // An open descriptor would keep the disk space of a deleted executable.
+  void close_files_of_exited_processes();
   void close_file(FilePointer file);
 
   Environment& environment_;
@@ -80,6 +87,7 @@ class QueryResolver {
   std::map<QuerySubject, SubjectState> subjects_;
   std::list<WaitingOperation> waiting_operations_;
   uint64_t use_count_ = 0;
+  TimePoint exit_check_time_ = kNever;
 };
 
 }  // namespace tgfs

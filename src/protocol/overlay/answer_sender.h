@@ -1,4 +1,4 @@
-// Groups answers into one message for each asker.
+// Groups answers into one message for each source.
 #pragma once
 
 #include <map>
@@ -9,13 +9,15 @@
 namespace tgfs {
 
 // The link of a QueryRequest, and its gather.
-using Asker = std::pair<LinkId, uint64_t>;
+using QuerySource = std::pair<LinkId, uint64_t>;
 
 class AnswerSender {
  public:
-  explicit AnswerSender(Environment& environment) : environment_(environment) {}
+  AnswerSender(Environment& environment, uint64_t generation)
+      : environment_(environment), generation_(generation) {}
 
-  void add_answer(const Asker& asker, const Digest& key, AnswerStatus status, const Bytes& answer = {});
+  void add_answer(const QuerySource& source, const Digest& key, AnswerStatus status,
+                  const Bytes& answer = {});
   void send_answers();
 
  private:
@@ -25,10 +27,11 @@ class AnswerSender {
     size_t byte_count = 0;
   };
 
-  void send_batch(const Asker& asker, Batch batch);
+  void send_batch(const QuerySource& source, Batch batch);
 
   Environment& environment_;
-  std::map<Asker, Batch> batches_;
+  uint64_t generation_;
+  std::map<QuerySource, Batch> batches_;
 };
 
 }  // namespace tgfs

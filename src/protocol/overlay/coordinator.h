@@ -75,6 +75,7 @@ class Coordinator final : public StateMachine {
   // Nodes keep a group's members from `add_group` to `remove_group`.
   void add_group(uint64_t group);
   void remove_group(uint64_t group);
+  void begin_answer_generation() { end_operation(session_.answer_generation = begin_operation()); }
 
   Deadlines compute_deadlines(Duration timeout);
   GatherId start_exchange(Exchange exchange);

@@ -24,6 +24,8 @@ struct SessionState {
   uint64_t version = 0;
   RangeSet open_groups;  // A group's ID is the number of the operation that opened it.
   RangeSet pending_operations;
+  // Raised to discard the cached answers about files. Operations with lower numbers began before that.
+  uint64_t answer_generation = 0;
 
   // Replaces this state if `other` is newer, and returns whether it did.
   bool update(const SessionState& other) {
@@ -35,7 +37,7 @@ struct SessionState {
     return operation_epoch == epoch && pending_operations.contains(number);
   }
 
-  TGFS_FIELDS(epoch, version, open_groups, pending_operations)
+  TGFS_FIELDS(epoch, version, open_groups, pending_operations, answer_generation)
 };
 
 // State: std::vector<ListingEntry>. Without `is_listing`, the entries describe the matches and have no names.

@@ -12,7 +12,7 @@ namespace tgfs {
 enum class Outcome : uint8_t { kOk, kFailed, kTimedOut, kUnknown, kOmitted };
 
 struct Failure {
-  Outcome outcome = Outcome::kFailed;
+  Outcome outcome = Outcome::kFailed;  // With kOk, the members contribute but are undecided.
   Error error;
   RangeSet nodes;    // Nodes on which the whole operation failed.
   RangeSet members;  // Packed IDs of single members.

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sets/member_table.h"
 #include "base/sets/range_set.h"
 #include "provider/entry/file_query.h"
 
@@ -27,16 +28,27 @@ struct SubjectQuestions {
   TGFS_FIELDS(subject, holders, questions)
 };
 
+// `node` has a debug file that the resolver of a final answer lacked.
+struct DebugFileReport {
+  QuerySubject subject;
+  NodeId node = kNoNode;
+  uint64_t generation = 0;  // Of the answer. See SessionState.
+
+  TGFS_FIELDS(subject, node, generation)
+};
+
 // A child to a parent.
 struct QueryRequest {
   uint64_t gather = 0;  // Of the parent's Request.
   std::vector<SubjectQuestions> subjects;
+  std::vector<DebugFileReport> debug_files;
 
-  TGFS_FIELDS(gather, subjects)
+  TGFS_FIELDS(gather, subjects, debug_files)
 };
 
 enum class AnswerStatus : uint8_t {
-  kFinal,        // The only one that is cached.
+  kFinal,        // The only one that is cached, and that leaves a read decided.
+  kWithoutFile,  // See AnswerQuality.
   kProvisional,  // See QueryAnswers.
   kUnavailable,  // No node can answer.
   kTimedOut      // Every resolver has been stalled for longer than the operation's timeout.
@@ -54,9 +66,10 @@ struct QueryAnswer {
 // it.
 struct QueryReply {
   uint64_t gather = 0;
+  uint64_t generation = 0;  // See SessionState.
   std::vector<QueryAnswer> answers;
 
-  TGFS_FIELDS(gather, answers)
+  TGFS_FIELDS(gather, generation, answers)
 };
 
 // The operation that the front end sends to a resolver. State: ResolveState. The resolver replies at the
@@ -76,7 +89,7 @@ struct ResolveState {
   bool has_result = false;
   bool is_provisional = false;
   AnswerQuality quality = AnswerQuality::kNone;
-  std::vector<std::optional<std::string>> answers;  // To the first questions.
+  std::vector<std::optional<FileAnswer>> answers;  // To the first questions.
 
   TGFS_FIELDS(read_byte_count, wait_count, has_result, is_provisional, quality, answers)
 };

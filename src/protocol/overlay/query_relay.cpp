@@ -5,12 +5,19 @@
 namespace tgfs {
 
 void QueryRelay::handle_request(LinkId link, QueryRequest& request) {
-  const std::optional<Asker> parent = find_parent_(request.gather);
+  const std::optional<QuerySource> parent = find_parent_(request.gather);
   // The request has ended or was canceled. A node repeats its questions to the parent of a retry.
   if (!parent) return;
   GatherState& gather = gathers_[request.gather];
   gather.parent = *parent;
-  AnswerSender sender(environment_);
+  std::erase_if(request.debug_files, [&gather](const DebugFileReport& report) {
+    return std::exchange(gather.subjects[report.subject].has_reported_debug_file, true);
+  });
+  // At once, because the node's reply follows, and may end the gather.
+  if (!request.debug_files.empty())
+    send_message(environment_, parent->first,
+                 QueryRequest{parent->second, {}, std::move(request.debug_files)});
+  AnswerSender sender(environment_, generation_);
   for (SubjectQuestions& asked : request.subjects) {
     SubjectState& subject = gather.subjects[asked.subject];
     // A child that sends no question reports more holders for an earlier one.
@@ -53,16 +60,18 @@ void QueryRelay::send_questions(GatherState& gather) {
 }
 
 void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
-  AnswerSender sender(environment_);
+  AnswerSender sender(environment_, reply.generation);
   for (const QueryAnswer& received : reply.answers) {
     const Bytes answer = make_bytes(std::string(received.bytes));
     for (auto& [id, gather] : gathers_) {
-      if (gather.parent != Asker{link, reply.gather}) continue;
+      if (gather.parent != QuerySource{link, reply.gather}) continue;
       const auto waiting = gather.waiting_links.extract(received.key);
       if (waiting.empty()) continue;
+      raise_generation(reply.generation);
       // Invariant: only final answers are cached. A timeout or a provisional answer would hide a later,
       // better one.
-      if (received.status == AnswerStatus::kFinal) answers_.add_content(received.key, answer);
+      if (received.status == AnswerStatus::kFinal && reply.generation == generation_)
+        answers_.add_content(received.key, answer);
       for (const LinkId child : waiting.mapped())
         sender.add_answer({child, id}, received.key, received.status, answer);
     }
@@ -70,8 +79,18 @@ void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
   sender.send_answers();
 }
 
-void QueryRelay::set_epoch(uint64_t epoch) {
-  if (std::exchange(epoch_, epoch) != epoch) answers_ = ContentCache(kMaxCacheBytes);
+void QueryRelay::set_session(const SessionState& session) {
+  if (std::exchange(epoch_, session.epoch) != session.epoch) {
+    answers_ = ContentCache(kMaxCacheBytes);
+    generation_ = 0;
+  }
+  raise_generation(session.answer_generation);
+}
+
+void QueryRelay::raise_generation(uint64_t generation) {
+  if (generation <= generation_) return;
+  generation_ = generation;
+  answers_ = ContentCache(kMaxCacheBytes);
 }
 
 void QueryRelay::advance_time() {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/overlay/answer_sender.h"
+#include "protocol/overlay/operation.h"
 #include "protocol/overlay/timing.h"
 
 namespace tgfs {
@@ -14,15 +15,15 @@ namespace tgfs {
 class QueryRelay {
  public:
   // Returns the parent's link and gather for one of the relay's gathers, or nothing if that has ended.
-  using ParentFinder = std::function<std::optional<Asker>(uint64_t gather)>;
+  using ParentFinder = std::function<std::optional<QuerySource>(uint64_t gather)>;
 
   QueryRelay(Environment& environment, const Timing& timing, ParentFinder find_parent)
       : environment_(environment), timing_(timing), find_parent_(std::move(find_parent)) {}
 
   void handle_request(LinkId link, QueryRequest& request);
   void handle_reply(LinkId link, const QueryReply& reply);
-  // Another front end may choose other resolvers, so its epoch empties the cache.
-  void set_epoch(uint64_t epoch);
+  // A new epoch or answer generation empties the cache.
+  void set_session(const SessionState& session);
   void advance_time();
   // Forgets the questions of the gathers that have ended, and returns when `advance_time` is next due.
   TimePoint finish_event();
@@ -33,21 +34,24 @@ class QueryRelay {
   struct SubjectState {
     SubjectQuestions unsent;
     uint64_t sent_holder_count = 0;
+    bool has_reported_debug_file = false;
   };
 
   struct GatherState {
-    Asker parent;
+    QuerySource parent;
     std::map<Digest, std::set<LinkId>> waiting_links;  // By question.
     std::map<QuerySubject, SubjectState> subjects;
     TimePoint send_time = kNever;
   };
 
   void send_questions(GatherState& gather);
+  void raise_generation(uint64_t generation);
 
   Environment& environment_;
   Timing timing_;
   ParentFinder find_parent_;
   uint64_t epoch_ = 0;
+  uint64_t generation_ = 0;
   ContentCache answers_{kMaxCacheBytes};
   std::map<uint64_t, GatherState> gathers_;
 };

@@ -70,10 +70,10 @@ void Relay::refuse_request(LinkId link, const Request& request, const Operation&
       Reply{request.attempt, {.covered = request.targets, .failures = {{outcome, error, request.targets}}}});
 }
 
-std::optional<Asker> Relay::find_parent(GatherId gather) const {
+std::optional<QuerySource> Relay::find_parent(GatherId gather) const {
   const auto position = requests_.find(gather);
   if (position == requests_.end()) return std::nullopt;
-  return Asker{position->second.link, position->second.attempt.gather};
+  return QuerySource{position->second.link, position->second.attempt.gather};
 }
 
 void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
@@ -176,7 +176,7 @@ void Relay::release_link(LinkId link, const Error& error) {
 }
 
 void Relay::reconcile_session() {
-  queries_.set_epoch(get_session().epoch);
+  queries_.set_session(get_session());
   // Invariant: a relay retries only pending operations, so it stops sending a write that has returned.
   cancel_requests([this](const ForwardedRequest& request) {
     return !get_session().is_pending(request.operation.session.epoch, request.operation.number);

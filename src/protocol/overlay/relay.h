@@ -52,7 +52,7 @@ class Relay final : public ChildDaemon {
   // Returns null, and closes `link`, if `reference` is malformed or names an unknown route.
   RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference);
   void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
-  std::optional<Asker> find_parent(GatherId gather) const;
+  std::optional<QuerySource> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, bool is_last);
   void flush_results(GatherId gather, ForwardedRequest& request);
   void start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter);

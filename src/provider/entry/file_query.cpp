@@ -1,5 +1,6 @@
 #include "provider/entry/file_query.h"
 
+#include "base/common/text.h"
 #include "provider/entry/entry.h"
 
 namespace tgfs {
@@ -19,23 +20,55 @@ void AnswerCache::add_answer(const Digest& key, Bytes answer) {
   answers_.add_content(key, std::move(answer));
 }
 
+void AnswerCache::add_derived_content(const Digest& key, Bytes content, uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  if (version == version_) answers_.add_content(key, std::move(content));
+}
+
 void AnswerCache::clear() {
   const std::lock_guard lock(mutex_);
   answers_ = ContentCache(kMaxBytes);
+  ++version_;
 }
 
-std::optional<Bytes> QueryContext::find_answer(
-    const QuerySubject& subject, std::string_view question,
-    absl::FunctionRef<std::shared_ptr<QueryableFile>()> open_file) {
+std::optional<Bytes> QueryContext::find_answer(const QuerySubject& subject, std::string_view question,
+                                               FileOpener open_file) {
   const Digest key = compute_question_key(subject, question);
   if (const auto received = received_answers_.find(key); received != received_answers_.end()) {
     return received->second;
   }
-  if (auto cached = cache_->find_answer(key)) return cached;
+  if (auto cached = find_derived_content(key)) return cached;
   missing_questions_.try_emplace(key, MissingQuestion{subject, std::string(question)});
   has_new_questions_ = true;
-  if (auto& file = files_[subject]; !file) file = open_file();
+  if (auto& file = files_[subject]; !file) {
+    file = open_file();
+    paths_[subject] = file->get_path();
+  }
   return std::nullopt;
+}
+
+void QueryContext::require_no_debug_file(const QuerySubject& subject, const Digest& location,
+                                         std::string_view debug_link, FileOpener open_file) {
+  const Digest key{subject.file.low ^ location.low, (subject.file.high ^ location.high) + subject.topic};
+  if (received_answers_.contains(key) || missing_questions_.contains(key) || cache_->find_answer(key)) return;
+  const auto file = open_file();
+  missing_questions_.emplace(key, MissingQuestion{subject, std::string(debug_link), file});
+  paths_[subject] = file->get_path();
+  has_new_questions_ = true;
+}
+
+void QueryContext::add_failure(const Error& cause) {
+  if (!failure_) failure_ = cause;
+}
+
+uint64_t QueryContext::get_cache_version() {
+  has_used_answers_ = true;
+  return cache_version_;
+}
+
+std::optional<Bytes> QueryContext::find_derived_content(const Digest& key) {
+  has_used_answers_ = true;
+  return cache_->find_answer(key);
 }
 
 std::vector<std::pair<Digest, QueryContext::MissingQuestion>> QueryContext::take_new_questions() {
@@ -45,17 +78,19 @@ std::vector<std::pair<Digest, QueryContext::MissingQuestion>> QueryContext::take
 
 void QueryContext::abandon_questions() {
   has_expired_ = true;
-  for (const auto& [key, question] : std::exchange(missing_questions_, {}))
-    received_answers_[key] = std::nullopt;
+  while (!missing_questions_.empty())
+    set_answer(missing_questions_.begin()->first, std::nullopt, make_answer_timeout_error());
 }
 
-void QueryContext::set_answer(const Digest& key, const std::optional<Bytes>& answer) {
-  if (missing_questions_.erase(key) != 0) received_answers_[key] = answer;
-}
-
-void QueryContext::set_timeout(const Digest& key) {
-  has_timeout_ |= missing_questions_.contains(key);
-  set_answer(key, std::nullopt);
+void QueryContext::set_answer(const Digest& key, const std::optional<Bytes>& answer,
+                              const std::optional<Error>& failure) {
+  const auto missing = missing_questions_.extract(key);
+  if (missing.empty()) return;
+  received_answers_[missing.key()] = answer;
+  if (failure) {
+    add_failure({failure->code,
+                 fmt::format("{}: {}", quote_json(paths_[missing.mapped().subject]), failure->message)});
+  }
 }
 
 Result<Bytes> QueryContext::run_continuation(Blocking blocking) {
@@ -72,15 +107,25 @@ Result<Bytes> read_with_local_answers(absl::FunctionRef<Result<Bytes>(QueryConte
   while (content && queries.needs_continuation()) {
     std::map<QuerySubject, std::vector<std::string>> questions_by_subject;
     for (const auto& [key, missing] : queries.take_new_questions()) {
-      questions_by_subject[missing.subject].push_back(missing.question);
+      if (missing.searched_file) {
+        queries.set_answer(key, Bytes());  // The resolver has searched on this node.
+      } else {
+        questions_by_subject[missing.subject].push_back(missing.question);
+      }
     }
     files.merge(queries.take_files());
     for (const auto& [subject, questions] : questions_by_subject) {
       QueryAnswers result = files.at(subject)->answer_questions(questions, {.topic = subject.topic});
       for (size_t index = 0; index < questions.size(); ++index) {
         std::optional<Bytes> answer;
-        if (result.quality != AnswerQuality::kNone) answer = make_bytes(std::move(result.answers[index]));
-        queries.set_answer(compute_question_key(subject, questions[index]), answer);
+        std::optional<Error> failure;
+        if (result.quality == AnswerQuality::kNone) {
+          failure = {EIO, "the symbols are unreadable"};
+        } else {
+          const FileAnswer& found = result.answers[index];
+          answer = make_bytes(found.bytes + found.claim.value_or(LabelClaim()).label);
+        }
+        queries.set_answer(compute_question_key(subject, questions[index]), answer, failure);
       }
     }
     content = queries.run_continuation(Blocking::kAllowed);

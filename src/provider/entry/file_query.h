@@ -16,6 +16,7 @@
 
 #include "base/common/codec.h"
 #include "base/common/content_cache.h"
+#include "base/common/error.h"
 #include "base/common/time.h"
 
 namespace tgfs {
@@ -37,16 +38,33 @@ Digest compute_question_key(const QuerySubject& subject, std::string_view questi
 // What a node could read. Below kFull, the front end also asks other nodes, and takes the best answers.
 enum class AnswerQuality : uint8_t {
   kNone,              // There are no answers.
-  kWithoutFile,       // Only the parts that a process has mapped.
+  kWithoutFile,       // The file is deleted, or it or its debug file is unreadable.
   kWithoutDebugFile,  // The file, which lacks the tables for this topic.
   kFull
 };
 
+// Asks the front end to append the label of `owner`, such as a function, to an answer. An owner keeps the
+// label of its first claim. No two owners in one `scope` get the same label: a later one gets an ordinal.
+struct LabelClaim {
+  Digest scope;
+  Digest owner;
+  std::string label;
+
+  TGFS_FIELDS(scope, owner, label)
+};
+
+struct FileAnswer {
+  std::string bytes;
+  bool is_exact = false;  // It is final whatever the quality.
+  std::optional<LabelClaim> claim;
+
+  TGFS_FIELDS(bytes, is_exact, claim)
+};
+
 struct QueryAnswers {
   AnswerQuality quality = AnswerQuality::kNone;
-  std::vector<std::string> answers;  // One for each question, unless `quality` is kNone.
-  // A download may soon give better answers, so these serve only the reads that are waiting.
-  bool is_provisional = false;
+  std::vector<FileAnswer> answers;  // One for each question, unless `quality` is kNone.
+  bool is_provisional = false;      // A download may give better answers.
 };
 
 // A larger answer is dropped.
@@ -80,6 +98,11 @@ class QueryableFile {
   // files.
   virtual QueryAnswers answer_questions(std::span<const std::string> questions,
                                         const QueryParameters& parameters) = 0;
+  // Returns whether this node has the debug file that an answer describes by `debug_link`. Does not read the
+  // file itself. Thread-safe, and may block forever.
+  virtual Result<bool> has_debug_file(std::string_view debug_link, bool may_download) const = 0;
+  // Whether the process that has mapped the file still exists. Does not block.
+  virtual bool has_process() const = 0;
 };
 
 // The answers that a node server has received. Thread-safe.
@@ -87,13 +110,18 @@ class AnswerCache {
  public:
   std::optional<Bytes> find_answer(const Digest& key);
   void add_answer(const Digest& key, Bytes answer);
+  // Does nothing unless the cache still has `version`.
+  void add_derived_content(const Digest& key, Bytes content, uint64_t version);
   void clear();
+  // Increases with each `clear`, which invalidates everything that was computed from answers.
+  uint64_t get_version() const { return version_; }
 
  private:
   static constexpr size_t kMaxBytes = size_t{8} << 20;
 
   std::mutex mutex_;
   ContentCache answers_{kMaxBytes};
+  std::atomic<uint64_t> version_ = 0;
 };
 
 // The questions of one read of one file. No call blocks.
@@ -101,30 +129,45 @@ class AnswerCache {
 // A read that lacks an answer returns the best content that it can produce without it, and sets a
 // continuation. The node server calls that when the missing answers have arrived, or at the deadline with
 // those that have, and its result replaces the content. It may ask further questions, and is then called
-// again.
+// again. A read that lacks a final answer in the end is undecided, and makes its result partial.
 class QueryContext {
  public:
   // Follows the rules of Entry::read, with the ordering key of the entry. But a call that must not block can
   // overlap with a later read of that key.
   using Continuation = std::function<Result<Bytes>(QueryContext& queries, Blocking blocking)>;
 
+  using FileOpener = absl::FunctionRef<std::shared_ptr<QueryableFile>()>;
+
   struct MissingQuestion {
     QuerySubject subject;
     std::string question;
+    // If set, this node answers: it searches for the debug file of this file, and `question` is the link.
+    std::shared_ptr<QueryableFile> searched_file;
   };
 
-  explicit QueryContext(AnswerCache& cache) : cache_(&cache) {}
+  explicit QueryContext(AnswerCache& cache) : cache_(&cache), cache_version_(cache.get_version()) {}
 
   // Returns nothing if the answer has not arrived, or if no node has one. `open_file` is called at most once
   // for each subject with a missing answer.
   std::optional<Bytes> find_answer(const QuerySubject& subject, std::string_view question,
-                                   absl::FunctionRef<std::shared_ptr<QueryableFile>()> open_file);
+                                   FileOpener open_file);
+  // For an answer whose resolver had no debug file: the read is decided only if this node has none either.
+  // Files with one `location` have the same search paths.
+  void require_no_debug_file(const QuerySubject& subject, const Digest& location, std::string_view debug_link,
+                             FileOpener open_file);
   bool has_missing_answers() const { return !missing_questions_.empty(); }
-  // Content that was computed from answers is cached with them, and only if all answers so far came from the
-  // cache: the others may be provisional. `key` must cover all other inputs.
-  std::optional<Bytes> find_derived_content(const Digest& key) { return cache_->find_answer(key); }
+  // Makes the read undecided. The first cause is kept.
+  void add_failure(const Error& cause);
+  const std::optional<Error>& get_failure() const { return failure_; }
+  // Whether all answers so far are final. Only then may content that was computed from them be cached, for as
+  // long as the cache has the same version.
+  bool is_decided() const { return missing_questions_.empty() && !failure_; }
+  // For a read that takes such content from a cache of its own.
+  uint64_t get_cache_version();
+  // Caches such content with the answers. `key` must cover all other inputs.
+  std::optional<Bytes> find_derived_content(const Digest& key);
   void store_derived_content(const Digest& key, const Bytes& content) {
-    if (missing_questions_.empty() && received_answers_.empty()) cache_->add_answer(key, content);
+    if (is_decided()) cache_->add_derived_content(key, content, cache_version_);
   }
   // Whether this is the last call, at the deadline, which cannot block.
   bool has_expired() const { return has_expired_; }
@@ -140,25 +183,30 @@ class QueryContext {
   void abandon_questions();
   // Returns each file once.
   std::map<QuerySubject, std::shared_ptr<QueryableFile>> take_files() { return std::exchange(files_, {}); }
-  // Does nothing unless `key` is missing. An empty `answer` means that no node has one.
-  void set_answer(const Digest& key, const std::optional<Bytes>& answer);
-  // Does nothing unless `key` is missing.
-  void set_timeout(const Digest& key);
-  // Whether an answer that may exist has not arrived in time.
-  bool has_timeout() const { return has_timeout_; }
+  // Does nothing unless `key` is missing. `failure` is the reason why `answer` is absent or not final.
+  void set_answer(const Digest& key, const std::optional<Bytes>& answer,
+                  const std::optional<Error>& failure = {});
+  bool has_used_answers() const { return has_used_answers_; }
   Result<Bytes> run_continuation(Blocking blocking);
 
  private:
   AnswerCache* cache_;
+  uint64_t cache_version_;
   std::map<Digest, MissingQuestion> missing_questions_;
   std::map<QuerySubject, std::shared_ptr<QueryableFile>> files_;
+  std::map<QuerySubject, std::string> paths_;
   // Kept here as well as in the cache, so that a read ends even if its answers exceed the cache.
   std::map<Digest, std::optional<Bytes>> received_answers_;
   bool has_new_questions_ = false;
   bool has_expired_ = false;
-  bool has_timeout_ = false;
+  bool has_used_answers_ = false;
+  std::optional<Error> failure_;
   Continuation continuation_;
 };
+
+inline Error make_answer_timeout_error() {
+  return {ETIMEDOUT, "no node server had read the symbols by the deadline"};
+}
 
 // Calls `read`, and then its continuation until nothing is missing. The files answer on the calling thread.
 Result<Bytes> read_with_local_answers(absl::FunctionRef<Result<Bytes>(QueryContext&)> read);

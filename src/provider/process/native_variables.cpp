@@ -125,10 +125,11 @@ class FrameVariableRead {
 };
 
 // Calls `read` now, and again on a worker thread whenever its missing answers have arrived.
-Result<Bytes> read_until_answered(QueryContext& queries, std::function<Result<Bytes>(QueryContext&)> read) {
-  queries.set_continuation([read](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
+Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& queries,
+                                  std::function<Result<Bytes>(QueryContext&)> read) {
+  queries.set_continuation([process, read](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return retry_after_exec([&] { return read(later_queries); });
+    return retry_after_exec(*process, [&] { return read(later_queries); });
   });
   return read(queries);
 }
@@ -172,33 +173,26 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
 
 }  // namespace
 
-Result<Bytes> retry_after_exec(const std::function<Result<Bytes>()>& read) {
-  for (int attempt = 1;; ++attempt) {
-    Result<Bytes> result = read();
-    if (result || result.error().code != kReplacedAddressSpaceCode) return result;
-    if (attempt == kMaxCaptureCount) return make_error(ESRCH, "{}", result.error().message);
-  }
-}
-
 Result<Bytes> read_native_variables(const VariableRead& read, InterpretedVariables interpreted,
                                     QueryContext& queries) {
   auto address_space = open_address_space(*read.process, *read.modules);
   if (!address_space) return forward_error(address_space);
-  return read_until_answered(
-      queries, std::bind_front(&FrameVariableRead::read_variables,
-                               std::make_shared<FrameVariableRead>(read, std::move(*address_space),
-                                                                   std::move(interpreted))));
+  return read_until_answered(read.process, queries,
+                             std::bind_front(&FrameVariableRead::read_variables,
+                                             std::make_shared<FrameVariableRead>(
+                                                 read, std::move(*address_space), std::move(interpreted))));
 }
 
 Result<Bytes> read_native_global(const VariableRead& read, const std::string& name,
                                  std::optional<Result<std::string>> fallback, QueryContext& queries) {
-  return read_until_answered(queries, [read, name, fallback = std::move(fallback)](QueryContext& context) {
-    Result<std::string> result = format_global(read, name, context);
-    if (fallback && !result && result.error().code == ENOENT) result = *fallback;
-    return result.map([&read](const std::string& value) {
-      return select_range(make_bytes(escape_control_characters(value) + '\n'), read.range);
-    });
-  });
+  return read_until_answered(
+      read.process, queries, [read, name, fallback = std::move(fallback)](QueryContext& context) {
+        Result<std::string> result = format_global(read, name, context);
+        if (fallback && !result && result.error().code == ENOENT) result = *fallback;
+        return result.map([&read](const std::string& value) {
+          return select_range(make_bytes(escape_control_characters(value) + '\n'), read.range);
+        });
+      });
 }
 
 }  // namespace tgfs::process

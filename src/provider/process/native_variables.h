@@ -15,9 +15,6 @@ struct VariableRead {
   ByteRange range;
 };
 
-// Repeats `read` a few times while an execve replaces the address space under it.
-Result<Bytes> retry_after_exec(const std::function<Result<Bytes>()>& read);
-
 // The part of `variables` that comes from an interpreter.
 struct InterpretedVariables {
   std::string text;

@@ -124,4 +124,20 @@ bool Process::is_tgfs_daemon() const {
   return arguments.size() > 1 && (arguments[1] == "agent" || arguments[1] == "reap");
 }
 
+Result<Bytes> retry_after_exec(const Process& process, absl::FunctionRef<Result<Bytes>()> read) {
+  constexpr int kMaxAttemptCount = 8;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    Result<Bytes> content = read();
+    if (content || content.error().code != ESRCH) return content;
+    const auto stat = process.read_stat();
+    if (!stat || stat->is_zombie()) return make_exited_error();
+    if (stat->state == 'Z')
+      return make_error(ESRCH, "the main thread has exited; thread_stacks shows the others");
+    // A process can stay in its exit for long, while it closes a file on a hung file system.
+    if (stat->is_exiting) return make_error(ESRCH, "process is exiting");
+  }
+  return make_error(EAGAIN, "the process called execve during each of {} attempts to read it",
+                    kMaxAttemptCount);
+}
+
 }  // namespace tgfs::process

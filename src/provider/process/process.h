@@ -1,6 +1,8 @@
 // A pinned process.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <memory>
@@ -58,6 +60,10 @@ class Process {
   mutable std::array<PolledFile, 4> main_thread_files_;        // By ThreadFile.
   mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.
 };
+
+// Calls `read`, and again while it returns ESRCH although `process` is alive: an execve has then replaced the
+// memory or the threads that it was reading.
+Result<Bytes> retry_after_exec(const Process& process, absl::FunctionRef<Result<Bytes>()> read);
 
 inline constexpr std::string_view kDaemonCommand = "tgfsd";
 

@@ -81,16 +81,6 @@ constexpr auto kFileTypes =
              }},
     });
 
-// A process can stay in its exit for long, while it closes a file on a hung file system.
-tl::unexpected<Error> explain_read_error(const Process& process, const Error& error) {
-  if (error.code != ESRCH) return tl::unexpected(error);
-  const auto stat = process.read_stat();
-  if (!stat || !stat->is_exiting || stat->is_zombie()) return tl::unexpected(error);
-  if (stat->state == 'Z')
-    return make_error(ESRCH, "the main thread has exited; thread_stacks shows the others");
-  return make_error(ESRCH, "process is exiting");
-}
-
 // Each file of a process has its own key, so a read that hangs holds up neither `ctl` nor the other files.
 uint64_t make_call_key(const Process& process, std::string_view path) {
   return compute_digest(path).low + process.get_key();
@@ -148,15 +138,7 @@ class ProcessFile : public Entry {
     if (blocking == Blocking::kForbidden)
       return type_.stack_format ? read_unchanged_stack(make_stack_read(range), queries)
                                 : make_would_block_error();
-    if (evidence_) return evidence_->read_evidence(*process_, state_->get_evidence_sources(), range, queries);
-    if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
-    if (type_.stack_format) {
-      const auto stacks = read_stacks(make_stack_read(range), queries);
-      return stacks ? stacks : explain_read_error(*process_, stacks.error());
-    }
-    auto content = type_.generate_content(*state_, *process_);
-    if (!content) return explain_read_error(*process_, content.error());
-    return select_range(make_bytes(std::move(*content)), range);
+    return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
@@ -166,6 +148,15 @@ class ProcessFile : public Entry {
   }
 
  private:
+  Result<Bytes> generate_content(const ByteRange& range, QueryContext& queries) {
+    if (evidence_) return evidence_->read_evidence(*process_, state_->get_evidence_sources(), range, queries);
+    if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
+    if (type_.stack_format) return read_stacks(make_stack_read(range), queries);
+    return type_.generate_content(*state_, *process_).map([&](std::string&& content) {
+      return select_range(make_bytes(std::move(content)), range);
+    });
+  }
+
   StackRead make_stack_read(const ByteRange& range) const {
     return {type_.stack_format.value_or(StackFormat()), process_, {state_, &state_->modules}, range};
   }
@@ -207,7 +198,9 @@ class GlobalFile : public Entry {
 
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return read_global_variable({process_, {state_, &state_->modules}, range}, name_, queries);
+    return retry_after_exec(*process_, [&] {
+      return read_global_variable({process_, {state_, &state_->modules}, range}, name_, queries);
+    });
   }
 
  private:

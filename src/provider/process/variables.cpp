@@ -47,7 +47,9 @@ Result<PythonProcess> examine_python_frames(const VariableRead& read, const Pyth
                        threads->front().stack};
 }
 
-Result<Bytes> read_all_variables(const VariableRead& read, QueryContext& queries) {
+}  // namespace
+
+Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries) {
   std::vector<python::Variable> variables;
   const auto process = examine_python_frames(
       read, [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
@@ -67,7 +69,7 @@ Result<Bytes> read_all_variables(const VariableRead& read, QueryContext& queries
   return read_native_variables(read, std::move(interpreted), queries);
 }
 
-Result<Bytes> read_one_global(const VariableRead& read, const std::string& name, QueryContext& queries) {
+Result<Bytes> read_global_variable(const VariableRead& read, const std::string& name, QueryContext& queries) {
   std::optional<python::Global> global;
   const auto process = examine_python_frames(
       read, [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
@@ -84,16 +86,6 @@ Result<Bytes> read_one_global(const VariableRead& read, const std::string& name,
   return python_value->map([&](const std::string& value) {
     return select_range(make_bytes(escape_control_characters(value) + '\n'), read.range);
   });
-}
-
-}  // namespace
-
-Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries) {
-  return retry_after_exec([&] { return read_all_variables(read, queries); });
-}
-
-Result<Bytes> read_global_variable(const VariableRead& read, const std::string& name, QueryContext& queries) {
-  return retry_after_exec([&] { return read_one_global(read, name, queries); });
 }
 
 }  // namespace tgfs::process

@@ -29,18 +29,25 @@ uint64_t compute_checksum(ElfFile& file) {
 }  // namespace
 
 DebugFileSearch::DebugFileSearch(const unwind::LoadedFile& loaded_file, const QueryParameters& parameters)
-    : loaded_file_(loaded_file),
-      progress_(parameters.progress),
-      download_deadline_(Clock::now() + parameters.download_timeout) {
+    : DebugFileSearch(loaded_file, parameters.progress, Clock::now() + parameters.download_timeout) {
   if (auto descriptor = loaded_file.open_file())
     file_ = ElfFile::open_descriptor(std::move(*descriptor), progress_);
   if (file_) opened_files_.push_back(file_);
 }
 
+Result<bool> DebugFileSearch::has_debug_file(const unwind::LoadedFile& loaded_file, const DebugLink& link,
+                                             bool may_download) {
+  DebugFileSearch search(loaded_file, std::make_shared<QueryProgress>(),
+                         may_download ? std::optional(Clock::now()) : std::nullopt);
+  if (search.find_linked_file(link)) return true;
+  if (search.lookup_error_) return tl::unexpected(*search.lookup_error_);
+  return false;
+}
+
 AnswerQuality DebugFileSearch::get_quality_without_debug_file() const {
   // The vDSO has no file on any node.
-  return !file_ && loaded_file_.path.starts_with('/') ? AnswerQuality::kWithoutFile
-                                                      : AnswerQuality::kWithoutDebugFile;
+  return lookup_error_ || (!file_ && loaded_file_.path.starts_with('/')) ? AnswerQuality::kWithoutFile
+                                                                         : AnswerQuality::kWithoutDebugFile;
 }
 
 ElfFilePointer DebugFileSearch::find_file(const std::string& build_id, std::vector<path> paths,
@@ -50,33 +57,48 @@ ElfFilePointer DebugFileSearch::find_file(const std::string& build_id, std::vect
                  path(kDebugRoot) / ".build-id" / build_id.substr(0, 2) / (build_id.substr(2) + ".debug"));
   }
   const auto open_match = [&](const std::string& candidate_path) -> ElfFilePointer {
-    auto candidate = ElfFile::open_path(candidate_path, progress_);
-    return candidate && is_match(*candidate) ? opened_files_.emplace_back(std::move(candidate)) : nullptr;
+    const Result<ElfFilePointer> candidate = ElfFile::open_path(candidate_path, progress_);
+    if (!candidate) lookup_error_ = candidate.error();
+    if (!candidate || !*candidate) return nullptr;
+    if (is_match(**candidate)) return opened_files_.emplace_back(*candidate);
+    if (!(*candidate)->is_intact()) lookup_error_ = {EIO, "the debug file is unreadable"};
+    return nullptr;
   };
   for (const std::string& root : {loaded_file_.get_root_path(), std::string()}) {
     for (const path& candidate_path : paths) {
       if (auto match = open_match(root + candidate_path.string())) return match;
     }
   }
-  const auto downloaded_path = download_debug_file(build_id, download_deadline_, *progress_);
+  if (!download_deadline_) return nullptr;
+  const auto downloaded_path = download_debug_file(build_id, *download_deadline_, *progress_);
   is_download_pending_ |= !downloaded_path && downloaded_path.error().code == EINPROGRESS;
   return downloaded_path ? open_match(*downloaded_path) : nullptr;
 }
 
 ElfFilePointer DebugFileSearch::find_file_with(std::string_view section_name) {
   if (file_ && file_->find_section(section_name) != nullptr) return file_;
+  DebugLink link{std::string(section_name)};
+  if (const char* name = file_ ? dwelf_elf_gnu_debuglink(file_->get_handle(), &link.checksum) : nullptr)
+    link.file_name = name;
+  ElfFilePointer debug_file = find_linked_file(link);
+  if (!debug_file && (!link.file_name.empty() || !loaded_file_.code->get_image().build_id.empty()))
+    missing_link_ = std::move(link);
+  return debug_file;
+}
+
+ElfFilePointer DebugFileSearch::find_linked_file(const DebugLink& link) {
   std::vector<path> paths;
-  GElf_Word checksum = 0;
-  if (const char* link_name = file_ ? dwelf_elf_gnu_debuglink(file_->get_handle(), &checksum) : nullptr) {
+  if (!link.file_name.empty()) {
     const path directory = path(loaded_file_.path).parent_path();
     for (const auto& parent : {directory, directory / ".debug", kDebugRoot / directory.relative_path()}) {
-      paths.push_back(parent / link_name);
+      paths.push_back(parent / link.file_name);
     }
   }
   const std::string& build_id = loaded_file_.code->get_image().build_id;
   return find_file(build_id, std::move(paths), [&](ElfFile& candidate) {
-    if (candidate.find_section(section_name) == nullptr) return false;
-    return build_id.empty() ? compute_checksum(candidate) == checksum : candidate.read_build_id() == build_id;
+    if (candidate.find_section(link.section_name) == nullptr) return false;
+    return build_id.empty() ? compute_checksum(candidate) == link.checksum
+                            : candidate.read_build_id() == build_id;
   });
 }
 

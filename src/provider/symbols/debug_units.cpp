@@ -14,10 +14,10 @@ class DebugUnits::Table final : public FileTable {
 
   bool has_debug_file() const { return units_.dwarf_.has_value(); }
 
-  std::vector<std::string> answer_questions(std::span<const std::string> questions) override {
+  std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
     const PagingScope scope(units_.sections_);
-    std::vector<std::string> answers;
-    for (const std::string& question : questions) answers.push_back(answer_question_(units_, question));
+    std::vector<FileAnswer> answers;
+    for (const std::string& question : questions) answers.push_back({answer_question_(units_, question)});
     return answers;
   }
 

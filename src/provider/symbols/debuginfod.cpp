@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 // No read waits for a download that has received nothing for this long.
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kRetryInterval = 2s;
 constexpr size_t kMaxDownloadCount = 4096;
 
 // libdebuginfod needs libcurl, and so is loaded at run time, as libdw loads it.
@@ -40,16 +41,22 @@ struct Library {
 struct Download {
   std::atomic<uint64_t> byte_count = 0;
   std::atomic<TimePoint> progress_time = Clock::now();
-  PendingCall<std::string> path;  // Empty if no server has the file.
+  PendingCall<Result<std::string>> path;
+
+  bool has_ended() const { return path.result.wait_for(0s) == std::future_status::ready; }
+  bool needs_retry() const {
+    return has_ended() && !path.result.get() && path.result.get().error().code != ENOENT &&
+           Clock::now() >= path.start_time + kRetryInterval;
+  }
 };
 
 thread_local Download* running_download = nullptr;
 
-// Returns the path in the cache, or an empty string.
-std::string run_download(const std::string& build_id, Download& download) {
+// Returns the path in the cache, or ENOENT if no server has the file.
+Result<std::string> run_download(const std::string& build_id, Download& download) {
   static const Library library;
   Library::Client* client = library.find_debuginfo != nullptr ? library.begin() : nullptr;
-  if (client == nullptr) return {};
+  if (client == nullptr) return make_error(ENOENT, "libdebuginfod.so.1 is not installed");
   running_download = &download;
   // Without a total, the count is that of the polls.
   library.set_progress_function(
@@ -63,7 +70,7 @@ std::string run_download(const std::string& build_id, Download& download) {
   char* path = nullptr;
   const int descriptor = library.find_debuginfo(client, build_id.c_str(), 0, &path);
   library.end(client);
-  if (descriptor < 0) return {};
+  if (descriptor < 0) return make_error(-descriptor, "debuginfod has no file with build ID {}", build_id);
   close(descriptor);
   return std::unique_ptr<char, decltype(&std::free)>(path, std::free).get();
 }
@@ -74,7 +81,7 @@ class DownloadTable {
     const std::lock_guard lock(mutex_);
     if (downloads_.size() >= kMaxDownloadCount) downloads_.clear();
     std::shared_ptr<Download>& download = downloads_[build_id];
-    if (download) return download;
+    if (download && !download->needs_retry()) return download;
     download = std::make_shared<Download>();
     download->path =
         calls_.start_call(build_id, [build_id, download] { return run_download(build_id, *download); });
@@ -84,7 +91,7 @@ class DownloadTable {
  private:
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Download>> downloads_;
-  BlockingCalls<std::string, std::string> calls_;
+  BlockingCalls<std::string, Result<std::string>> calls_;
 };
 
 }  // namespace
@@ -95,8 +102,7 @@ Result<std::string> download_debug_file(const std::string& build_id, TimePoint d
   if (build_id.empty() || urls == nullptr || *urls == '\0') return make_error(ENOENT, "no debuginfod server");
   static DownloadTable& table = *new DownloadTable;  // Never destroyed: a download may outlast `main`.
   const auto download = table.start_download(build_id);
-  for (uint64_t byte_count = download->byte_count;
-       download->path.result.wait_for(0s) != std::future_status::ready;) {
+  for (uint64_t byte_count = download->byte_count; !download->has_ended();) {
     if (Clock::now() >= std::min(deadline, download->progress_time.load() + kStallTimeout)) {
       return make_error(EINPROGRESS, "the download of build ID {} has not finished", build_id);
     }
@@ -106,8 +112,11 @@ Result<std::string> download_debug_file(const std::string& build_id, TimePoint d
     progress.read_byte_count += byte_count - previous_count;
     ++progress.wait_count;
   }
-  const std::string& path = download->path.result.get();
-  if (path.empty()) return make_error(ENOENT, "no debuginfod server has build ID {}", build_id);
+  Result<std::string> path = download->path.result.get();
+  if (path) return path;
+  // Distributions set DEBUGINFOD_URLS also on hosts without a route to the servers.
+  int& code = path.error().code;
+  code = code == ENOENT || code == EHOSTUNREACH || code == ECONNREFUSED ? ENOENT : EINPROGRESS;
   return path;
 }
 

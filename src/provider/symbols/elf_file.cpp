@@ -3,6 +3,7 @@
 #include <elfutils/libdwelf.h>
 
 #include <algorithm>
+#include <array>
 
 namespace tgfs::symbols {
 namespace {
@@ -24,11 +25,19 @@ ElfFilePointer ElfFile::open_descriptor(FileDescriptor descriptor, ProgressPoint
   return file->read_section_headers() ? file : nullptr;
 }
 
-ElfFilePointer ElfFile::open_path(const std::string& path, ProgressPointer progress) {
-  // Opening a device could have side effects, and opening a FIFO would block.
+Result<ElfFilePointer> ElfFile::open_path(const std::string& path, ProgressPointer progress) {
+  constexpr std::array kAbsenceCodes{ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG, EACCES, EPERM, ESRCH};
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return nullptr;
-  return open_descriptor(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)), std::move(progress));
+  if (stat(path.c_str(), &status) == 0) {
+    // Opening a device could have side effects, and opening a FIFO would block.
+    if (!S_ISREG(status.st_mode)) return nullptr;
+    char first_byte = 0;
+    if (FileDescriptor descriptor{open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+        descriptor && pread(descriptor.get(), &first_byte, 1, 0) >= 0)
+      return open_descriptor(std::move(descriptor), std::move(progress));
+  }
+  if (std::ranges::count(kAbsenceCodes, errno) > 0) return nullptr;
+  return make_system_error("the search for the debug file");
 }
 
 ElfFilePointer ElfFile::open_image(std::string image, ProgressPointer progress) {
@@ -43,8 +52,12 @@ ElfFilePointer ElfFile::open_image(std::string image, ProgressPointer progress) 
 
 bool ElfFile::read_section_headers() {
   size_t name_section_index = 0;
-  if (elf64_getehdr(handle_) == nullptr) return false;
-  if (elf_getshdrstrndx(handle_, &name_section_index) != 0) return true;
+  const Elf64_Ehdr* file_header = elf64_getehdr(handle_);
+  if (file_header == nullptr) return false;
+  if (file_header->e_shoff == 0) return true;
+  // libelf shows a truncated file as one without sections.
+  if (elf_getshdrstrndx(handle_, &name_section_index) != 0 || elf_nextscn(handle_, nullptr) == nullptr)
+    return false;
   sections_.emplace_back();
   for (Elf_Scn* section = nullptr; (section = elf_nextscn(handle_, section)) != nullptr;) {
     const Elf64_Shdr* header = elf64_getshdr(section);

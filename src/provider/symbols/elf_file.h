@@ -30,8 +30,9 @@ class ElfFile {
  public:
   // Each returns null unless it is given a 64-bit ELF file. Reads are counted in `progress`.
   static ElfFilePointer open_descriptor(FileDescriptor descriptor, ProgressPointer progress);
-  static ElfFilePointer open_path(const std::string& path, ProgressPointer progress);
   static ElfFilePointer open_image(std::string image, ProgressPointer progress);
+  // An error means that it is unknown whether `path` has such a file for this user.
+  static Result<ElfFilePointer> open_path(const std::string& path, ProgressPointer progress);
 
   ElfFile() = default;
   ElfFile(const ElfFile&) = delete;

@@ -26,7 +26,8 @@ LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameter
   return {};
 }
 
-// Serves one topic.
+// Serves one topic. Each answer starts with an encoded string: the DebugLink of a missing debug file that
+// could change the answer, or else an empty one.
 class TableFile final : public QueryableFile {
  public:
   explicit TableFile(unwind::LoadedFilePointer file) : file_(std::move(file)) {}
@@ -41,22 +42,39 @@ class TableFile final : public QueryableFile {
       DebugFileSearch search(*file_, parameters);
       loaded_ = load_table(search, parameters);
       opened_files_ = search.get_opened_files();
+      missing_link_ = search.get_missing_link() && loaded_.quality == AnswerQuality::kWithoutDebugFile
+                          ? encode_value(*search.get_missing_link())
+                          : "";
       result.is_provisional = search.is_download_pending();
     }
     if (loaded_.table) result.answers = loaded_.table->answer_questions(questions);
+    for (FileAnswer& answer : result.answers)
+      answer.bytes.insert(0, encode_value(answer.is_exact ? std::string() : missing_link_));
     // A file that was rewritten in place has given the names of another program.
     const bool is_intact = std::ranges::all_of(opened_files_, &ElfFile::is_intact);
     result.quality = loaded_.quality;
-    if (!is_intact || result.is_provisional || !loaded_.table) {
+    if (!is_intact || result.is_provisional || loaded_.quality <= AnswerQuality::kWithoutFile) {
       loaded_ = {};
       opened_files_.clear();
     }
     return is_intact ? result : QueryAnswers();
   }
 
+  Result<bool> has_debug_file(std::string_view debug_link, bool may_download) const override {
+    return decode_value<DebugLink>(debug_link).and_then([&](const DebugLink& link) {
+      return DebugFileSearch::has_debug_file(*file_, link, may_download);
+    });
+  }
+
+  bool has_process() const override {
+    std::error_code error;
+    return !std::filesystem::read_symlink(file_->get_root_path(), error).empty();
+  }
+
  private:
   unwind::LoadedFilePointer file_;
   LoadedTable loaded_;
+  std::string missing_link_;
   std::vector<ElfFilePointer> opened_files_;
 };
 
@@ -64,8 +82,13 @@ class TableFile final : public QueryableFile {
 
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
                                  std::string_view question) {
-  return queries.find_answer({file->code->get_identity(), static_cast<uint8_t>(topic)}, question,
-                             [&file] { return std::make_shared<TableFile>(file); });
+  const QuerySubject subject{file->code->get_identity(), static_cast<uint8_t>(topic)};
+  const auto open_file = [&file] { return std::make_shared<TableFile>(file); };
+  std::optional<Bytes> answer = queries.find_answer(subject, question, open_file);
+  if (!answer) return answer;
+  const auto missing_link = take_value<std::string_view>(answer->view);
+  if (!missing_link.empty()) queries.require_no_debug_file(subject, file->location, missing_link, open_file);
+  return answer;
 }
 
 }  // namespace tgfs::symbols

@@ -15,13 +15,26 @@ class FileTable {
   virtual ~FileTable() = default;
 
   // Returns one answer for each question. A malformed question has the answer of an unknown address.
-  virtual std::vector<std::string> answer_questions(std::span<const std::string> questions) = 0;
+  virtual std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) = 0;
 };
 
 struct LoadedTable {
   AnswerQuality quality = AnswerQuality::kNone;
   std::unique_ptr<FileTable> table;  // Null with kNone.
 };
+
+// Removes an encoded value from the start of `bytes`. A malformed one gives the default value.
+template <typename Value>
+Value take_value(std::string_view& bytes) {
+  const auto read_value = [&bytes]() -> Result<Value> {
+    ByteReader reader(bytes);
+    Value value{};
+    reader.read(value);
+    bytes.remove_prefix(bytes.size() - reader.get_remaining_size());
+    return value;
+  };
+  return catch_decode_error(read_value).value_or(Value());
+}
 
 // As QueryContext::find_answer, about a file of this node's processes.
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,

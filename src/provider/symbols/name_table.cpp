@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "provider/symbols/demangle.h"
 #include "provider/symbols/symbol_table.h"
@@ -10,18 +11,20 @@
 namespace tgfs::symbols {
 namespace {
 
-struct NameAnswer {
-  std::string_view name;
-  uint64_t end = 0;  // See FoundSymbol.
+// Of a function without a symbol, in a file without a build ID.
+constexpr uint64_t kMaxComparedCodeBytes = 4096;
 
-  TGFS_FIELDS(name, end)
-};
-
+// An answer is the encoded FoundSymbol::end, followed by the label.
 class NameTable final : public FileTable {
  public:
-  explicit NameTable(SymbolTable symbols) : symbols_(std::move(symbols)) {}
+  NameTable(SymbolTable symbols, const DebugFileSearch& search)
+      : symbols_(std::move(symbols)),
+        file_(search.get_file()),
+        code_(search.get_loaded_file().code),
+        file_name_(escape_control_characters(search.get_loaded_file().get_name())),
+        headers_(compute_digest(code_->get_image().serialize_headers())) {}
 
-  std::vector<std::string> answer_questions(std::span<const std::string> questions) override {
+  std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
     std::vector<NameQuestion> decoded;
     for (const std::string& question : questions) {
       decoded.push_back(decode_value<NameQuestion>(question).value_or(NameQuestion()));
@@ -29,18 +32,49 @@ class NameTable final : public FileTable {
     std::vector<NameQuestion> sorted = decoded;
     std::sort(sorted.begin(), sorted.end());
     const std::vector<FoundSymbol> symbols = symbols_.find_symbols(sorted);
-    std::vector<std::string> answers;
+    std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
       const FoundSymbol& symbol =
           symbols[std::lower_bound(sorted.begin(), sorted.end(), question) - sorted.begin()];
-      answers.push_back(
-          encode_value(NameAnswer{escape_control_characters(demangle_symbol(symbol.name)), symbol.end}));
+      answers.push_back({encode_value(symbol.end), !symbol.name.empty(), make_claim(question, symbol)});
     }
     return answers;
   }
 
  private:
+  // Copies of a file without a build ID are different subjects, so an owner consists of what copies share.
+  // The scope of a name is its file: `main` of every program and `poll` of every C library keep their names.
+  LabelClaim make_claim(const NameQuestion& question, const FoundSymbol& symbol) const {
+    const bool has_build_id = !code_->get_image().build_id.empty();
+    const auto compute_owner = [&](uint64_t start, const std::string& content) {
+      std::string bytes;
+      ByteWriter(bytes).write(headers_, start, symbol.name.empty(), content);
+      return compute_digest(bytes);
+    };
+    if (!symbol.name.empty()) {
+      return {headers_, compute_owner(symbol.start, has_build_id ? "" : symbol.name),
+              escape_control_characters(demangle_symbol(symbol.name))};
+    }
+    const Digest owner = compute_owner(question.address, has_build_id ? "" : read_code(question.address));
+    // Without its code the function is undecided, and must not take the label of an intact copy.
+    return {has_build_id || file_ ? Digest() : owner, owner,
+            format_unnamed_frame(file_name_, question.address)};
+  }
+
+  std::string read_code(uint64_t address) const {
+    const Elf64_Phdr* segment = code_->get_image().find_loaded_segment(address);
+    if (!file_ || segment == nullptr) return {};
+    const uint64_t offset = address - segment->p_vaddr;
+    std::string code(std::min(kMaxComparedCodeBytes, segment->p_memsz - offset), '\0');
+    file_->read_bytes(segment->p_offset + offset, code);
+    return code;
+  }
+
   SymbolTable symbols_;
+  ElfFilePointer file_;  // May be null.
+  std::shared_ptr<const unwind::CodeFile> code_;
+  std::string file_name_;
+  Digest headers_;
 };
 
 bool add_section(SymbolTable& symbols, const ElfFilePointer& file, uint32_t type) {
@@ -71,16 +105,15 @@ LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality) 
       return {};
     }
   }
-  return {quality, std::make_unique<NameTable>(std::move(symbols))};
+  return {quality, std::make_unique<NameTable>(std::move(symbols), search)};
 }
 
 // The first question is about the function's start, so a thread that spins in it needs no new answer.
-Bytes find_function_name(QueryContext& queries, const unwind::Frame& frame) {
+Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame) {
   NameQuestion question{frame.function_start.value_or(frame.address), frame.function_start.has_value()};
   while (auto bytes = find_answer(queries, frame.file, Topic::kFunctionName, encode_value(question))) {
-    const NameAnswer answer = decode_value<NameAnswer>(bytes->view).value_or(NameAnswer());
-    if (!question.is_function_start || frame.address < answer.end)
-      return {answer.name, std::move(bytes->owner)};
+    const auto end = take_value<uint64_t>(bytes->view);
+    if (!question.is_function_start || frame.address < end) return std::move(*bytes);
     question = {frame.address, false};  // One record of call frame information covers several symbols.
   }
   return {};

@@ -10,8 +10,8 @@ namespace tgfs::symbols {
 // else from the process's memory. Returns no table rather than one below `min_quality`.
 LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality);
 
-// Returns the demangled name, without control characters, of the function of `frame`, which has a file. It is
-// empty if the function has no symbol, or the answer is missing.
-Bytes find_function_name(QueryContext& queries, const unwind::Frame& frame);
+// Returns the label, without control characters, of the function of `frame`, which has a file: its demangled
+// name, or else `[FILE+0xOFFSET]`. It is empty if the answer is missing.
+Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame);
 
 }  // namespace tgfs::symbols

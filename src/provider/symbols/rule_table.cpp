@@ -79,14 +79,14 @@ class RuleTable final : public FileTable {
     }
   }
 
-  std::vector<std::string> answer_questions(std::span<const std::string> questions) override {
+  std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
     const PagingScope scope(sections_);
-    std::vector<std::string> answers;
+    std::vector<FileAnswer> answers;
     for (const std::string& question : questions) {
       const uint64_t start = decode_value<uint64_t>(question).value_or(0);
       std::vector<Row> rows;
       for (const Function& function : functions_) append_rows(function, start, start + kBlockBytes, rows);
-      answers.push_back(encode_value(rows));
+      answers.push_back({encode_value(rows)});
     }
     return answers;
   }
@@ -147,15 +147,18 @@ class RuleTable final : public FileTable {
 // Nearly every file has no such rules, and every stack may ask for them, as in glibc's `clone3`. So a file
 // without them is not looked for on further nodes.
 LoadedTable load_rule_table(DebugFileSearch& search) {
+  auto table = std::make_unique<RuleTable>(search);
   const bool has_file = search.get_quality_without_debug_file() == AnswerQuality::kWithoutDebugFile;
-  return {has_file ? AnswerQuality::kFull : AnswerQuality::kWithoutFile, std::make_unique<RuleTable>(search)};
+  return {has_file ? AnswerQuality::kFull : AnswerQuality::kWithoutFile, std::move(table)};
 }
 
 Result<std::optional<FrameRules>> find_frame_rules(QueryContext& queries,
                                                    const unwind::LoadedFilePointer& file, uint64_t address) {
   const auto answer =
       find_answer(queries, file, Topic::kFrameRules, encode_value(address - address % kBlockBytes));
-  if (!answer) return make_error(EAGAIN, "the call frame information of {} has not arrived", file->path);
+  // The caller caches "no rules", which must then be final.
+  if (!answer || (queries.get_failure() && answer->view == encode_value(std::vector<Row>())))
+    return make_error(EAGAIN, "the call frame information of {} has not arrived", file->path);
   return decode_value<std::vector<Row>>(answer->view).map([address](std::vector<Row>&& rows) {
     const auto row = std::ranges::find_if(
         rows, [address](const Row& other) { return other.start <= address && address < other.end; });

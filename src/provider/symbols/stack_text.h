@@ -8,8 +8,12 @@ namespace tgfs::symbols {
 
 enum class FrameStyle : uint8_t { kFunction, kSource };
 
-// Appends one line a frame, each starting with `indent`. An incomplete stack starts with `[truncated]`. A
+// Appends the line of `frame`, and with kSource one for each inlined call. Each starts with `indent`. A
 // function whose name is unknown or missing is `[FILE+0xOFFSET]`. Does not block.
+void append_frame(std::string& text, const unwind::Frame& frame, FrameStyle style, std::string_view indent,
+                  QueryContext& queries);
+
+// The same for each frame. An incomplete stack starts with `[truncated]`.
 void append_stack(std::string& text, const unwind::Stack& stack, FrameStyle style, std::string_view indent,
                   QueryContext& queries);
 

@@ -208,7 +208,8 @@ std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion>
     if (intervals[index].last.name_offset != 0) nearest = intervals[index].last;
     const Interval& next = intervals[index + 1];
     if (const Symbol& symbol = intervals[index].covering; symbol.name_offset != 0) {
-      results.push_back({read_name(symbol), std::min(symbol.start + symbol.size, next.first_sized_start)});
+      results.push_back(
+          {read_name(symbol), std::min(symbol.start + symbol.size, next.first_sized_start), symbol.start});
       continue;
     }
     // A symbol of size 0 extends to the next symbol, unless another function may start between them.
@@ -220,7 +221,7 @@ std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion>
         nearest.name_offset != 0 && nearest.size == 0 &&
         (nearest.start == question.address ||
          (!question.is_function_start && std::ranges::any_of(complete_code_sections_, contains_both)));
-    results.push_back({has_name ? read_name(nearest) : "", next.first_start});
+    results.push_back({has_name ? read_name(nearest) : "", next.first_start, nearest.start});
   }
   return results;
 }

@@ -18,8 +18,9 @@ struct NameQuestion {
 };
 
 struct FoundSymbol {
-  std::string name;  // Mangled, without its version. Empty if no symbol covers the address.
-  uint64_t end = 0;  // The same holds for the addresses of the function up to this one.
+  std::string name;    // Mangled, without its version. Empty if no symbol covers the address.
+  uint64_t end = 0;    // The same holds for the addresses of the function up to this one.
+  uint64_t start = 0;  // Of the symbol.
 };
 
 class SymbolTable {

@@ -56,6 +56,13 @@ uint64_t ElfImage::get_header_address() const {
   return first->p_vaddr - first->p_offset;
 }
 
+// The header has the offset of the section table, which `strip` and `objcopy` change.
+std::string ElfImage::serialize_headers() const {
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header)
+      .append(reinterpret_cast<const char*>(segments.data()), std::span(segments).size_bytes())
+      .append(build_id);
+}
+
 std::optional<ElfImage> read_elf_image(Memory& memory, uint64_t base_address) {
   const auto header = memory.read_value<Elf64_Ehdr>(base_address);
   if (!header || std::memcmp(header->e_ident, ELFMAG, SELFMAG) != 0 ||

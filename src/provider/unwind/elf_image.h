@@ -23,6 +23,8 @@ struct ElfImage {
   bool contains_code(uint64_t address) const;
   // The link-time address of the ELF header.
   uint64_t get_header_address() const;
+  // Returns bytes that differ between most builds, and are equal for copies of a file.
+  std::string serialize_headers() const;
 };
 
 // Returns nothing unless a 64-bit ELF header with a loadable segment is at `base_address`.

@@ -40,6 +40,7 @@ struct LoadedFile {
   std::string path;           // As the process's `maps` shows it, without ` (deleted)`. `vdso` for the vDSO.
   uint64_t load_bias = 0;     // A run-time address minus its link-time address.
   uint64_t base_address = 0;  // The run-time address of the ELF header.
+  Digest location;  // Of `path` and the mount namespace, which together determine where debug files are.
 
   virtual ~LoadedFile() = default;
 

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "client/admin_client.h"
-#include "tgfs/command/command.h"
 #include "tgfs/command/progress_line.h"
 
 namespace tgfs::stacks {
@@ -15,8 +14,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressDelay = 1s;
 constexpr Duration kProgressInterval = 200ms;
-// Faster reads are spared the request to the front end.
-constexpr Duration kMinCheckedDuration = 100ms;
 
 struct ResolverCounts {
   uint64_t pending_file_count = 0;
@@ -61,17 +58,6 @@ void SymbolProgress::show_progress(const std::stop_token& stop) {
     line->show_text(fmt::format("reading the symbols of {}: {} MB read in this session",
                                 format_file_count(counts.pending_file_count),
                                 counts.read_byte_count / 1'000'000));
-  }
-}
-
-SymbolProgress::~SymbolProgress() {
-  thread_ = {};
-  if (Clock::now() - start_time_ < kMinCheckedDuration) return;
-  if (const uint64_t count = read_counts(session_directory_).pending_file_count; count > 0) {
-    print_diagnostic(
-        fmt::format("the symbols of {} are still being read, so frames may lack names or lines; "
-                    "a longer --timeout waits for them",
-                    format_file_count(count)));
   }
 }
 

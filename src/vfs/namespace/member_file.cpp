@@ -99,10 +99,13 @@ class MemberFile final : public GeneratedFile {
   }
 
   void read_range(const ByteRange& range, Callback<Chunks> on_done) {
-    group_.get_service().read_file(group_.get_handle(), range,
-                                   [on_done = std::move(on_done)](const Result<Bytes>& content) {
-                                     on_done(content.map([](const Bytes& bytes) { return Chunks{bytes}; }));
-                                   });
+    group_.get_service().read_file(
+        group_.get_handle(), range,
+        [this, self = shared_from_this(), on_done = std::move(on_done)](const Result<FileContent>& content) {
+          if (!content) return on_done(forward_error(content));
+          if (!is_single_real_file()) is_complete_ = content->is_complete;
+          on_done(Chunks{content->bytes});
+        });
   }
 
   Chunks read_report(uint64_t size) {

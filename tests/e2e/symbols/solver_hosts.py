@@ -40,7 +40,7 @@ class SolverHosts(NamespaceHosts):
         )
 
     def _count_waiting_ranks(self, index):
-        ranks = self.find_processes(index, "solver")
+        ranks = [rank for name in ("solver", "renamed") for rank in self.find_processes(index, name)]
         functions = [Path(f"/proc/{rank.pid}/wchan").read_text() for rank in ranks]
         return sum("pause" in name or "poll" in name for name in functions)  # On aarch64, `pause` is ppoll.
 

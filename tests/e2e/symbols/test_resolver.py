@@ -139,7 +139,8 @@ def test_silent_debuginfod_server_costs_only_its_own_names(hosts, debug_server):
     may_answer.set()
     assert sorted(classes) == sorted(NAMED_CLASSES)
     assert all(UNNAMED_FRAME.fullmatch(frame) for frames in classes.values() for frame in frames)
-    assert hosts.last_process.stderr == ""
+    assert hosts.last_process.returncode == 3
+    assert "DEBUGINFOD_URLS" in hosts.last_process.stdout
     wait_until(lambda: hosts.read_classes() == NAMED_CLASSES, "the downloaded names")
 
 
@@ -152,7 +153,8 @@ def test_hung_file_gives_offsets_and_right_classes_until_it_answers(hosts, tmp_p
         assert sorted(classes) == sorted(NAMED_CLASSES)
         assert all(UNNAMED_FRAME.fullmatch(frame) for frames in classes.values() for frame in frames)
         assert '"pause"' in hosts.last_process.stdout
-        assert "the symbols of 1 file are still being read" in hosts.last_process.stderr
+        assert hosts.last_process.returncode == 3
+        assert "no node server had read the symbols" in hosts.last_process.stdout
         server.send_signal(signal.SIGCONT)
         assert hosts.read_classes("--timeout", "60s") == NAMED_CLASSES
 
@@ -163,7 +165,9 @@ def test_copy_of_a_hung_file_on_the_same_host_gives_the_names(hosts, tmp_path):
     subprocess.run(["sh", "-ec", "mkdir 1; cp 0/solver 0/storage/solver.debug 1"], cwd=tmp_path, check=True)
     with mount_paused_directory(tmp_path / "0/storage", tmp_path / "0/.debug"):
         hosts.start_hosts([f"{tmp_path}/$rank/solver"])
-        assert UNNAMED_FRAME.search(hosts.session.run("read", "jobs/solver/0/stack").stdout)
+        single_read = hosts.session.run("read", "jobs/solver/0/stack")
+        assert UNNAMED_FRAME.search(single_read.stdout)
+        assert single_read.returncode == 3
         classes = hosts.read_classes("--timeout", "60s")
         assert classes == {"0": ["main", "wait_in_barrier"], "1": ["main", "wait_for_lock"]}
 

@@ -20,16 +20,16 @@ class SymbolTest : public testing::Test {
   void SetUp() override { cluster_.launch(); }
   void TearDown() override { EXPECT_EQ(scheduler_.get_violation().value_or(""), ""); }
 
-  void start_read(const std::string& options = "") {
+  void start_read(const std::string& options = "", const std::string& ranks = "all") {
     GroupService& service = cluster_.get_front_end().get_group_service();
     report_.reset();
-    service.open_group(parse_path("jobs/sim/@all:format=json:filter=classes" + options + "/stack").value(),
-                       OpenMode::kRead, [this, &service](const Result<GroupHandle>& handle) {
-                         if (!handle) return void(report_ = forward_error(handle));
-                         start_time_ = scheduler_.get_time();
-                         service.read_group(*handle,
-                                            [this](Result<Report> report) { report_ = std::move(report); });
-                       });
+    service.open_group(
+        parse_path("jobs/sim/@" + ranks + ":format=json:filter=classes" + options + "/stack").value(),
+        OpenMode::kRead, [this, &service](const Result<GroupHandle>& handle) {
+          if (!handle) return void(report_ = forward_error(handle));
+          start_time_ = scheduler_.get_time();
+          service.read_group(*handle, [this](Result<Report> report) { report_ = std::move(report); });
+        });
   }
 
   // Waits for the read, and returns its classes by the end of their last frames, such as "quality_3".
@@ -39,6 +39,7 @@ class SymbolTest : public testing::Test {
     const auto result = nlohmann::json::parse(join_chunks(report_->value().chunks));
     std::vector<std::string> frames;
     member_count_ = 0;
+    errors_ = result.at("errors");
     for (const auto& content_class : result.at("result")) {
       const std::string content = content_class.at("content");
       member_count_ += content_class.at("count").get<uint32_t>();
@@ -48,10 +49,11 @@ class SymbolTest : public testing::Test {
     }
     return frames;
   }
-  std::vector<std::string> read_frames(const std::string& options = "") {
-    start_read(options);
+  std::vector<std::string> read_frames(const std::string& options = "", const std::string& ranks = "all") {
+    start_read(options, ranks);
     return finish_read();
   }
+  bool is_complete() const { return report_.value().value().is_complete(); }
   static std::vector<std::string> repeat_frame(const std::string& frame) { return {kClassCount, frame}; }
 
   void change_executables(const std::function<void(NodeExecutable&)>& change) {
@@ -84,6 +86,7 @@ class SymbolTest : public testing::Test {
   TimePoint start_time_;
   Duration latency_{};
   uint32_t member_count_ = 0;
+  nlohmann::json errors_;
 };
 
 TEST_F(SymbolTest, OneNodeAnswersEachQuestionOnceAndAWarmReadAsksNothing) {
@@ -159,6 +162,8 @@ TEST_F(SymbolTest, FileThatHangsEverywhereSoonDelaysNoRead) {
       [&](NodeExecutable& executable) { executable.stuck_until = scheduler_.get_time() + 1h; });
   for (int index = 0; index < 3; ++index) EXPECT_EQ(read_frames(), repeat_frame("unnamed"));
   EXPECT_EQ(member_count_, kRankCount);
+  EXPECT_FALSE(is_complete());
+  EXPECT_EQ(errors_.at(0).at("members"), "0-127");
   EXPECT_LT(latency_, 1s);
   EXPECT_THAT(symbols_.list_resolvers(), SizeIs(8));
 }
@@ -174,14 +179,82 @@ TEST_F(SymbolTest, FewNodesReadAFileWithoutDebugFile) {
       [](NodeExecutable& executable) { executable.quality = AnswerQuality::kWithoutDebugFile; });
   EXPECT_EQ(read_frames(), repeat_frame("quality_2"));
   EXPECT_THAT(symbols_.list_resolvers(), SizeIs(4));
+  EXPECT_TRUE(is_complete());
+  const uint64_t request_count = get_counter("symbol_requests");
+  EXPECT_EQ(read_frames(), repeat_frame("quality_2"));
+  EXPECT_EQ(get_counter("symbol_requests"), request_count);
+}
+
+TEST_F(SymbolTest, DebugFileOnOneNodeMakesOneReadPartialAndServesTheNext) {
+  change_executables(
+      [](NodeExecutable& executable) { executable.quality = AnswerQuality::kWithoutDebugFile; });
+  EXPECT_EQ(read_frames("", "0-15"), repeat_frame("quality_2"));
+  symbols_.get_executable(37).quality = AnswerQuality::kFull;
+  read_frames();
+  EXPECT_FALSE(is_complete());
+  EXPECT_EQ(read_frames(), repeat_frame("quality_3"));
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(SymbolTest, DebugFileThatAppearsLaterIsUsed) {
+  change_executables(
+      [](NodeExecutable& executable) { executable.quality = AnswerQuality::kWithoutDebugFile; });
+  EXPECT_EQ(read_frames(), repeat_frame("quality_2"));
+  change_executables([](NodeExecutable& executable) { executable.quality = AnswerQuality::kFull; });
+  scheduler_.run_for(3s);
+  for (int index = 0; index < 2; ++index) {
+    const size_t class_count = read_frames().size();
+    EXPECT_TRUE(class_count == kClassCount || !is_complete());
+    scheduler_.run_for(100ms);
+  }
+  EXPECT_EQ(read_frames(), repeat_frame("quality_3"));
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(SymbolTest, HungSearchForADebugFileLeavesOnlyItsNodeUndecided) {
+  change_executables(
+      [](NodeExecutable& executable) { executable.quality = AnswerQuality::kWithoutDebugFile; });
+  symbols_.get_executable(37).stuck_until = scheduler_.get_time() + 1min;
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(read_frames(), repeat_frame("quality_2"));
+  EXPECT_LT(latency_, 1s);
+  ASSERT_THAT(errors_, SizeIs(1));
+  EXPECT_EQ(NameSet::parse(errors_[0].value("members", "")).value().expand().size(), 2);
+  scheduler_.run_for(1min);
+  read_frames();
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(SymbolTest, AnswerWithoutTheFileIsUndecidedAndNotFinal) {
+  change_executables([](NodeExecutable& executable) { executable.quality = AnswerQuality::kWithoutFile; });
+  EXPECT_EQ(read_frames(), repeat_frame("quality_1"));
+  EXPECT_FALSE(is_complete());
+  symbols_.get_executable(37).quality = AnswerQuality::kFull;
+  EXPECT_EQ(read_frames(), repeat_frame("quality_3"));
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(SymbolTest, FunctionsOfTwoFilesDoNotShareALabel) {
+  symbols_.get_executable(37).version = "rebuilt";
+  EXPECT_THAT(read_frames(), SizeIs(kClassCount + 2));
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(SymbolTest, NodeWithoutTheAnswersThatOthersHaveCachedIsUndecided) {
+  read_frames("", "0-15");
+  change_executables(
+      [&](NodeExecutable& executable) { executable.stuck_until = scheduler_.get_time() + 1h; });
+  symbols_.get_executable(37).version = "copy";
+  EXPECT_THAT(read_frames(), testing::Contains("unnamed"));
+  EXPECT_EQ(member_count_, kRankCount);
+  EXPECT_FALSE(is_complete());
 }
 
 TEST_F(SymbolTest, ReadDoesNotWaitIfNoNodeCanAnswerAndALaterReadTriesAgain) {
   change_executables([](NodeExecutable& executable) { executable.quality = AnswerQuality::kNone; });
   EXPECT_EQ(read_frames(), repeat_frame("unnamed"));
   EXPECT_LT(latency_, 1s);
+  EXPECT_FALSE(is_complete());
   change_executables([](NodeExecutable& executable) { executable.quality = AnswerQuality::kFull; });
-  scheduler_.run_for(3s);
   EXPECT_EQ(read_frames(), repeat_frame("quality_3"));
 }
 

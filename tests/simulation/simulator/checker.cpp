@@ -171,12 +171,18 @@ void Checker::check_accounting(Operation& operation, const nlohmann::json& repor
                        operation.index, rank);
     }
   }
+  const bool has_error = !report.at("errors").empty();
   const bool is_nothing_absent = get_ok_members(operation).size() == group.members.size() &&
                                  missing_members.empty() &&
                                  report.at("missing_nodes").get<std::string>().empty();
-  scheduler_.check(
-      is_complete == is_nothing_absent && report.at("status") == (is_complete ? "complete" : "partial"),
-      "promise 5: operation {} has the wrong status", operation.index);
+  scheduler_.check(is_complete == (is_nothing_absent && !(has_error && model_.get_options().has_symbols)) &&
+                       report.at("status") == (is_complete ? "complete" : "partial"),
+                   "promise 5: operation {} has the wrong status", operation.index);
+  if (!is_complete || !report.contains("result") || !report.at("result").is_array()) return;
+  for (const auto& content_class : report.at("result")) {
+    scheduler_.check(!content_class.value("content", "").ends_with(SymbolModel::kUnnamedFrame),
+                     "promise 5: read {} is complete without the name of a frame", operation.index);
+  }
 }
 
 void Checker::check_write_outcomes(const Operation& write) {

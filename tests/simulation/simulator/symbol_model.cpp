@@ -22,11 +22,20 @@ class SymbolModel::File final : public QueryableFile {
     }
     QueryAnswers result{.quality = executable_.quality, .is_provisional = executable_.is_provisional};
     if (result.quality == AnswerQuality::kNone) return result;
-    for (const std::string& question : questions)
-      result.answers.push_back(format_frame(question, result.quality));
+    for (const std::string& question : questions) {
+      const std::string frame = format_frame(question, result.quality);
+      result.answers.push_back({.claim = LabelClaim{{}, compute_digest(executable_.version + frame), frame}});
+    }
     executable_.answered_count += questions.size();
     return result;
   }
+
+  Result<bool> has_debug_file(std::string_view /*debug_link*/, bool /*may_download*/) const override {
+    scheduler_.block_worker_until(executable_.stuck_until);
+    return executable_.quality == AnswerQuality::kFull;
+  }
+
+  bool has_process() const override { return true; }
 
  private:
   Scheduler& scheduler_;
@@ -39,9 +48,11 @@ std::string SymbolModel::format_frame(std::string_view stack, AnswerQuality qual
 
 Result<Bytes> SymbolModel::name_stack(uint32_t node, const Bytes& stack, QueryContext& queries) {
   const auto append_frame = [this, node, stack](QueryContext& context, Blocking /*blocking*/) {
-    const auto frame = context.find_answer({compute_digest("solver")}, stack.view, [&] {
-      return std::make_shared<File>(scheduler_, executables_[node]);
-    });
+    const QuerySubject subject{compute_digest("solver" + executables_[node].version)};
+    const auto open_file = [&] { return std::make_shared<File>(scheduler_, executables_[node]); };
+    const auto frame = context.find_answer(subject, stack.view, open_file);
+    if (frame && frame->view == format_frame(stack.view, AnswerQuality::kWithoutDebugFile))
+      context.require_no_debug_file(subject, {}, "solver.debug", open_file);
     return make_bytes(fmt::format("{}{}", stack.view, frame ? frame->view : kUnnamedFrame));
   };
   queries.set_continuation(append_frame);

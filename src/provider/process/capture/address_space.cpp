@@ -62,6 +62,8 @@ CodeLayout& AddressSpace::get_layout() {
 void AddressSpace::refresh_layout() {
   auto layout = std::make_shared<CodeLayout>();
   layout->fixed_page_count = fixed_page_count_;
+  layout->page_fault_count = get_page_fault_count();
+  all_mappings_.clear();
   if (auto queried = query_code_mappings(get_maps_file())) {
     layout->mappings = std::move(*queried);
   } else {
@@ -72,7 +74,8 @@ void AddressSpace::refresh_layout() {
     const auto index = layout_ ? find_mapping_index(mapping.start) : std::nullopt;
     if (!index || layout_->mappings[*index] != mapping) continue;
     const std::lock_guard lock(layout_->mutex);
-    if (layout_->files[*index].value_or(nullptr)) slot = layout_->files[*index];
+    if (const FilePointer file = layout_->files[*index].value_or(nullptr); file && is_identity_valid(file))
+      slot = file;
   }
   layout_ = std::move(layout);
   is_layout_fresh_ = true;
@@ -140,7 +143,7 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     const std::lock_guard lock(layout_->mutex);
     slot = layout_->files[*index];
   }
-  if (slot && *slot && !is_current(**slot)) slot.reset();
+  if (slot && (!is_identity_valid(*slot) || (*slot && !is_still_loaded(**slot)))) slot.reset();
   // A file is only ever loaded from mappings of this read.
   if (!slot && !is_layout_fresh_) {
     refresh_layout();
@@ -154,8 +157,8 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     slot = load_file(mapping);
     if (!*slot && mapping.inode != 0 && get_failed_read_count() != failed_read_count) {
       const std::string name = std::filesystem::path(get_file_path(mapping)).filename();
-      return unwind::CodeRegion{
-          nullptr, fmt::format("[{}+{:#x}]", name, address - mapping.start + mapping.file_offset)};
+      return unwind::CodeRegion{nullptr,
+                                format_unnamed_frame(name, address - mapping.start + mapping.file_offset)};
     }
     const std::lock_guard lock(layout_->mutex);
     layout_->files[*index] = slot;
@@ -194,11 +197,15 @@ bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
          mapped_file.fingerprint;
 }
 
-bool AddressSpace::is_current(const MappedFile& file) {
-  if (!is_still_loaded(file)) return false;
-  if (!file.code->get_image().build_id.empty()) return true;
-  const auto mapping = query_mapping(get_maps_file(), file.get_mapping().start);
-  return !mapping || mapping->inode == file.get_mapping().inode;
+std::optional<uint64_t> AddressSpace::get_page_fault_count() {
+  if (page_fault_count_) return page_fault_count_;
+  if (const auto stat = process_.read_stat()) page_fault_count_ = stat->page_fault_count;
+  return page_fault_count_;
+}
+
+bool AddressSpace::is_identity_valid(const FilePointer& file) {
+  if (file && !file->code->get_image().build_id.empty()) return true;
+  return layout_->page_fault_count && layout_->page_fault_count == get_page_fault_count();
 }
 
 // Returns the object whose ELF header starts `header`, if `mapping` holds some of its code.
@@ -267,6 +274,9 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   file->fingerprint = memory_.read_uncached(file->fingerprint_address,
                                             has_build_id ? image.build_id.size() / 2 : kMaxFingerprintBytes);
   if (file->fingerprint.empty()) return nullptr;
+  if (mount_namespace_.empty())
+    mount_namespace_ = process_.read_link(fmt::format("task/{}/ns/mnt", thread_id_));
+  file->location = compute_digest(mount_namespace_ + file->path);
   file->code = modules_.code.files.identify_file(*file, std::move(image), memory_.get_timeout());
   return file;
 }

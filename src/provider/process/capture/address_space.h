@@ -9,7 +9,8 @@
 namespace tgfs::process {
 
 // Starts from the layout that the previous read has left. dlclose and exec change the layout without notice,
-// so each file is compared with its fingerprint in memory before its first use.
+// so each file is compared with its fingerprint in memory before its first use. Nothing in memory identifies
+// a file without a build ID, so that is identified again if the process has had a page fault.
 class AddressSpace : public unwind::CodeMap {
  public:
   // `thread_id` is any live thread of `process`.
@@ -51,7 +52,9 @@ class AddressSpace : public unwind::CodeMap {
   const std::vector<Mapping>& get_all_mappings();
   std::optional<Mapping> find_mapping(uint64_t address);
   std::optional<size_t> find_mapping_index(uint64_t address);
-  bool is_current(const MappedFile& file);
+  std::optional<uint64_t> get_page_fault_count();
+  // Whether `file` of `layout_` is still mapped, provided that its fingerprint matches. `file` may be null.
+  bool is_identity_valid(const FilePointer& file);
   FilePointer load_file(const Mapping& mapping);
   FilePointer load_remapped_file(const Mapping& mapping);
   std::optional<unwind::ElfImage> read_image(const Mapping& header, const Mapping& mapping);
@@ -65,6 +68,8 @@ class AddressSpace : public unwind::CodeMap {
   std::vector<Mapping> all_mappings_;
   std::shared_ptr<CodeLayout> layout_;
   uint64_t fixed_page_count_ = 0;
+  std::optional<uint64_t> page_fault_count_;
+  std::string mount_namespace_;
   bool is_layout_fresh_ = false;
 
   struct VerifiedRegion {

@@ -13,7 +13,9 @@ struct CodeLayout {
   // The process's pages that are not private and writable. Loading or unloading code changes their count, and
   // growth of the heap does not.
   uint64_t fixed_page_count = 0;
-  std::vector<Mapping> mappings;  // Sorted. Immutable, as is the count.
+  // Of the process, before the mappings were read. Newly mapped code must fault before it runs.
+  std::optional<uint64_t> page_fault_count;
+  std::vector<Mapping> mappings;  // Sorted. Immutable, as are the counts.
 
   std::mutex mutex;
   std::vector<FileSlot> files;  // One for each mapping. Guarded by `mutex`.

@@ -61,7 +61,7 @@ class StackCapture {
   // Also keeps the stack for later reads, unless they could unwind it better.
   ThreadsPointer share_threads(std::vector<CapturedThread> threads) {
     auto shared = std::make_shared<const std::vector<CapturedThread>>(std::move(threads));
-    if (read_.selection == ThreadSelection::kMain && !queries_.has_missing_answers() &&
+    if (read_.selection == ThreadSelection::kMain && queries_.is_decided() &&
         address_space_.get_code_memory().get_failed_read_count() == 0 &&
         !(python_ && python_->is_inconsistent(shared->front()))) {
       read_.modules->sleeping_stacks.store_stack(std::move(lookup_), shared);
@@ -115,22 +115,15 @@ Bytes format_with_continuation(const StackRead& read, const ThreadsPointer& thre
 }  // namespace
 
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
-  constexpr int kMaxAttemptCount = 4;
   const SleepingStacks::Lookup lookup = find_sleeping_stack(read);
   if (lookup.threads) return format_captured_stacks(read, lookup.threads, queries);
-  for (int attempt = 1;; ++attempt) {
-    auto address_space = open_address_space(*read.process, *read.modules);
-    if (!address_space) return forward_error(address_space);
-    StackCapture capture(read, lookup, std::move(*address_space), queries);
-    CaptureResult threads = capture.capture_alone();
-    if (!threads && threads.error().code == kReplacedAddressSpaceCode) {
-      if (attempt < kMaxAttemptCount) continue;
-      threads.error().code = ESRCH;
-    }
-    if (!threads) return forward_error(threads);
-    return format_with_continuation(read, capture.share_threads(std::move(*threads)),
-                                    capture.take_missing_addresses(), queries);
-  }
+  auto address_space = open_address_space(*read.process, *read.modules);
+  if (!address_space) return forward_error(address_space);
+  StackCapture capture(read, lookup, std::move(*address_space), queries);
+  CaptureResult threads = capture.capture_alone();
+  if (!threads) return forward_error(threads);
+  return format_with_continuation(read, capture.share_threads(std::move(*threads)),
+                                  capture.take_missing_addresses(), queries);
 }
 
 Result<Bytes> read_unchanged_stack(const StackRead& read, QueryContext& queries) {

@@ -11,7 +11,7 @@ namespace {
 
 std::string format_version(const unwind::ElfImage& image) {
   if (!image.build_id.empty()) return image.build_id;
-  return fmt::format("headers:{:016x}", compute_digest(serialize_headers(image)).low);
+  return fmt::format("headers:{:016x}", compute_digest(image.serialize_headers()).low);
 }
 
 }  // namespace

@@ -11,14 +11,9 @@ namespace {
 
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 
-template <typename Element>
-std::string_view get_raw_bytes(std::span<const Element> elements) {
-  return {reinterpret_cast<const char*>(elements.data()), elements.size_bytes()};
-}
-
 bool has_headers(unwind::Memory& memory, uint64_t address, const unwind::ElfImage& expected) {
   const auto image = unwind::read_elf_image(memory, address);
-  return image && serialize_headers(*image) == serialize_headers(expected);
+  return image && image->serialize_headers() == expected.serialize_headers();
 }
 
 FileDescriptor open_for_reading(const std::string& path) {
@@ -26,12 +21,6 @@ FileDescriptor open_for_reading(const std::string& path) {
 }
 
 }  // namespace
-
-// The header has the offset of the section table, which `strip` and `objcopy` change.
-std::string serialize_headers(const unwind::ElfImage& image) {
-  return fmt::format("{}{}{}", get_raw_bytes(std::span(&image.header, 1)),
-                     get_raw_bytes(std::span(image.segments)), image.build_id);
-}
 
 std::string get_file_path(const Mapping& mapping) {
   if (mapping.path == "[vdso]") return "vdso";
@@ -52,7 +41,7 @@ Result<FileDescriptor> MappedFile::open_file() const {
   const FileDescriptor location =
       find_candidate([&](const FileDescriptor& candidate, const struct statx& status) {
         // With a build ID, a copy that has taken the file's path is as good as the file.
-        if (image.build_id.empty() && !has_mapped_inode(status)) return false;
+        if (image.build_id.empty() && (!has_mapped_inode(status) || is_overwritten(status))) return false;
         RemoteMemory content(open_for_reading(get_descriptor_path(candidate)));
         const auto header = content.read_value<Elf64_Ehdr>(0);
         if (!header || std::memcmp(&*header, &image.header, sizeof(*header)) != 0) return false;
@@ -108,33 +97,40 @@ bool MappedFile::has_mapped_inode(const struct statx& status) const {
   return static_cast<uint32_t>(status.stx_ino) == static_cast<uint32_t>(mapping_.inode);
 }
 
-// A shared file system shows these attributes on every host, and every write changes the change time.
-std::optional<std::string> MappedFile::describe_inode() const {
-  std::optional<std::string> description;
-  find_candidate([&](const FileDescriptor& /*candidate*/, const struct statx& status) {
-    if (!has_mapped_inode(status)) return false;
-    description = fmt::format("{} {} {}.{}", status.stx_ino, status.stx_size, status.stx_ctime.tv_sec,
-                              status.stx_ctime.tv_nsec);
-    return true;
-  });
-  return description;
+// The change time would not do: a new hard link changes it too.
+bool MappedFile::is_overwritten(const struct statx& status) const {
+  return modification_time_ && (modification_time_->tv_sec != status.stx_mtime.tv_sec ||
+                                modification_time_->tv_nsec != status.stx_mtime.tv_nsec);
 }
 
-std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(const MappedFile& file, unwind::ElfImage image,
+std::optional<struct statx> MappedFile::find_inode_status() const {
+  std::optional<struct statx> inode_status;
+  find_candidate([&](const FileDescriptor& /*candidate*/, const struct statx& status) {
+    if (has_mapped_inode(status)) inode_status = status;
+    return inode_status.has_value();
+  });
+  return inode_status;
+}
+
+std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(MappedFile& file, unwind::ElfImage image,
                                                                FileSystemTimeout& timeout) {
-  std::string evidence = serialize_headers(image);
+  std::string description = image.serialize_headers();
   if (image.build_id.empty()) {
     const Mapping& mapping = file.get_mapping();
     const std::string key = fmt::format("{} {} {}", mapping.device, mapping.inode, mapping.path);
-    const auto inode =
-        timeout.wait_for_result(inode_lookups_.start_call(key, [file] { return file.describe_inode(); }));
-    // Without the attributes, nothing shows that another process has the same file.
-    evidence += inode && *inode
-                    ? **inode
-                    : fmt::format("{} {} {}", read_file("/proc/sys/kernel/random/boot_id").value_or(""),
-                                  file.thread_id_, Clock::now().time_since_epoch().count());
+    const auto lookup = inode_lookups_.start_call(key, [file] { return file.find_inode_status(); });
+    if (const auto status = timeout.wait_for_result(lookup).value_or(std::nullopt)) {
+      // A shared file system shows these attributes on every host, and every write changes the change time.
+      description += fmt::format("{} {} {}.{}", status->stx_ino, status->stx_size, status->stx_ctime.tv_sec,
+                                 status->stx_ctime.tv_nsec);
+      file.modification_time_ = status->stx_mtime;
+    } else {
+      // Without the attributes, nothing shows that another process has the same file.
+      description += fmt::format("{} {} {}", read_file("/proc/sys/kernel/random/boot_id").value_or(""),
+                                 file.thread_id_, Clock::now().time_since_epoch().count());
+    }
   }
-  const Digest identity = compute_digest(evidence);
+  const Digest identity = compute_digest(description);
   return files_.find_or_create(
       identity, [&] { return std::make_shared<unwind::CodeFile>(identity, std::move(image)); });
 }

@@ -34,26 +34,26 @@ class MappedFile : public unwind::LoadedFile {
   FileDescriptor find_candidate(
       const std::function<bool(const FileDescriptor&, const struct statx&)>& is_match) const;
   bool has_mapped_inode(const struct statx& status) const;
-  std::optional<std::string> describe_inode() const;
+  std::optional<struct statx> find_inode_status() const;
+  bool is_overwritten(const struct statx& status) const;
 
   pid_t thread_id_;
   Mapping mapping_;
+  // Of a file without a build ID, when it was identified.
+  std::optional<statx_timestamp> modification_time_;
 };
 
 // The files that a node's processes share. Thread-safe.
 class CodeFileTable {
  public:
   // Returns the entry for `file`, whose headers are `image`.
-  std::shared_ptr<unwind::CodeFile> identify_file(const MappedFile& file, unwind::ElfImage image,
+  std::shared_ptr<unwind::CodeFile> identify_file(MappedFile& file, unwind::ElfImage image,
                                                   FileSystemTimeout& timeout);
 
  private:
   LruCache<Digest, unwind::CodeFile> files_{1024};
-  BlockingCalls<std::string, std::optional<std::string>> inode_lookups_{{.max_thread_count = 128}};
+  BlockingCalls<std::string, std::optional<struct statx>> inode_lookups_{{.max_thread_count = 128}};
 };
-
-// Returns bytes that differ between most builds, and are equal for copies of a file.
-std::string serialize_headers(const unwind::ElfImage& image);
 
 // Returns the path of a mapping without ` (deleted)`.
 std::string get_file_path(const Mapping& mapping);

@@ -23,8 +23,7 @@ struct ThreadTask : SnapshotTask {
 bool unwind_snapshot(ThreadTask& task, StackCopy& copy, bool is_last_snapshot) {
   AddressSpace& address_space = *task.request->address_space;
   if (copy.is_empty() && address_space.get_code_memory().get_direct_memory().is_released()) {
-    task.status =
-        make_error(kReplacedAddressSpaceCode, "the process called execve or exited during the read");
+    task.status = make_error(ESRCH, "the process called execve or exited during the read");
     return true;
   }
   if (is_last_snapshot) copy.freeze();

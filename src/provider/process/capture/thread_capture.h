@@ -24,10 +24,8 @@ struct CaptureOptions {
 // Works as long as any thread of `process` is alive.
 Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules);
 
-// The error code of a capture whose address space an execve has replaced.
-inline constexpr int kReplacedAddressSpaceCode = ENOEXEC;
-
-// At least one thread. The threads that have exited are omitted.
+// At least one thread. The threads that have exited are omitted. ESRCH can also mean that an execve has
+// replaced the address space.
 using CaptureResult = Result<std::vector<CapturedThread>>;
 
 struct CaptureRequest {

@@ -33,7 +33,9 @@ class FakeGroupService final : public GroupService {
   void read_group(GroupHandle, Callback<Report> on_done) override {
     run_or_defer([on_done] { on_done(Report{}); });
   }
-  void read_file(GroupHandle, const ByteRange&, Callback<Bytes> on_done) override { on_done(Bytes{}); }
+  void read_file(GroupHandle, const ByteRange&, Callback<FileContent> on_done) override {
+    on_done(FileContent{});
+  }
   void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
     writes.push_back(std::move(request));
     on_done(Report{writes.size(), member_error, {report}, undecided});

@@ -1,0 +1,25 @@
+// Decides the LabelClaims of a session: one label for each owner, and one owner for each label of a scope.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "provider/entry/file_query.h"
+
+namespace tgfs {
+
+class LabelRegistry {
+ public:
+  const std::string& assign_label(const LabelClaim& claim);
+  // No label can be evicted while an answer with it is cached, so the owner replaces a full registry.
+  bool is_full() const { return byte_count_ > kMaxBytes; }
+
+ private:
+  static constexpr size_t kMaxBytes = size_t{32} << 20;
+
+  std::map<Digest, std::string> labels_;     // By owner.
+  std::map<Digest, uint32_t> owner_counts_;  // By scope and claimed label.
+  size_t byte_count_ = 0;
+};
+
+}  // namespace tgfs
