@@ -1,7 +1,7 @@
 // Whether a process waits for its children, as every wrapper does in some way.
 #pragma once
 
-#include "provider/process/identity/evidence.h"
+#include "provider/process/identity/process_tree.h"
 #include "provider/unwind/machine_state.h"
 
 namespace tgfs::process {

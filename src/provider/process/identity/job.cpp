@@ -14,13 +14,13 @@ constexpr uint64_t kMaxStartSpreadTicks = 500;
 // A process that can be a rank.
 struct Candidate {
   const Task* task = nullptr;
-  const ProcessEvidence* process = nullptr;
+  const ProcessInfo* process = nullptr;
 
   uint32_t get_rank() const { return task->claim.rank; }
 };
 using Candidates = std::vector<Candidate>;
 
-std::string describe_process(const ProcessEvidence& process) {
+std::string describe_process(const ProcessInfo& process) {
   return fmt::format("PID {} ({})", process.pid, escape_control_characters(process.stat.command));
 }
 
@@ -97,7 +97,7 @@ class RankIdentifier {
       has_working_task |= !is_launching && !task->is_adopted();
       // A task that launches another job stays a rank of a job whose other tasks don't.
       if (is_launcher) processes = {task->root};
-      for (const ProcessEvidence* process : processes) candidates_.push_back({task, process});
+      for (const ProcessInfo* process : processes) candidates_.push_back({task, process});
     }
     return !candidates_.empty() && (has_working_task || !has_launching_task);
   }
@@ -111,14 +111,14 @@ class RankIdentifier {
     candidates_ = std::move(kept);
   }
 
-  bool is_former_worker(const ProcessEvidence& process) const {
+  bool is_former_worker(const ProcessInfo& process) const {
     const auto worker = previous_.worker_parents.find(process.get_key());
     return worker != previous_.worker_parents.end() && worker->second != process.stat.parent_pid;
   }
 
   bool is_orphan(const Candidate& candidate) const {
     const Task& task = *candidate.task;
-    const ProcessEvidence& root = *task.root;
+    const ProcessInfo& root = *task.root;
     if (is_former_worker(root)) return true;
     // Each torchrun agent counts its own restarts, so only orphans and siblings are compared by attempt.
     if (has_candidate([&](const Candidate& other) {
@@ -143,7 +143,7 @@ class RankIdentifier {
   }
 
   bool is_unlike_other_ranks(const Candidate& candidate) const {
-    const ProcessEvidence& process = *candidate.process;
+    const ProcessInfo& process = *candidate.process;
     if (process.library == CommunicationLibrary::kMpi) return false;
     const auto is_alike = [&](const Candidate& peer) { return peer.process->signature == process.signature; };
     if (candidate.task->is_adopted() && !is_pinned(candidate)) {
@@ -160,17 +160,17 @@ class RankIdentifier {
            is_wrapper_remainder(candidate);
   }
 
-  bool has_worker_like(const Candidate& rank, const ProcessEvidence& process) const {
+  bool has_worker_like(const Candidate& rank, const ProcessInfo& process) const {
     if (rank.process->signature == process.signature) return false;
-    return std::ranges::any_of(tree_.list_descendants(rank.process->pid), [&](const ProcessEvidence* worker) {
+    return std::ranges::any_of(tree_.list_descendants(rank.process->pid), [&](const ProcessInfo* worker) {
       return worker->signature == process.signature;
     });
   }
 
   // Whether the task's wrapper is before or after the program that it runs for the other ranks.
   bool is_wrapper_remainder(const Candidate& candidate) const {
-    const ProcessEvidence& process = *candidate.process;
-    const ProcessEvidence& root = *candidate.task->root;
+    const ProcessInfo& process = *candidate.process;
+    const ProcessInfo& root = *candidate.task->root;
     const bool is_program = process.kind == ProgramKind::kOther;
     const RankMemory* memory = find_memory(candidate.get_rank());
     if (memory != nullptr && memory->root_key == root.get_key() && memory->signature != process.signature &&
@@ -182,7 +182,7 @@ class RankIdentifier {
         return true;
     }
     return has_peer(candidate, [&](const Candidate& peer) {
-      const ProcessEvidence& other = *peer.process;
+      const ProcessInfo& other = *peer.process;
       if (peer.task->root->signature != root.signature || &other == peer.task->root) return false;
       if (other.signature == process.signature) return false;
       return other.library != CommunicationLibrary::kNone ||
@@ -191,7 +191,7 @@ class RankIdentifier {
   }
 
   bool is_alive(uint64_t process_key) const {
-    const ProcessEvidence* process = tree_.find_process(extract_pid(process_key));
+    const ProcessInfo* process = tree_.find_process(extract_pid(process_key));
     return process != nullptr && process->get_key() == process_key && !process->stat.is_zombie();
   }
 
@@ -278,9 +278,9 @@ class RankIdentifier {
   void add_unreadable_siblings() {
     std::set<pid_t> visited_parents;
     for (const Candidate& candidate : candidates_) {
-      const ProcessEvidence& root = *candidate.task->root;
+      const ProcessInfo& root = *candidate.task->root;
       if (!visited_parents.insert(root.stat.parent_pid).second) continue;
-      for (const ProcessEvidence* sibling : tree_.get_children(root.stat.parent_pid)) {
+      for (const ProcessInfo* sibling : tree_.get_children(root.stat.parent_pid)) {
         const auto [first_start, last_start] = std::minmax(sibling->stat.start_ticks, root.stat.start_ticks);
         const bool is_related = candidate.task->parentage == Parentage::kLauncher ||
                                 sibling->stat.start_ticks == 0 ||
@@ -299,7 +299,7 @@ class RankIdentifier {
         job_.worker_parents.insert(*previous_.worker_parents.find(task->root->get_key()));
       const auto rank = job_.rank_pids.find(task->claim.rank);
       if (rank == job_.rank_pids.end() || !task->member_pids.contains(rank->second)) continue;
-      for (const ProcessEvidence* worker : tree_.list_descendants(rank->second)) {
+      for (const ProcessInfo* worker : tree_.list_descendants(rank->second)) {
         if (task->member_pids.contains(worker->pid))
           job_.worker_parents[worker->get_key()] = worker->stat.parent_pid;
       }
@@ -316,7 +316,7 @@ class RankIdentifier {
 
 }  // namespace
 
-std::optional<Error> explain_access(const ProcessEvidence& process) {
+std::optional<Error> explain_access(const ProcessInfo& process) {
   const auto explain = [&](int code, std::string_view state) {
     return Error{code, fmt::format("{} may be a rank, but {}", describe_process(process), state)};
   };

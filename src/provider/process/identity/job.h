@@ -34,6 +34,6 @@ std::optional<Job> identify_ranks(const ProcessTree& tree, const std::vector<con
                                   const Job& previous);
 
 // Returns why `process` has no claim although it may be a rank, or nothing if it was readable.
-std::optional<Error> explain_access(const ProcessEvidence& process);
+std::optional<Error> explain_access(const ProcessInfo& process);
 
 }  // namespace tgfs::process

@@ -61,8 +61,7 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
     job.aliases.insert(task->claim.short_name);
     const auto rank = job.rank_pids.find(task->claim.rank);
     if (rank != job.rank_pids.end() && !task->member_pids.contains(rank->second)) continue;
-    const ProcessEvidence& process =
-        rank != job.rank_pids.end() ? *tree.find_process(rank->second) : *task->root;
+    const ProcessInfo& process = rank != job.rank_pids.end() ? *tree.find_process(rank->second) : *task->root;
     for (const auto* claims : {&task->root->initial_claims, &process.initial_claims, &process.added_claims}) {
       for (const RankClaim& claim : *claims) job.aliases.insert({claim.job_name, claim.short_name});
     }
@@ -75,12 +74,12 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
 // The ranks of an execute-only or setuid program show no variables, but a launcher's child is probably a
 // rank.
 void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
-  for (const EvidencePointer& process : tree.get_processes()) {
+  for (const ProcessInfoPointer& process : tree.get_processes()) {
     if (process->access != Access::kNotDumpable || process->has_claims() || process->stat.is_forked) continue;
-    const ProcessEvidence* parent = tree.find_parent(*process);
+    const ProcessInfo* parent = tree.find_parent(*process);
     if (parent == nullptr || !parent->launcher || process->launcher) continue;
     if (parent->launcher->launcher == Launcher::kTgfs) continue;
-    if (std::ranges::any_of(tree.get_children(parent->pid), &ProcessEvidence::has_claims)) continue;
+    if (std::ranges::any_of(tree.get_children(parent->pid), &ProcessInfo::has_claims)) continue;
     Job& job = jobs[parent->launcher->job_name.empty() ? "unreadable" : parent->launcher->job_name];
     job.is_listed = true;
     job.description.absent_ranks.push_back({std::nullopt, explain_access(*process).value_or(Error{})});

@@ -1,4 +1,4 @@
-// The jobs of a node, as a pure function of the evidence and of the previous table.
+// The jobs of a node, as a pure function of the information and of the previous table.
 #pragma once
 
 #include "provider/process/identity/job.h"

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "provider/process/identity/evidence.h"
+#include "provider/process/identity/process_tree.h"
 #include "provider/unwind/machine_state.h"
 
 namespace tgfs::process {

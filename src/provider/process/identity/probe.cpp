@@ -36,31 +36,30 @@ bool is_denied(const Error& error) { return error.code == EACCES || error.code =
 class ProcessProbe {
  public:
   ProcessProbe(const Process& process, std::string_view node_name,
-               const std::function<void(const ProcessEvidence&)>& publish)
+               const std::function<void(const ProcessInfo&)>& publish)
       : process_(process), node_name_(node_name), publish_(publish), thread_id_(process.get_pid()) {}
 
-  Status collect_evidence(const EvidencePointer& previous) {
+  Status collect_info(const ProcessInfoPointer& previous) {
     const auto stat = read_stat();
     if (!stat) return forward_error(stat);
-    if (previous && previous->get_key() == process_.get_key()) evidence_ = *previous;
-    const bool is_new_program = evidence_.access != Access::kReadable ||
-                                evidence_.stat.environment_address != stat->environment_address ||
-                                evidence_.stat.is_forked != stat->is_forked ||
-                                evidence_.stat.command != stat->command;
-    evidence_.pid = process_.get_pid();
-    evidence_.stat = *stat;
+    if (previous && previous->get_key() == process_.get_key()) info_ = *previous;
+    const bool is_new_program =
+        info_.access != Access::kReadable || info_.stat.environment_address != stat->environment_address ||
+        info_.stat.is_forked != stat->is_forked || info_.stat.command != stat->command;
+    info_.pid = process_.get_pid();
+    info_.stat = *stat;
     if (is_new_program) {
-      evidence_.access = Access::kBlocked;
-      evidence_.launcher = find_launcher_program(stat->command, evidence_.arguments);
+      info_.access = Access::kBlocked;
+      info_.launcher = find_launcher_program(stat->command, info_.arguments);
     }
-    if (stat->is_exiting) evidence_.access = Access::kExiting;
-    publish_(evidence_);
-    if (stat->is_exiting || (evidence_.launcher && !is_new_program)) return {};
+    if (stat->is_exiting) info_.access = Access::kExiting;
+    publish_(info_);
+    if (stat->is_exiting || (info_.launcher && !is_new_program)) return {};
 
     const Status status = read_memory(is_new_program);
     if (!status && !is_denied(status.error())) return status;
-    if (!status) evidence_.access = Access::kNotDumpable;
-    publish_(evidence_);
+    if (!status) info_.access = Access::kNotDumpable;
+    publish_(info_);
     return {};
   }
 
@@ -90,46 +89,45 @@ class ProcessProbe {
   Status read_memory(bool is_new_program) {
     if (Status status = is_new_program ? read_program() : Status(); !status) return status;
     // Between the start of exec and its end, the new address space has no variables yet.
-    if (evidence_.stat.environment_address == 0) return {};
-    evidence_.access = Access::kReadable;
-    if (evidence_.launcher) return {};
-    if (evidence_.has_claims()) read_wait_state();
+    if (info_.stat.environment_address == 0) return {};
+    info_.access = Access::kReadable;
+    if (info_.launcher) return {};
+    if (info_.has_claims()) read_wait_state();
     // A shell points `environ` at the variables of its last command.
-    if (evidence_.kind != ProgramKind::kOther) return {};
-    publish_(evidence_);
+    if (info_.kind != ProgramKind::kOther) return {};
+    publish_(info_);
     return read_loader_state();
   }
 
   bool can_be_indirect_wrapper() const {
     // A kernel without CONFIG_PROC_CHILDREN has no file `children`.
-    return evidence_.has_claims() && evidence_.child_wait != ChildWait::kExit &&
-           evidence_.library == CommunicationLibrary::kNone &&
-           (evidence_.stat.thread_count > 1 || read_file("children") != "");
+    return info_.has_claims() && info_.child_wait != ChildWait::kExit &&
+           info_.library == CommunicationLibrary::kNone &&
+           (info_.stat.thread_count > 1 || read_file("children") != "");
   }
 
   // Loading a library changes the size of the address space.
   bool is_library_search_due() {
-    return evidence_.has_claims() && evidence_.library == CommunicationLibrary::kNone &&
-           std::exchange(evidence_.searched_virtual_bytes, evidence_.stat.virtual_bytes) !=
-               evidence_.stat.virtual_bytes;
+    return info_.has_claims() && info_.library == CommunicationLibrary::kNone &&
+           std::exchange(info_.searched_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes;
   }
 
   Status read_program() {
     const auto command_line = read_file("cmdline");
     if (!command_line) return forward_error(command_line);
     const auto arguments = split_fields(*command_line, '\0');
-    evidence_.arguments.assign(arguments.begin(), arguments.end());
+    info_.arguments.assign(arguments.begin(), arguments.end());
     std::string text = *command_line;
     std::erase_if(text, [](char character) { return is_digit(character) || character == '\0'; });
-    evidence_.signature = compute_digest(text).low;
-    evidence_.kind = classify_program(get_path("exe"));
-    evidence_.launcher = find_launcher_program(evidence_.stat.command, evidence_.arguments);
+    info_.signature = compute_digest(text).low;
+    info_.kind = classify_program(get_path("exe"));
+    info_.launcher = find_launcher_program(info_.stat.command, info_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
-    if (evidence_.kind == ProgramKind::kWrapper) evidence_.launcher.reset();
-    evidence_.environ_address = evidence_.environment_digest = evidence_.searched_virtual_bytes = 0;
-    evidence_.library = CommunicationLibrary::kNone;
+    if (info_.kind == ProgramKind::kWrapper) info_.launcher.reset();
+    info_.environ_address = info_.environment_digest = info_.searched_virtual_bytes = 0;
+    info_.library = CommunicationLibrary::kNone;
     struct stat status {};
-    if (stat(get_path("ns/net").c_str(), &status) == 0) evidence_.network_namespace = status.st_ino;
+    if (stat(get_path("ns/net").c_str(), &status) == 0) info_.network_namespace = status.st_ino;
     return read_initial_environment().map([this] { set_initial_claims(*initial_environment_); });
   }
 
@@ -141,10 +139,10 @@ class ProcessProbe {
   void set_initial_claims(std::string_view environment) {
     EnvironmentClaims parsed = parse_rank_claims(environment, node_name_);
     // Otherwise the process has overwritten or dropped its variables, which does not change its rank.
-    if (parsed.claims.empty() && evidence_.has_claims()) return;
-    evidence_.initial_claims = std::move(parsed.claims);
-    evidence_.added_claims.clear();
-    evidence_.slurm_job = std::move(parsed.slurm_job);
+    if (parsed.claims.empty() && info_.has_claims()) return;
+    info_.initial_claims = std::move(parsed.claims);
+    info_.added_claims.clear();
+    info_.slurm_job = std::move(parsed.slurm_job);
   }
 
   Status read_loader_state() {
@@ -153,34 +151,32 @@ class ProcessProbe {
     // Yama can deny `mem` where it allows `environ` and `maps`.
     if (!file) {
       if (is_library_search_due())
-        evidence_.library = find_mapped_communication_library(read_file("maps").value_or(""));
+        info_.library = find_mapped_communication_library(read_file("maps").value_or(""));
       return {};
     }
     RemoteMemory memory(std::move(*file));
     const auto read_auxiliary_vector = [this] { return read_file("auxv").value_or(""); };
-    if (evidence_.environ_address == 0)
-      evidence_.environ_address = find_environ_address(memory, read_auxiliary_vector());
+    if (info_.environ_address == 0)
+      info_.environ_address = find_environ_address(memory, read_auxiliary_vector());
     if (Status status = read_added_claims(memory); !status) return status;
-    if (is_library_search_due())
-      evidence_.library = find_communication_library(memory, read_auxiliary_vector());
+    if (is_library_search_due()) info_.library = find_communication_library(memory, read_auxiliary_vector());
     if (can_be_indirect_wrapper())
-      evidence_.child_wait =
-          std::max(evidence_.child_wait, find_indirect_child_wait(process_, thread_id_, memory));
+      info_.child_wait = std::max(info_.child_wait, find_indirect_child_wait(process_, thread_id_, memory));
     return {};
   }
 
   Status read_added_claims(unwind::Memory& memory) {
-    const auto addresses = read_variable_addresses(memory, evidence_.environ_address);
+    const auto addresses = read_variable_addresses(memory, info_.environ_address);
     if (!addresses) return {};
     // setenv stores each new value at a new address.
     const uint64_t digest = compute_digest({reinterpret_cast<const char*>(addresses->data()),
                                             addresses->size() * sizeof(uint64_t)})
                                 .low;
-    if (digest == evidence_.environment_digest) return {};
+    if (digest == info_.environment_digest) return {};
     return read_initial_environment().map([&] {
-      evidence_.environment_digest = digest;
+      info_.environment_digest = digest;
       const std::string environment =
-          read_variables(memory, *addresses, *initial_environment_, evidence_.stat.environment_address);
+          read_variables(memory, *addresses, *initial_environment_, info_.stat.environment_address);
       if (environment != *initial_environment_) add_live_claims(environment, *initial_environment_);
     });
   }
@@ -189,50 +185,50 @@ class ProcessProbe {
     // setproctitle copies the variables, and overwrites the originals with the title and padding.
     const bool is_overwritten =
         initial_environment.find('=') == std::string_view::npos && !initial_environment.empty();
-    if (is_overwritten && !evidence_.has_claims()) return set_initial_claims(environment);
+    if (is_overwritten && !info_.has_claims()) return set_initial_claims(environment);
     EnvironmentClaims parsed = parse_rank_claims(environment, node_name_);
     std::erase_if(parsed.claims, [&](const RankClaim& claim) {
-      return std::ranges::count(evidence_.initial_claims, claim) != 0;
+      return std::ranges::count(info_.initial_claims, claim) != 0;
     });
-    if (!parsed.claims.empty()) evidence_.added_claims = std::move(parsed.claims);
-    if (evidence_.slurm_job.empty()) evidence_.slurm_job = std::move(parsed.slurm_job);
+    if (!parsed.claims.empty()) info_.added_claims = std::move(parsed.claims);
+    if (info_.slurm_job.empty()) info_.slurm_job = std::move(parsed.slurm_job);
   }
 
   void read_wait_state() {
-    evidence_.child_wait = read_child_wait(process_, thread_id_);
+    info_.child_wait = read_child_wait(process_, thread_id_);
     std::error_code error;
     const std::string output = std::filesystem::read_symlink(get_path("fd/1"), error);
-    evidence_.output_channel = output.starts_with("pipe:") || output.starts_with("/dev/pts/") ? output : "";
+    info_.output_channel = output.starts_with("pipe:") || output.starts_with("/dev/pts/") ? output : "";
   }
 
   const Process& process_;
   std::string_view node_name_;
-  const std::function<void(const ProcessEvidence&)>& publish_;
+  const std::function<void(const ProcessInfo&)>& publish_;
   pid_t thread_id_;
-  ProcessEvidence evidence_;
+  ProcessInfo info_;
   std::optional<std::string> initial_environment_;
 };
 
 }  // namespace
 
-EvidencePointer read_basic_evidence(pid_t pid, Access access) {
+ProcessInfoPointer read_basic_info(pid_t pid, Access access) {
   const auto status = read_file(fmt::format("/proc/{}/status", pid));
   if (!status) return nullptr;
   const auto get_pid = [&](std::string_view name) {
     return static_cast<pid_t>(parse_leading_number(find_field(*status, name).value_or("")));
   };
-  ProcessEvidence evidence{.pid = pid, .access = access};
-  evidence.stat.command = find_field(*status, "Name").value_or("");
-  evidence.stat.parent_pid = get_pid("PPid");
-  evidence.stat.session_id = get_pid("NSsid");
-  evidence.launcher = find_launcher_program(evidence.stat.command, {});
-  return std::make_shared<const ProcessEvidence>(std::move(evidence));
+  ProcessInfo info{.pid = pid, .access = access};
+  info.stat.command = find_field(*status, "Name").value_or("");
+  info.stat.parent_pid = get_pid("PPid");
+  info.stat.session_id = get_pid("NSsid");
+  info.launcher = find_launcher_program(info.stat.command, {});
+  return std::make_shared<const ProcessInfo>(std::move(info));
 }
 
-Status probe_process(pid_t pid, const EvidencePointer& previous, std::string_view node_name,
-                     const std::function<void(const ProcessEvidence&)>& publish) {
+Status probe_process(pid_t pid, const ProcessInfoPointer& previous, std::string_view node_name,
+                     const std::function<void(const ProcessInfo&)>& publish) {
   return Process::open(pid).and_then([&](const ProcessPointer& process) {
-    return ProcessProbe(*process, node_name, publish).collect_evidence(previous);
+    return ProcessProbe(*process, node_name, publish).collect_info(previous);
   });
 }
 

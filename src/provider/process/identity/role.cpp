@@ -15,7 +15,7 @@ std::string_view get_file_name(std::string_view path) { return path.substr(path.
 
 // Whether the command line of `parent` ends with that of `child`, as in `bwrap --bind / / ./solver -n 4`, or
 // with the arguments of an interpreter, as in `uv run train.py`.
-bool has_forwarded_arguments(const ProcessEvidence& parent, const ProcessEvidence& child) {
+bool has_forwarded_arguments(const ProcessInfo& parent, const ProcessInfo& child) {
   const auto& outer = parent.arguments;
   const auto& inner = child.arguments;
   if (inner.empty() || outer.size() < inner.size() || parent.signature == child.signature) return false;
@@ -29,16 +29,14 @@ bool has_forwarded_arguments(const ProcessEvidence& parent, const ProcessEvidenc
   return has_script && (outer.size() > inner.size() || !is_same_name(outer[0], inner[0]));
 }
 
-bool is_interpreter(const ProcessEvidence& process) {
+bool is_interpreter(const ProcessInfo& process) {
   return process.stat.command.starts_with("python") || process.stat.command.starts_with("perl");
 }
 
 // Whether a word in the arguments of `parent` is the program or script of `child`, as in `script -c
 // ./solver`.
-bool has_named_program(const ProcessEvidence& parent, const ProcessEvidence& child) {
-  const auto get_program_index = [](const ProcessEvidence& process) {
-    return is_interpreter(process) ? 1U : 0U;
-  };
+bool has_named_program(const ProcessInfo& parent, const ProcessInfo& child) {
+  const auto get_program_index = [](const ProcessInfo& process) { return is_interpreter(process) ? 1U : 0U; };
   if (child.arguments.size() <= get_program_index(child)) return false;
   const std::string_view name = get_file_name(child.arguments[get_program_index(child)]);
   if (name.empty() || name.starts_with('-')) return false;
@@ -51,7 +49,7 @@ bool has_named_program(const ProcessEvidence& parent, const ProcessEvidence& chi
 }
 
 // A process of Python's `multiprocessing` or of joblib runs its parent's code, as a forked one does.
-bool is_worker(const ProcessEvidence& process) {
+bool is_worker(const ProcessInfo& process) {
   return process.stat.is_forked || std::ranges::any_of(process.arguments, [](const std::string& argument) {
            return argument.starts_with("from multiprocessing.") ||
                   argument.find("loky.backend.") != std::string::npos;
@@ -59,12 +57,12 @@ bool is_worker(const ProcessEvidence& process) {
 }
 
 // Ranks of one program may have different arguments, but an interpreter runs any program.
-uint64_t get_program_key(const ProcessEvidence& process) {
+uint64_t get_program_key(const ProcessInfo& process) {
   return is_interpreter(process) ? process.signature : std::hash<std::string>()(process.stat.command);
 }
 
 // Whether `process` may be waiting for the exit of a child, or for the output of its only child.
-bool may_be_waiting(const ProcessTree& tree, const ProcessEvidence& process) {
+bool may_be_waiting(const ProcessTree& tree, const ProcessInfo& process) {
   const Processes& children = tree.get_children(process.pid);
   if (process.child_wait != ChildWait::kInput)
     return process.child_wait != ChildWait::kNone && !children.empty();
@@ -73,7 +71,7 @@ bool may_be_waiting(const ProcessTree& tree, const ProcessEvidence& process) {
 }
 
 // A short subcommand is often first read during its exec or its exit, when its program is not visible.
-bool has_known_kind(const ProcessEvidence& process) {
+bool has_known_kind(const ProcessInfo& process) {
   return process.access != Access::kBlocked &&
          (process.access != Access::kExiting || !process.arguments.empty());
 }
@@ -88,14 +86,14 @@ class RoleFinder {
   Processes find_candidates() const {
     Processes candidates;
     for (Processes pending{task_.root}; !pending.empty();) {
-      const ProcessEvidence* process = pending.back();
+      const ProcessInfo* process = pending.back();
       pending.pop_back();
       const Processes children = select_members(tree_.get_children(process->pid));
       const Role role = children.empty() ? Role::kRank : find_role(*process);
       if (role != Role::kWrapper) candidates.push_back(process);
       if (role != Role::kRank) pending.insert(pending.end(), children.rbegin(), children.rend());
     }
-    using Candidate = const ProcessEvidence*;
+    using Candidate = const ProcessInfo*;
     narrow_candidates(candidates, [](Candidate process) { return process->kind != ProgramKind::kWrapper; });
     narrow_candidates(candidates, [](Candidate process) { return process->kind != ProgramKind::kUtility; });
     narrow_candidates(candidates, [](Candidate process) { return !process->launcher; });
@@ -111,7 +109,7 @@ class RoleFinder {
 
  private:
   Processes select_members(Processes processes) const {
-    std::erase_if(processes, [&](const ProcessEvidence* process) {
+    std::erase_if(processes, [&](const ProcessInfo* process) {
       return process->stat.is_zombie() || process->access == Access::kOtherUser ||
              !task_.member_pids.contains(process->pid);
     });
@@ -119,12 +117,12 @@ class RoleFinder {
   }
 
   // Returns the other programs that `process` runs, also through shells and through workers that only wait.
-  Processes list_subprograms(const ProcessEvidence& process) const {
+  Processes list_subprograms(const ProcessInfo& process) const {
     Processes programs;
     for (Processes pending{&process}; !pending.empty();) {
       const Processes children = select_members(tree_.get_children(pending.back()->pid));
       pending.pop_back();
-      for (const ProcessEvidence* child : children) {
+      for (const ProcessInfo* child : children) {
         if (child->kind == ProgramKind::kWrapper || (is_worker(*child) && may_be_waiting(tree_, *child))) {
           pending.push_back(child);
         } else if (child->kind == ProgramKind::kOther && has_known_kind(*child) && !is_worker(*child)) {
@@ -136,11 +134,11 @@ class RoleFinder {
   }
 
   // `process` has children.
-  Role find_role(const ProcessEvidence& process) const {
+  Role find_role(const ProcessInfo& process) const {
     if (process.kind == ProgramKind::kWrapper) return Role::kWrapper;
     const Processes descendants = select_members(tree_.list_descendants(process.pid));
     const auto has_descendant = [&](auto predicate) { return std::ranges::any_of(descendants, predicate); };
-    using Other = const ProcessEvidence*;
+    using Other = const ProcessInfo*;
     // The one worker of torch.multiprocessing.spawn, which sets the rank's variables itself.
     if (process.environ_address != 0 && process.added_claims.empty() &&
         task_.claim.launcher > Launcher::kTorch &&
@@ -169,10 +167,10 @@ class RoleFinder {
 
   // A wrapper waits for a program, but so does a rank in system(). Neither has loaded a communication
   // library.
-  Role compare_with_subprograms(const ProcessEvidence& process) const {
+  Role compare_with_subprograms(const ProcessInfo& process) const {
     const Processes programs = list_subprograms(process);
     if (programs.empty()) return Role::kRank;
-    const ProcessEvidence& program = *programs.front();
+    const ProcessInfo& program = *programs.front();
     // A scan can precede the first fork of a wrapper.
     const bool is_late = program.stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
     if (is_late && process.get_key() == hints_.pinned_key) return Role::kRank;
@@ -182,7 +180,7 @@ class RoleFinder {
                                                                                    : Role::kUndecided;
   }
 
-  static bool has_added_torch_claim(const ProcessEvidence& process) {
+  static bool has_added_torch_claim(const ProcessInfo& process) {
     return !process.added_claims.empty() && process.added_claims.front().launcher == Launcher::kTorch;
   }
 
@@ -197,7 +195,7 @@ std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vec
   std::map<uint64_t, int> balances;
   for (const Task* task : tasks) {
     for (const pid_t pid : task->member_pids) {
-      const ProcessEvidence& process = *tree.find_process(pid);
+      const ProcessInfo& process = *tree.find_process(pid);
       const uint64_t key = get_program_key(process);
       // Only the outermost process of a program counts, not its workers.
       if (process.stat.is_zombie() ||

@@ -15,7 +15,7 @@ struct RoleHints {
 // Returns the keys of the programs that at least half of a job's `tasks` run without waiting for a child.
 std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks);
 
-// Returns the processes of `task` that can be the rank: one, or several if the evidence does not decide.
+// Returns the processes of `task` that can be the rank: one, or several if the information does not decide.
 ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task,
                                             const RoleHints& hints);
 

@@ -6,8 +6,8 @@ namespace {
 constexpr Duration kMaxSnapshotAge = std::chrono::seconds(1);
 
 bool contains_process(const ProcessSnapshot& snapshot, const Process& process) {
-  const ProcessEvidence* evidence = snapshot.tree.find_process(process.get_pid());
-  return evidence != nullptr && evidence->get_key() == process.get_key();
+  const ProcessInfo* info = snapshot.tree.find_process(process.get_pid());
+  return info != nullptr && info->get_key() == process.get_key();
 }
 
 // A rank with children and no communication library may yet turn out to be their wrapper.
@@ -34,8 +34,8 @@ Result<ProcessPointer> ProcessSnapshot::open_process(pid_t pid) const {
 Result<std::vector<ProcessPointer>> ProcessSnapshot::list_descendants(const Process& process) const {
   if (!contains_process(*this, process)) return make_exited_error();
   std::vector<ProcessPointer> descendants;
-  for (const ProcessEvidence* evidence : tree.list_descendants(process.get_pid())) {
-    auto descendant = open_process(evidence->pid);
+  for (const ProcessInfo* info : tree.list_descendants(process.get_pid())) {
+    auto descendant = open_process(info->pid);
     if (!descendant && descendant.error().code != ESRCH) return forward_error(descendant);
     if (descendant) descendants.push_back(std::move(*descendant));
   }
@@ -53,22 +53,21 @@ Result<SnapshotPointer> ProcessScanner::scan_processes() {
   // Callers that waited for one scan share the next.
   if (SnapshotPointer snapshot = get_snapshot_since(call_time)) return snapshot;
   const TimePoint start_time = Clock::now();
-  const auto has_changed = evidence_.refresh_evidence();
+  const auto has_changed = info_.refresh_entries();
   if (!has_changed) return forward_error(has_changed);
 
   SnapshotPointer snapshot = get_snapshot_since({});
   if (*has_changed) {
-    auto next = std::make_shared<ProcessSnapshot>(ProcessSnapshot{evidence_.build_tree()});
+    auto next = std::make_shared<ProcessSnapshot>(ProcessSnapshot{info_.build_tree()});
     const JobTable no_jobs;
     next->jobs = identify_jobs(next->tree, snapshot ? snapshot->jobs : no_jobs);
     std::erase_if(next->jobs, [&](const auto& job) {
       return !slurm_job_.empty() && !job.second.slurm_job.empty() && job.second.slurm_job != slurm_job_;
     });
-    for (const EvidencePointer& process : next->tree.get_processes()) {
-      if (process->access != Access::kOtherUser)
-        next->inodes[process->pid] = evidence_.get_inode(process->pid);
+    for (const ProcessInfoPointer& process : next->tree.get_processes()) {
+      if (process->access != Access::kOtherUser) next->inodes[process->pid] = info_.get_inode(process->pid);
     }
-    evidence_.set_settled_ranks(find_settled_ranks(*next));
+    info_.set_settled_ranks(find_settled_ranks(*next));
     snapshot = std::move(next);
   }
   const std::lock_guard snapshot_lock(snapshot_mutex_);

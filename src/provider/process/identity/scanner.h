@@ -1,8 +1,8 @@
 // Snapshots of the current user's processes and jobs.
 #pragma once
 
-#include "provider/process/identity/evidence_cache.h"
 #include "provider/process/identity/job_table.h"
+#include "provider/process/identity/process_table.h"
 
 namespace tgfs::process {
 
@@ -28,7 +28,7 @@ class ProcessScanner {
  public:
   // A nonempty `slurm_job` hides the jobs that belong to another Slurm job.
   ProcessScanner(std::string node_name, std::string slurm_job)
-      : slurm_job_(std::move(slurm_job)), evidence_(std::move(node_name)) {}
+      : slurm_job_(std::move(slurm_job)), info_(std::move(node_name)) {}
 
   // Includes every process that started before the call. A process whose read blocks delays one scan by 0.2
   // s.
@@ -47,8 +47,8 @@ class ProcessScanner {
   SnapshotPointer get_snapshot_since(TimePoint time);
 
   const std::string slurm_job_;
-  std::mutex scan_mutex_;  // Guards `evidence_`.
-  EvidenceCache evidence_;
+  std::mutex scan_mutex_;  // Guards `info_`.
+  ProcessTable info_;
   std::mutex snapshot_mutex_;  // Guards the members below, and is not held during a scan.
   SnapshotPointer snapshot_;
   TimePoint scan_start_time_;

@@ -10,11 +10,11 @@ bool contains_claim(const std::vector<RankClaim>& claims, const RankClaim& claim
   return std::ranges::count(claims, claim) != 0;
 }
 
-bool has_claim(const ProcessEvidence& process, const RankClaim& claim) {
+bool has_claim(const ProcessInfo& process, const RankClaim& claim) {
   return contains_claim(process.initial_claims, claim) || contains_claim(process.added_claims, claim);
 }
 
-bool has_other_rank(const ProcessEvidence& process, const RankClaim& claim) {
+bool has_other_rank(const ProcessInfo& process, const RankClaim& claim) {
   const auto is_other_rank = [&](const RankClaim& other) {
     return other.launcher == claim.launcher && other.job_name == claim.job_name && other.rank != claim.rank;
   };
@@ -27,7 +27,7 @@ struct Inheritance {
   std::vector<RankClaim> claims;
   Task* task = nullptr;        // The task that the process belongs to unless it has a new claim.
   Task* outer_task = nullptr;  // The nearest task above it, also across a launcher.
-  const ProcessEvidence* launcher = nullptr;
+  const ProcessInfo* launcher = nullptr;
 };
 
 class TaskFinder {
@@ -35,7 +35,7 @@ class TaskFinder {
   explicit TaskFinder(const ProcessTree& tree) : tree_(tree) {}
 
   std::vector<Task> find_all() && {
-    for (const EvidencePointer& process : tree_.get_processes()) {
+    for (const ProcessInfoPointer& process : tree_.get_processes()) {
       if (tree_.find_parent(*process) == nullptr) pending_.emplace_back(process.get(), Inheritance{});
     }
     for (; !pending_.empty(); pending_.pop_front())
@@ -46,7 +46,7 @@ class TaskFinder {
   }
 
  private:
-  void visit_process(const ProcessEvidence& process, Inheritance& inherited) {
+  void visit_process(const ProcessInfo& process, Inheritance& inherited) {
     if (auto claim = choose_new_claim(process, inherited)) {
       if (Task* outer = inherited.outer_task; outer != nullptr) {
         const bool is_same_name = outer->claim.short_name == claim->short_name;
@@ -69,35 +69,34 @@ class TaskFinder {
       inherited.task = nullptr;
       inherited.launcher = &process;
     }
-    for (const ProcessEvidence* child : tree_.get_children(process.pid)) {
+    for (const ProcessInfo* child : tree_.get_children(process.pid)) {
       Inheritance& passed = pending_.emplace_back(child, inherited).second;
       std::erase_if(passed.claims, [&](const RankClaim& claim) { return is_sibling_rank(*child, claim); });
     }
   }
 
   // A launcher's child has its name between fork and exec.
-  bool is_part_of_launcher(const ProcessEvidence& process) const {
-    const ProcessEvidence* parent = tree_.find_parent(process);
+  bool is_part_of_launcher(const ProcessInfo& process) const {
+    const ProcessInfo* parent = tree_.find_parent(process);
     return process.stat.is_forked && parent != nullptr && parent->launcher;
   }
 
   // A parent that sets the variables in its own environment for each rank that it starts keeps those of one
   // rank. The child with that claim is then one of several alike, and not a worker of the parent.
-  bool is_sibling_rank(const ProcessEvidence& child, const RankClaim& claim) const {
+  bool is_sibling_rank(const ProcessInfo& child, const RankClaim& claim) const {
     if (!has_claim(child, claim) || has_other_rank(child, claim)) return false;
     if (!has_claim(*tree_.find_parent(child), claim)) return false;
     const auto& siblings = tree_.get_children(child.stat.parent_pid);
-    const auto is_alike = [&](const ProcessEvidence* sibling) {
+    const auto is_alike = [&](const ProcessInfo* sibling) {
       return sibling->signature == child.signature && sibling->stat.is_forked == child.stat.is_forked;
     };
-    return std::ranges::any_of(siblings, [&](const ProcessEvidence* sibling) {
+    return std::ranges::any_of(siblings, [&](const ProcessInfo* sibling) {
       return is_alike(sibling) && has_other_rank(*sibling, claim);
     });
   }
 
   // Returns the claim that makes `process` the root of a task.
-  std::optional<RankClaim> choose_new_claim(const ProcessEvidence& process,
-                                            const Inheritance& inherited) const {
+  std::optional<RankClaim> choose_new_claim(const ProcessInfo& process, const Inheritance& inherited) const {
     for (const auto* claims : {&process.initial_claims, &process.added_claims}) {
       std::vector<RankClaim> new_claims;
       for (const RankClaim& claim : *claims) {
@@ -116,12 +115,11 @@ class TaskFinder {
     return std::nullopt;
   }
 
-  static bool is_started_by(const ProcessEvidence* launcher, const RankClaim& claim) {
+  static bool is_started_by(const ProcessInfo* launcher, const RankClaim& claim) {
     return launcher != nullptr && is_launcher_of(*launcher->launcher, claim.launcher);
   }
 
-  bool is_new_claim(const ProcessEvidence& process, const RankClaim& claim,
-                    const Inheritance& inherited) const {
+  bool is_new_claim(const ProcessInfo& process, const RankClaim& claim, const Inheritance& inherited) const {
     // Other launchers set PMI_RANK too, so it counts as MPICH's only directly below a proxy.
     if (claim.launcher == Launcher::kHydra) {
       return inherited.task == nullptr && inherited.launcher != nullptr && !process.launcher.has_value() &&
@@ -130,9 +128,9 @@ class TaskFinder {
     if (contains_claim(inherited.claims, claim)) return false;
     if (inherited.task == nullptr) return true;
     // The program below a wrapper is the wrapper's rank whatever it sets later, unless it is one of several.
-    const ProcessEvidence& parent = *tree_.find_parent(process);
+    const ProcessInfo& parent = *tree_.find_parent(process);
     const bool is_wrapped = parent.kind == ProgramKind::kWrapper;
-    const auto is_other_rank = [&](const ProcessEvidence* sibling) {
+    const auto is_other_rank = [&](const ProcessInfo* sibling) {
       return sibling != &process && has_other_rank(*sibling, claim);
     };
     if ((is_wrapped || parent.child_wait == ChildWait::kExit) &&
@@ -146,18 +144,17 @@ class TaskFinder {
   }
 
   // As when RANK is exported to all tasks of a step.
-  bool is_shared_with_sibling(const ProcessEvidence& process, const RankClaim& claim) const {
-    return std::ranges::any_of(
-        tree_.get_children(process.stat.parent_pid), [&](const ProcessEvidence* sibling) {
-          return contains_claim(sibling->initial_claims, claim) && !sibling->stat.is_zombie() &&
-                 sibling->initial_claims.size() == process.initial_claims.size() &&
-                 sibling->initial_claims != process.initial_claims;
-        });
+  bool is_shared_with_sibling(const ProcessInfo& process, const RankClaim& claim) const {
+    return std::ranges::any_of(tree_.get_children(process.stat.parent_pid), [&](const ProcessInfo* sibling) {
+      return contains_claim(sibling->initial_claims, claim) && !sibling->stat.is_zombie() &&
+             sibling->initial_claims.size() == process.initial_claims.size() &&
+             sibling->initial_claims != process.initial_claims;
+    });
   }
 
-  Parentage find_parentage(const ProcessEvidence& root, const RankClaim& claim,
-                           const ProcessEvidence* launcher) const {
-    const ProcessEvidence* parent = tree_.find_parent(root);
+  Parentage find_parentage(const ProcessInfo& root, const RankClaim& claim,
+                           const ProcessInfo* launcher) const {
+    const ProcessInfo* parent = tree_.find_parent(root);
     // This comes first, because a launcher adopts orphans if it is the init process of a container.
     if (parent != nullptr && is_adopted_by(root, *parent)) return Parentage::kAdopted;
     if (is_started_by(launcher, claim)) return Parentage::kLauncher;
@@ -168,14 +165,14 @@ class TaskFinder {
 
   // A child stays in its parent's session unless it starts its own, and has its parent's address space layout
   // until it calls exec.
-  static bool is_adopted_by(const ProcessEvidence& child, const ProcessEvidence& parent) {
+  static bool is_adopted_by(const ProcessInfo& child, const ProcessInfo& parent) {
     if (child.stat.session_id != child.pid && child.stat.session_id != parent.stat.session_id) return true;
     return child.stat.is_forked && child.access == Access::kReadable && parent.access != Access::kExiting &&
            child.stat.environment_address != parent.stat.environment_address;
   }
 
   const ProcessTree& tree_;
-  std::deque<std::pair<const ProcessEvidence*, Inheritance>> pending_;
+  std::deque<std::pair<const ProcessInfo*, Inheritance>> pending_;
   std::deque<Task> tasks_;  // Inheritance points into it.
 };
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "provider/process/identity/evidence.h"
+#include "provider/process/identity/process_tree.h"
 
 namespace tgfs::process {
 
@@ -17,12 +17,12 @@ enum class Parentage : uint8_t {
 // The processes that share one claim by inheritance: a rank with its wrappers and workers, or an orphan.
 struct Task {
   RankClaim claim;
-  const ProcessEvidence* root = nullptr;  // The outermost process with the claim.
-  std::set<pid_t> member_pids;            // `root` and its descendants, without those of other tasks.
+  const ProcessInfo* root = nullptr;  // The outermost process with the claim.
+  std::set<pid_t> member_pids;        // `root` and its descendants, without those of other tasks.
   Parentage parentage = Parentage::kOriginal;
-  const ProcessEvidence* launcher = nullptr;  // The nearest launcher above `root`, if any.
-  bool has_inner_job = false;                 // A descendant is a task of another job.
-  bool is_superseded = false;                 // Descendants are the ranks of a job with this job's name.
+  const ProcessInfo* launcher = nullptr;  // The nearest launcher above `root`, if any.
+  bool has_inner_job = false;             // A descendant is a task of another job.
+  bool is_superseded = false;             // Descendants are the ranks of a job with this job's name.
 
   bool is_adopted() const { return parentage >= Parentage::kMaybeAdopted; }
 };

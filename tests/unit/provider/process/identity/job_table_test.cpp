@@ -122,7 +122,7 @@ TEST_F(JobTableTest, ProgramThatRunsOneUtilityAfterAnotherIsTheRank) {
 
 TEST_F(JobTableTest, SubcommandThatIsFirstReadDuringItsExitIsNotTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
-  ProcessEvidence& subcommand = get_process(start_program(pid, "tee log"));
+  ProcessInfo& subcommand = get_process(start_program(pid, "tee log"));
   subcommand = {.pid = subcommand.pid, .stat = subcommand.stat, .access = Access::kExiting};
   get_process(pid).child_wait = ChildWait::kExit;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
@@ -192,7 +192,7 @@ TEST_F(JobTableTest, JobMadeByHandOutlivesItsShell) {
 
 TEST_F(JobTableTest, UnreadableSiblingOfARankIsNamed) {
   start_slurm_task(0, 2, "solver");
-  ProcessEvidence& sibling = get_process(start_slurm_task(1, 2, "solver"));
+  ProcessInfo& sibling = get_process(start_slurm_task(1, 2, "solver"));
   sibling.access = Access::kNotDumpable;
   sibling.initial_claims.clear();
   const AbsentRank absent = scan_only_job("7.0").description.absent_ranks.at(0);
@@ -201,7 +201,7 @@ TEST_F(JobTableTest, UnreadableSiblingOfARankIsNamed) {
 }
 
 TEST_F(JobTableTest, JobWithOnlyUnreadableRanksIsListedWithTheCause) {
-  ProcessEvidence& rank = get_process(start_program(start_program(kInitPid, "slurmstepd"), "solver"));
+  ProcessInfo& rank = get_process(start_program(start_program(kInitPid, "slurmstepd"), "solver"));
   rank.access = Access::kNotDumpable;
   EXPECT_THAT(scan_only_job("unreadable").description.absent_ranks.at(0).cause.message,
               HasSubstr("not dumpable"));

@@ -1,4 +1,4 @@
-// Builds the evidence of process trees as fork, exec and exit would leave it.
+// Builds the information of process trees as fork, exec and exit would leave it.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -18,20 +18,20 @@ class TreeBuilder {
   static constexpr pid_t kInitPid = 1;
 
   TreeBuilder() {
-    processes_[kInitPid].evidence = {
+    processes_[kInitPid].info = {
         .pid = kInitPid, .stat = {.session_id = kInitPid}, .access = Access::kOtherUser};
     shell_pid_ = start_program(kInitPid, "bash");
     start_session(shell_pid_);
   }
 
   pid_t get_shell_pid() const { return shell_pid_; }
-  ProcessEvidence& get_process(pid_t pid) { return processes_.at(pid).evidence; }
+  ProcessInfo& get_process(pid_t pid) { return processes_.at(pid).info; }
   void advance_time(uint64_t tick_count) { ticks_ += tick_count; }
   void start_session(pid_t pid) { get_process(pid).stat.session_id = pid; }
 
   pid_t fork_process(pid_t parent_pid) {
     const pid_t pid = next_pid_++;
-    ProcessEvidence& child = (processes_[pid] = processes_.at(parent_pid)).evidence;
+    ProcessInfo& child = (processes_[pid] = processes_.at(parent_pid)).info;
     child.pid = pid;
     child.access = Access::kReadable;
     child.child_wait = ChildWait::kNone;
@@ -80,27 +80,26 @@ class TreeBuilder {
     while (!subreaper_pids_.contains(reaper_pid)) reaper_pid = get_process(reaper_pid).stat.parent_pid;
     processes_.erase(pid);
     for (auto& [other_pid, other] : processes_) {
-      if (other.evidence.stat.parent_pid == pid) other.evidence.stat.parent_pid = reaper_pid;
+      if (other.info.stat.parent_pid == pid) other.info.stat.parent_pid = reaper_pid;
     }
   }
 
   // The result is also the memory of the next scan.
   const JobTable& scan_jobs() {
-    std::vector<EvidencePointer> evidence;
+    std::vector<ProcessInfoPointer> info;
     for (const auto& [pid, process] : processes_)
-      evidence.push_back(std::make_shared<const ProcessEvidence>(process.evidence));
-    jobs_ = identify_jobs(ProcessTree(std::move(evidence)), jobs_);
+      info.push_back(std::make_shared<const ProcessInfo>(process.info));
+    jobs_ = identify_jobs(ProcessTree(std::move(info)), jobs_);
     return jobs_;
   }
 
   std::string describe_processes() const {
     std::string text;
     for (const auto& [pid, process] : processes_) {
-      const ProcessEvidence& evidence = process.evidence;
-      text +=
-          fmt::format("\nPID {} parent {} forked {} library {}: {} | {:.70}", pid, evidence.stat.parent_pid,
-                      evidence.stat.is_forked, static_cast<int>(evidence.library),
-                      fmt::join(evidence.arguments, " "), process.environment);
+      const ProcessInfo& info = process.info;
+      text += fmt::format("\nPID {} parent {} forked {} library {}: {} | {:.70}", pid, info.stat.parent_pid,
+                          info.stat.is_forked, static_cast<int>(info.library), fmt::join(info.arguments, " "),
+                          process.environment);
     }
     return text;
   }
@@ -109,7 +108,7 @@ class TreeBuilder {
 
  private:
   struct ModelProcess {
-    ProcessEvidence evidence;
+    ProcessInfo info;
     std::string environment;
   };
 

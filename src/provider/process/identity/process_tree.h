@@ -20,7 +20,7 @@ enum class ProgramKind : uint8_t {
 
 enum class CommunicationLibrary : uint8_t { kNone, kMpi, kOther };
 
-// In ascending order of evidence that a process waits for a child.
+// In ascending order of likelihood that a process waits for a child.
 enum class ChildWait : uint8_t {
   kNone,
   kInput,     // It waits for a descriptor, which may be a child's output.
@@ -28,7 +28,7 @@ enum class ChildWait : uint8_t {
   kExit,
 };
 
-struct ProcessEvidence {
+struct ProcessInfo {
   pid_t pid = 0;
   ProcessStat stat;
   Access access = Access::kBlocked;
@@ -52,31 +52,31 @@ struct ProcessEvidence {
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
 };
 
-using EvidencePointer = std::shared_ptr<const ProcessEvidence>;
+using ProcessInfoPointer = std::shared_ptr<const ProcessInfo>;
 
 // The current user's processes and their ancestors.
 class ProcessTree {
  public:
-  using Processes = std::vector<const ProcessEvidence*>;
+  using Processes = std::vector<const ProcessInfo*>;
 
-  explicit ProcessTree(std::vector<EvidencePointer> processes);
+  explicit ProcessTree(std::vector<ProcessInfoPointer> processes);
 
   // In the order of their start, as are all lists of processes.
-  const std::vector<EvidencePointer>& get_processes() const { return processes_; }
+  const std::vector<ProcessInfoPointer>& get_processes() const { return processes_; }
   // Each returns null if the tree has no such process.
-  const ProcessEvidence* find_process(pid_t pid) const;
-  const ProcessEvidence* find_parent(const ProcessEvidence& process) const;
+  const ProcessInfo* find_process(pid_t pid) const;
+  const ProcessInfo* find_parent(const ProcessInfo& process) const;
   const Processes& get_children(pid_t pid) const;
   Processes list_descendants(pid_t pid) const;
 
  private:
   struct Node {
-    const ProcessEvidence* process = nullptr;
-    const ProcessEvidence* parent = nullptr;
+    const ProcessInfo* process = nullptr;
+    const ProcessInfo* parent = nullptr;
     Processes children;
   };
 
-  std::vector<EvidencePointer> processes_;
+  std::vector<ProcessInfoPointer> processes_;
   std::map<pid_t, Node> nodes_;
 };
 

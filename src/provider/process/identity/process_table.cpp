@@ -1,4 +1,4 @@
-#include "provider/process/identity/evidence_cache.h"
+#include "provider/process/identity/process_table.h"
 
 #include <sys/syscall.h>
 
@@ -12,7 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // The longest time for which a process that runs is not read again, unless it is a settled rank.
-constexpr Duration kMaxEvidenceAge = milliseconds(100);
+constexpr Duration kMaxPollInterval = milliseconds(100);
 // A probe is abandoned once it has slept for the first time, or has waited for a core for the second.
 constexpr Duration kBlockedProbeTimeout = milliseconds(200);
 constexpr Duration kRunnableProbeTimeout = milliseconds(3000);
@@ -53,7 +53,7 @@ bool is_absence(const Error& error) { return error.code == ENOENT || error.code 
 
 }  // namespace
 
-Result<bool> EvidenceCache::refresh_evidence() {
+Result<bool> ProcessTable::refresh_entries() {
   now_ = Clock::now();
   if (const Status listed = refresh_listing(); !listed) return forward_error(listed);
   mark_active_processes();
@@ -65,27 +65,28 @@ Result<bool> EvidenceCache::refresh_evidence() {
   return std::exchange(has_changed_, false);
 }
 
-Status EvidenceCache::refresh_listing() {
+Status ProcessTable::refresh_listing() {
   const uint64_t last_pid = read_last_allocated_pid(load_average_file_);
   const bool has_new_pid = last_pid == 0 || last_pid != last_allocated_pid_;
   if (!has_new_pid && now_ < listing_expiry_time_) return {};
   const auto listing = list_id_entries("/proc");
   if (!listing) return forward_error(listing);
   // A PID is allocated before /proc shows it, so the first listing after an allocation is never reused.
-  listing_expiry_time_ = has_new_pid ? now_ : now_ + kMaxEvidenceAge;
+  listing_expiry_time_ = has_new_pid ? now_ : now_ + kMaxPollInterval;
   last_allocated_pid_ = last_pid;
 
   auto position = entries_.begin();
   const auto erase_entry = [&] {
-    set_evidence(position->first, position->second, nullptr);
+    set_info(position->first, position->second, nullptr);
     position = entries_.erase(position);
   };
   for (const auto& [pid, inode] : *listing) {
     while (position != entries_.end() && position->first < pid) erase_entry();
     if (position == entries_.end() || position->first != pid) position = entries_.try_emplace(position, pid);
-    // The number also changes when the kernel evicts the inode, so the evidence stays for the probe to check.
+    // The number also changes when the kernel evicts the inode, so the information stays for the probe to
+    // check.
     if (CacheEntry& entry = position->second; entry.inode != inode) {
-      entry = {.inode = inode, .change_time = now_, .evidence = std::move(entry.evidence)};
+      entry = {.inode = inode, .change_time = now_, .info = std::move(entry.info)};
     }
     ++position;
   }
@@ -93,61 +94,60 @@ Status EvidenceCache::refresh_listing() {
   return {};
 }
 
-void EvidenceCache::mark_changed(pid_t pid, TimePoint change_time) {
+void ProcessTable::mark_changed(pid_t pid, TimePoint change_time) {
   const auto found = entries_.find(pid);
   if (found == entries_.end()) return;
-  // Evidence from this refresh is newer than the change.
+  // Information from this refresh is newer than the change.
   found->second.is_due |= found->second.read_time != now_;
   found->second.change_time = std::max(found->second.change_time, change_time);
 }
 
-void EvidenceCache::mark_relatives_changed(pid_t pid, pid_t parent_pid) {
+void ProcessTable::mark_parent_and_children_changed(pid_t pid, pid_t parent_pid) {
   mark_changed(parent_pid, now_);
   for (const auto& [other_pid, entry] : entries_) {
-    if (entry.evidence && entry.evidence->stat.parent_pid == pid) mark_changed(other_pid, now_);
+    if (entry.info && entry.info->stat.parent_pid == pid) mark_changed(other_pid, now_);
   }
 }
 
-void EvidenceCache::set_evidence(pid_t pid, CacheEntry& entry, EvidencePointer evidence) {
-  const EvidencePointer old = std::exchange(entry.evidence, std::move(evidence));
-  if (old == entry.evidence) return;
+void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer info) {
+  const ProcessInfoPointer old = std::exchange(entry.info, std::move(info));
+  if (old == entry.info) return;
   has_changed_ = true;
-  const bool has_exited = old && (!entry.evidence || old->get_key() != entry.evidence->get_key() ||
-                                  entry.evidence->stat.is_zombie());
-  if (has_exited) mark_relatives_changed(pid, old->stat.parent_pid);
+  const bool has_exited =
+      old && (!entry.info || old->get_key() != entry.info->get_key() || entry.info->stat.is_zombie());
+  if (has_exited) mark_parent_and_children_changed(pid, old->stat.parent_pid);
   if (old || !entry.is_own) return;
-  const ProcessStat& stat = entry.evidence->stat;
+  const ProcessStat& stat = entry.info->stat;
   if (stat.start_ticks != 0) {
     const std::chrono::duration<double> age(get_uptime_seconds() - convert_to_seconds(stat.start_ticks));
     entry.change_time = now_ - std::chrono::duration_cast<Duration>(age);
   }
   const auto parent = entries_.find(stat.parent_pid);
-  const bool is_in_job =
-      parent != entries_.end() && parent->second.evidence && parent->second.evidence->has_claims();
-  if (is_in_job || entry.evidence->has_claims()) mark_changed(stat.parent_pid, entry.change_time);
+  const bool is_in_job = parent != entries_.end() && parent->second.info && parent->second.info->has_claims();
+  if (is_in_job || entry.info->has_claims()) mark_changed(stat.parent_pid, entry.change_time);
 }
 
-void EvidenceCache::mark_active_processes() {
+void ProcessTable::mark_active_processes() {
   for (auto& [pid, entry] : entries_) {
     if (entry.is_due || entry.probe || entry.is_ignored) continue;
     // A starting process is read often, and a settled rank of age t only O(log t) times.
     const Duration interval =
-        std::min((now_ - entry.change_time) / 4, entry.is_settled ? Duration::max() : kMaxEvidenceAge);
+        std::min((now_ - entry.change_time) / 4, entry.is_settled ? Duration::max() : kMaxPollInterval);
     const bool is_old = now_ - entry.read_time >= interval;
-    if (!is_old && !entry.evidence) continue;
+    if (!is_old && !entry.info) continue;
     const auto cpu_time = read_cpu_time(pid);
     if (cpu_time == entry.cpu_time || (cpu_time && pid == getpid())) continue;
-    entry.is_due = is_old || !cpu_time ||
-                   (entry.evidence->has_claims() &&
-                    read_code_page_count(entry.memory_file, pid) != entry.code_page_count);
+    entry.is_due =
+        is_old || !cpu_time ||
+        (entry.info->has_claims() && read_code_page_count(entry.memory_file, pid) != entry.code_page_count);
   }
 }
 
-void EvidenceCache::set_settled_ranks(const std::set<pid_t>& pids) {
+void ProcessTable::set_settled_ranks(const std::set<pid_t>& pids) {
   for (auto& [pid, entry] : entries_) entry.is_settled = pids.contains(pid);
 }
 
-void EvidenceCache::start_probes() {
+void ProcessTable::start_probes() {
   for (auto& [pid, entry] : entries_) {
     if (!entry.is_due || entry.probe) continue;
     entry.is_due = false;
@@ -156,17 +156,17 @@ void EvidenceCache::start_probes() {
     // A launcher's child changes its user between fork and exec.
     entry.is_own = is_owned_by_current_user(pid);
     if (!entry.is_own) {
-      set_evidence(pid, entry, nullptr);
+      set_info(pid, entry, nullptr);
       continue;
     }
     entry.code_page_count = read_code_page_count(entry.memory_file, pid);
-    if (!entry.evidence || !entry.evidence->has_claims()) entry.memory_file.reset();
+    if (!entry.info || !entry.info->has_claims()) entry.memory_file.reset();
     if (!entry.output) entry.output = std::make_shared<ProbeOutput>();
-    auto run_probe = [pid = pid, previous = entry.evidence, output = entry.output, node_name = node_name_] {
+    auto run_probe = [pid = pid, previous = entry.info, output = entry.output, node_name = node_name_] {
       output->thread_id = static_cast<pid_t>(syscall(SYS_gettid));
-      return probe_process(pid, previous, node_name, [&](const ProcessEvidence& evidence) {
+      return probe_process(pid, previous, node_name, [&](const ProcessInfo& info) {
         const std::lock_guard lock(output->mutex);
-        output->evidence = std::make_shared<const ProcessEvidence>(evidence);
+        output->info = std::make_shared<const ProcessInfo>(info);
       });
     };
     entry.output->thread_id = 0;
@@ -176,7 +176,7 @@ void EvidenceCache::start_probes() {
 
 // On a node whose cores are all busy, a probe can be late without being blocked. Abandoning it would report a
 // healthy rank as absent.
-std::optional<Status> EvidenceCache::wait_for_probe(const CacheEntry& entry) {
+std::optional<Status> ProcessTable::wait_for_probe(const CacheEntry& entry) {
   for (Duration timeout = kBlockedProbeTimeout;; timeout += kProbePollInterval) {
     auto status = entry.probe->wait_for_result(timeout);
     if (status || timeout >= kRunnableProbeTimeout) return status;
@@ -188,14 +188,14 @@ std::optional<Status> EvidenceCache::wait_for_probe(const CacheEntry& entry) {
   }
 }
 
-Status EvidenceCache::finish_probes() {
+Status ProcessTable::finish_probes() {
   Status result;
   for (auto& [pid, entry] : entries_) {
     if (!entry.probe) continue;
     // A probe from an earlier refresh has had its time.
     const auto status = entry.read_time == now_ ? wait_for_probe(entry) : entry.probe->wait_for_result({});
     std::unique_lock lock(entry.output->mutex);
-    EvidencePointer evidence = entry.output->evidence;
+    ProcessInfoPointer info = entry.output->info;
     lock.unlock();
     if (status) {
       entry.probe.reset();
@@ -207,31 +207,31 @@ Status EvidenceCache::finish_probes() {
         continue;
       }
       entry.is_ignored = !*status;
-      if (!*status) evidence = nullptr;
-    } else if (!evidence) {
-      evidence = read_basic_evidence(pid, Access::kBlocked);
+      if (!*status) info = nullptr;
+    } else if (!info) {
+      info = read_basic_info(pid, Access::kBlocked);
       lock.lock();
-      if (!entry.output->evidence) entry.output->evidence = evidence;
+      if (!entry.output->info) entry.output->info = info;
     }
-    set_evidence(pid, entry, std::move(evidence));
+    set_info(pid, entry, std::move(info));
   }
   return result;
 }
 
-ProcessTree EvidenceCache::build_tree() {
-  std::vector<EvidencePointer> processes;
+ProcessTree ProcessTable::build_tree() {
+  std::vector<ProcessInfoPointer> processes;
   std::set<pid_t> other_users_pids;
   for (const auto& [pid, entry] : entries_) {
-    if (entry.is_own && entry.evidence) processes.push_back(entry.evidence);
+    if (entry.is_own && entry.info) processes.push_back(entry.info);
   }
   // Of other users' processes, only the ancestors matter: slurmstepd and palsd run as root.
   for (size_t index = 0; index < processes.size(); ++index) {
     const auto parent = entries_.find(processes[index]->stat.parent_pid);
     if (parent == entries_.end() || parent->second.is_own || !other_users_pids.insert(parent->first).second)
       continue;
-    EvidencePointer& evidence = parent->second.evidence;
-    if (!evidence) evidence = read_basic_evidence(parent->first, Access::kOtherUser);
-    if (evidence) processes.push_back(evidence);
+    ProcessInfoPointer& info = parent->second.info;
+    if (!info) info = read_basic_info(parent->first, Access::kOtherUser);
+    if (info) processes.push_back(info);
   }
   return ProcessTree(std::move(processes));
 }

@@ -1,23 +1,23 @@
-// The evidence about all processes, kept current with as few reads as possible.
+// The information about all processes, kept current with as few reads as possible.
 #pragma once
 
 #include <atomic>
 #include <set>
 
 #include "base/common/blocking_calls.h"
-#include "provider/process/identity/evidence.h"
+#include "provider/process/identity/process_tree.h"
 
 namespace tgfs::process {
 
 // A process that starts or exits is noticed at the next refresh. Any other change takes CPU time, so a
 // process is read again only if its CPU clock has advanced, and the longer it has been unchanged, the more
 // rarely. Not thread-safe.
-class EvidenceCache {
+class ProcessTable {
  public:
-  explicit EvidenceCache(std::string node_name) : node_name_(std::move(node_name)) {}
+  explicit ProcessTable(std::string node_name) : node_name_(std::move(node_name)) {}
 
-  // Returns whether the evidence may have changed. A process whose read blocks keeps what was read so far.
-  Result<bool> refresh_evidence();
+  // Returns whether the information may have changed. A process whose read blocks keeps what was read so far.
+  Result<bool> refresh_entries();
   ProcessTree build_tree();
   // Names the ranks whose identity only an exec, an exit or a new relative can change.
   void set_settled_ranks(const std::set<pid_t>& pids);
@@ -28,7 +28,7 @@ class EvidenceCache {
   // What a probe's thread shares with the cache.
   struct ProbeOutput {
     std::mutex mutex;
-    EvidencePointer evidence;
+    ProcessInfoPointer info;
     std::atomic<pid_t> thread_id = 0;
   };
 
@@ -41,7 +41,7 @@ class EvidenceCache {
     std::optional<Duration> cpu_time;  // Before the last read.
     TimePoint read_time;
     TimePoint change_time;  // When it started, or last gained or lost a parent or child.
-    EvidencePointer evidence;
+    ProcessInfoPointer info;
     FileDescriptor memory_file;  // /proc/PID/statm, open while the process has a claim.
     uint64_t code_page_count = 0;
     std::shared_ptr<ProbeOutput> output;
@@ -50,11 +50,11 @@ class EvidenceCache {
 
   Status refresh_listing();
   void mark_changed(pid_t pid, TimePoint change_time);
-  void mark_relatives_changed(pid_t pid, pid_t parent_pid);
+  void mark_parent_and_children_changed(pid_t pid, pid_t parent_pid);
   void mark_active_processes();
   void start_probes();
   Status finish_probes();
-  void set_evidence(pid_t pid, CacheEntry& entry, EvidencePointer evidence);
+  void set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer info);
   static std::optional<Status> wait_for_probe(const CacheEntry& entry);
 
   const std::string node_name_;

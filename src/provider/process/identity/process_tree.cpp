@@ -1,16 +1,16 @@
-#include "provider/process/identity/evidence.h"
+#include "provider/process/identity/process_tree.h"
 
 #include <algorithm>
 
 namespace tgfs::process {
 
-ProcessTree::ProcessTree(std::vector<EvidencePointer> processes) : processes_(std::move(processes)) {
-  std::ranges::sort(processes_, {}, &ProcessEvidence::get_key);
-  for (const EvidencePointer& process : processes_) nodes_[process->pid].process = process.get();
-  for (const EvidencePointer& process : processes_) {
-    const ProcessEvidence* parent = find_process(process->stat.parent_pid);
+ProcessTree::ProcessTree(std::vector<ProcessInfoPointer> processes) : processes_(std::move(processes)) {
+  std::ranges::sort(processes_, {}, &ProcessInfo::get_key);
+  for (const ProcessInfoPointer& process : processes_) nodes_[process->pid].process = process.get();
+  for (const ProcessInfoPointer& process : processes_) {
+    const ProcessInfo* parent = find_process(process->stat.parent_pid);
     // Invariant: the links form a forest. PID reuse between two reads could otherwise close a cycle.
-    const ProcessEvidence* ancestor = parent;
+    const ProcessInfo* ancestor = parent;
     while (ancestor != nullptr && ancestor != process.get()) ancestor = find_parent(*ancestor);
     if (parent == nullptr || ancestor != nullptr) continue;
     nodes_[process->pid].parent = parent;
@@ -18,12 +18,12 @@ ProcessTree::ProcessTree(std::vector<EvidencePointer> processes) : processes_(st
   }
 }
 
-const ProcessEvidence* ProcessTree::find_process(pid_t pid) const {
+const ProcessInfo* ProcessTree::find_process(pid_t pid) const {
   const auto node = nodes_.find(pid);
   return node == nodes_.end() ? nullptr : node->second.process;
 }
 
-const ProcessEvidence* ProcessTree::find_parent(const ProcessEvidence& process) const {
+const ProcessInfo* ProcessTree::find_parent(const ProcessInfo& process) const {
   return nodes_.at(process.pid).parent;
 }
 
@@ -39,7 +39,7 @@ ProcessTree::Processes ProcessTree::list_descendants(pid_t pid) const {
     const Processes& children = get_children(descendants[index]->pid);
     descendants.insert(descendants.end(), children.begin(), children.end());
   }
-  std::ranges::sort(descendants, {}, &ProcessEvidence::get_key);
+  std::ranges::sort(descendants, {}, &ProcessInfo::get_key);
   return descendants;
 }
 
