@@ -36,8 +36,7 @@ class ProcessListDirectory : public Directory {
   }
 
   Result<Listing> list_children(Blocking blocking) override {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return state_->scanner.scan_processes().map(
+    return state_->scanner.scan_processes(blocking).map(
         [](const SnapshotPointer& snapshot) { return list_numbers(snapshot->inodes); });
   }
 
@@ -52,11 +51,14 @@ class JobDirectory : public Directory {
       : state_(std::move(state)), snapshot_(std::move(snapshot)), job_(job) {}
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
     const auto rank = parse_numeric_name(name);
     const auto found = rank ? job_.rank_pids.find(*rank) : job_.rank_pids.end();
-    if (found != job_.rank_pids.end())
-      return make_child(state_, name, state_->scanner.open_rank(*snapshot_, found->second), snapshot_);
+    if (found != job_.rank_pids.end()) {
+      if (const ProcessPointer& process = snapshot_->ranks.at(found->second))
+        return make_process_directory(state_, process, snapshot_);
+      if (blocking == Blocking::kForbidden) return make_would_block_error();
+      return make_child(state_, name, snapshot_->open_process(found->second), snapshot_);
+    }
     // An ambiguous rank may well exist, so it is not "not found".
     for (const AbsentRank& absent : job_.description.absent_ranks) {
       if (absent.rank == rank && absent.cause.code == ENOTUNIQ) return tl::unexpected(absent.cause);
@@ -79,8 +81,7 @@ class JobListDirectory : public Directory {
   explicit JobListDirectory(StatePointer state) : state_(std::move(state)) {}
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
-    const auto snapshot = state_->scanner.scan_processes();
+    const auto snapshot = state_->scanner.scan_processes(blocking);
     if (!snapshot) return forward_error(snapshot);
     return find_job((*snapshot)->jobs, name).map([&](const Job* job) -> EntryPointer {
       return std::make_shared<JobDirectory>(state_, *snapshot, *job);
@@ -88,8 +89,7 @@ class JobListDirectory : public Directory {
   }
 
   Result<Listing> list_children(Blocking blocking) override {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
-    const auto snapshot = state_->scanner.scan_processes();
+    const auto snapshot = state_->scanner.scan_processes(blocking);
     if (!snapshot) return forward_error(snapshot);
     Listing entries;
     for (const auto& [name, job] : (*snapshot)->jobs) {

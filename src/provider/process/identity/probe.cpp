@@ -40,14 +40,18 @@ class ProcessProbe {
       : process_(process), node_name_(node_name), publish_(publish), thread_id_(process.get_pid()) {}
 
   Status collect_info(const ProcessInfoPointer& previous) {
+    // This comes first, so that it shows an exec during the probe.
+    auto address_space = process_.open_file("pagemap");
     const auto stat = read_stat();
     if (!stat) return forward_error(stat);
     if (previous && previous->get_key() == process_.get_key()) info_ = *previous;
-    const bool is_new_program =
-        info_.access != Access::kReadable || info_.stat.environment_address != stat->environment_address ||
-        info_.stat.is_forked != stat->is_forked || info_.stat.command != stat->command;
+    const bool is_new_program = info_.access != Access::kReadable || info_.is_address_space_released() ||
+                                info_.stat.environment_address != stat->environment_address ||
+                                info_.stat.is_forked != stat->is_forked ||
+                                info_.stat.command != stat->command;
     info_.pid = process_.get_pid();
     info_.stat = *stat;
+    info_.address_space = nullptr;
     if (is_new_program) {
       info_.access = Access::kBlocked;
       info_.launcher = find_launcher_program(stat->command, info_.arguments);
@@ -59,6 +63,8 @@ class ProcessProbe {
     const Status status = read_memory(is_new_program);
     if (!status && !is_denied(status.error())) return status;
     if (!status) info_.access = Access::kNotDumpable;
+    if (address_space && info_.access == Access::kReadable && info_.has_claims() && thread_id_ == info_.pid)
+      info_.address_space = std::make_shared<const FileDescriptor>(std::move(*address_space));
     publish_(info_);
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <ctime>
 
 #include "provider/process/identity/probe.h"
@@ -11,7 +12,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// The longest time for which a process that runs is not read again, unless it is a settled rank.
+// The longest time for which a process that runs is not read again, unless it is a rank.
 constexpr Duration kMaxPollInterval = milliseconds(100);
 // A probe is abandoned once it has slept for the first time, or has waited for a core for the second.
 constexpr Duration kBlockedProbeTimeout = milliseconds(200);
@@ -27,25 +28,12 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// Reads the file at `path`, which `file` keeps open. Returns an empty string after an error.
-std::string reread_short_file(FileDescriptor& file, const char* path) {
-  if (!file) file.reset(open(path, O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> buffer{};
-  return {buffer.data(),
-          static_cast<size_t>(std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)))};
-}
-
-// The size of the executable's code changes at nearly every exec, and is 0 from the start of an exit. `statm`
-// takes no lock, and is several times cheaper than `stat`.
-uint64_t read_code_page_count(FileDescriptor& file, pid_t pid) {
-  const std::string text = reread_short_file(file, fmt::format("/proc/{}/statm", pid).c_str());
-  const auto fields = split_fields(text, ' ');
-  return fields.size() > 3 ? parse_leading_number(fields[3]) : 0;
-}
-
 // Returns 0 if it is unavailable.
 uint64_t read_last_allocated_pid(FileDescriptor& file) {
-  const std::string text = reread_short_file(file, "/proc/loadavg");
+  if (!file) file.reset(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> buffer{};
+  std::ignore = pread(file.get(), buffer.data(), buffer.size() - 1, 0);
+  const std::string_view text = buffer.data();
   return parse_leading_number(text.substr(text.rfind(' ') + 1));
 }
 
@@ -53,15 +41,21 @@ bool is_absence(const Error& error) { return error.code == ENOENT || error.code 
 
 }  // namespace
 
-Result<bool> ProcessTable::refresh_entries() {
+Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
   now_ = Clock::now();
   if (const Status listed = refresh_listing(); !listed) return forward_error(listed);
   mark_active_processes();
-  // The first round finds the relatives of new processes, which the second reads again.
+  const bool needs_probe = std::ranges::any_of(
+      entries_, [](const auto& entry) { return entry.second.is_due || entry.second.probe; });
+  if (!needs_probe && !has_changed_) return false;
+  if (blocking == Blocking::kForbidden) return make_would_block_error();
+  // The second round reads the parents, children and competitors of the processes that the first has read.
   for (int round = 0; round < 2; ++round) {
+    if (has_job_changed_) mark_active_processes();
     start_probes();
     if (const Status probed = finish_probes(); !probed) return forward_error(probed);
   }
+  has_job_changed_ = false;
   return std::exchange(has_changed_, false);
 }
 
@@ -113,6 +107,7 @@ void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer inf
   const ProcessInfoPointer old = std::exchange(entry.info, std::move(info));
   if (old == entry.info) return;
   has_changed_ = true;
+  has_job_changed_ |= (old && old->has_claims()) || (entry.info && entry.info->has_claims());
   const bool has_exited =
       old && (!entry.info || old->get_key() != entry.info->get_key() || entry.info->stat.is_zombie());
   if (has_exited) mark_parent_and_children_changed(pid, old->stat.parent_pid);
@@ -128,23 +123,47 @@ void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer inf
 }
 
 void ProcessTable::mark_active_processes() {
+  const pid_t own_pid = getpid();
   for (auto& [pid, entry] : entries_) {
     if (entry.is_due || entry.probe || entry.is_ignored) continue;
-    // A starting process is read often, and a settled rank of age t only O(log t) times.
-    const Duration interval =
-        std::min((now_ - entry.change_time) / 4, entry.is_settled ? Duration::max() : kMaxPollInterval);
-    const bool is_old = now_ - entry.read_time >= interval;
-    if (!is_old && !entry.info) continue;
+    if (entry.read_time == now_) continue;
+    const bool is_watched = entry.info && entry.info->address_space;
+    entry.is_due = is_watched && entry.info->is_address_space_released();
+    if (entry.is_due) entry.change_time = now_;
+    const Polling polling = is_watched ? entry.polling : Polling::kRegular;
+    if (entry.is_due || (polling == Polling::kOnDemand && !has_job_changed_)) continue;
+    // A starting process is read often, and a rank of age t only O(log t) times.
+    const Duration interval = std::min((now_ - entry.change_time) / 4,
+                                       polling == Polling::kRegular ? kMaxPollInterval : Duration::max());
+    const bool is_old =
+        now_ - entry.read_time >= interval || (!is_watched && entry.info && entry.info->has_claims());
+    if (!is_old && (is_watched || !entry.info)) continue;
     const auto cpu_time = read_cpu_time(pid);
-    if (cpu_time == entry.cpu_time || (cpu_time && pid == getpid())) continue;
-    entry.is_due =
-        is_old || !cpu_time ||
-        (entry.info->has_claims() && read_code_page_count(entry.memory_file, pid) != entry.code_page_count);
+    if (cpu_time == entry.cpu_time) continue;
+    const bool is_daemon = pid == own_pid || (entry.info && entry.info->stat.command == kDaemonCommand);
+    entry.is_due = !cpu_time || (is_old && !is_daemon);
+    if (!entry.is_due || entry.info || entry.is_own || is_owned_by_current_user(pid)) continue;
+    entry = {.inode = entry.inode,
+             .is_due = false,
+             .cpu_time = cpu_time,
+             .read_time = now_,
+             .change_time = entry.change_time};
   }
 }
 
-void ProcessTable::set_settled_ranks(const std::set<pid_t>& pids) {
-  for (auto& [pid, entry] : entries_) entry.is_settled = pids.contains(pid);
+void ProcessTable::set_ranks(const ProcessTree& tree, const std::map<pid_t, ProcessPointer>& ranks) {
+  for (auto& [pid, entry] : entries_) {
+    entry.polling = Polling::kRegular;
+    if (!ranks.contains(pid)) continue;
+    const ProcessInfo& rank = *tree.find_process(pid);
+    const ProcessInfo* parent = tree.find_parent(rank);
+    const bool is_leaf = tree.get_children(pid).empty();
+    if (is_leaf || rank.library != CommunicationLibrary::kNone) entry.polling = Polling::kBackoff;
+    // The child of a vfork has its parent's address space, which its exec does not release.
+    if (is_leaf && rank.added_claims.empty() && !rank.stat.is_forked &&
+        (parent == nullptr || !parent->has_claims()))
+      entry.polling = Polling::kOnDemand;
+  }
 }
 
 void ProcessTable::start_probes() {
@@ -159,8 +178,6 @@ void ProcessTable::start_probes() {
       set_info(pid, entry, nullptr);
       continue;
     }
-    entry.code_page_count = read_code_page_count(entry.memory_file, pid);
-    if (!entry.info || !entry.info->has_claims()) entry.memory_file.reset();
     if (!entry.output) entry.output = std::make_shared<ProbeOutput>();
     auto run_probe = [pid = pid, previous = entry.info, output = entry.output, node_name = node_name_] {
       output->thread_id = static_cast<pid_t>(syscall(SYS_gettid));

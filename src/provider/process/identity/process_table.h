@@ -2,25 +2,25 @@
 #pragma once
 
 #include <atomic>
-#include <set>
 
 #include "base/common/blocking_calls.h"
 #include "provider/process/identity/process_tree.h"
 
 namespace tgfs::process {
 
-// A process that starts or exits is noticed at the next refresh. Any other change takes CPU time, so a
-// process is read again only if its CPU clock has advanced, and the longer it has been unchanged, the more
-// rarely. Not thread-safe.
+// The next refresh notices every start, and the exec or exit of a process with claims. Any other change takes
+// CPU time, so a process is read again only if its CPU clock has advanced, and the longer it has been
+// unchanged, the more rarely. Not thread-safe.
 class ProcessTable {
  public:
   explicit ProcessTable(std::string node_name) : node_name_(std::move(node_name)) {}
 
   // Returns whether the information may have changed. A process whose read blocks keeps what was read so far.
-  Result<bool> refresh_entries();
+  // With kForbidden, returns EWOULDBLOCK unless nothing has changed.
+  Result<bool> refresh_entries(Blocking blocking);
   ProcessTree build_tree();
-  // Names the ranks whose identity only an exec, an exit or a new relative can change.
-  void set_settled_ranks(const std::set<pid_t>& pids);
+  // Names the processes that were identified as ranks in `tree`. They are polled less, or not at all.
+  void set_ranks(const ProcessTree& tree, const std::map<pid_t, ProcessPointer>& ranks);
   // Returns the inode number of /proc/PID, which a later process with that PID does not have.
   uint64_t get_inode(pid_t pid) const { return entries_.at(pid).inode; }
 
@@ -32,18 +32,22 @@ class ProcessTable {
     std::atomic<pid_t> thread_id = 0;
   };
 
+  enum class Polling : uint8_t {
+    kRegular,
+    kBackoff,  // A rank that no change of its own can make a wrapper.
+    kOnDemand  // A rank by its initial variables alone. The rest matters only if another process changes.
+  };
+
   struct CacheEntry {
     uint64_t inode = 0;
     bool is_own = false;
     bool is_due = true;
-    bool is_settled = false;
+    Polling polling = Polling::kRegular;
     bool is_ignored = false;           // A kernel thread, or a process that has exited.
     std::optional<Duration> cpu_time;  // Before the last read.
     TimePoint read_time;
     TimePoint change_time;  // When it started, or last gained or lost a parent or child.
     ProcessInfoPointer info;
-    FileDescriptor memory_file;  // /proc/PID/statm, open while the process has a claim.
-    uint64_t code_page_count = 0;
     std::shared_ptr<ProbeOutput> output;
     std::optional<PendingCall<Status>> probe;
   };
@@ -60,6 +64,7 @@ class ProcessTable {
   const std::string node_name_;
   std::map<pid_t, CacheEntry> entries_;
   bool has_changed_ = true;
+  bool has_job_changed_ = false;  // A process with claims was read again.
   TimePoint now_;
   FileDescriptor load_average_file_;
   uint64_t last_allocated_pid_ = 0;

@@ -4,6 +4,12 @@
 
 namespace tgfs::process {
 
+bool ProcessInfo::is_address_space_released() const {
+  // The kernel checks the address space before it rejects this size.
+  char byte = 0;
+  return address_space && pread(address_space->get(), &byte, 1, 0) == 0;
+}
+
 ProcessTree::ProcessTree(std::vector<ProcessInfoPointer> processes) : processes_(std::move(processes)) {
   std::ranges::sort(processes_, {}, &ProcessInfo::get_key);
   for (const ProcessInfoPointer& process : processes_) nodes_[process->pid].process = process.get();

@@ -44,12 +44,16 @@ struct ProcessInfo {
   ChildWait child_wait = ChildWait::kNone;
   std::string output_channel;  // The pipe or terminal that is its standard output, if any.
   uint64_t network_namespace = 0;
+  // /proc/PID/pagemap of a process with claims, if it is readable. It stays bound to one address space.
+  std::shared_ptr<const FileDescriptor> address_space;
   uint64_t environ_address = 0;         // Of libc's `environ`; 0 if unknown.
   uint64_t environment_digest = 0;      // Of the array that `environ` pointed to.
   uint64_t searched_virtual_bytes = 0;  // `stat.virtual_bytes` at the last search for `library`.
 
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
+  // Whether an exec or an exit has released `address_space`. Takes no lock of the process.
+  bool is_address_space_released() const;
 };
 
 using ProcessInfoPointer = std::shared_ptr<const ProcessInfo>;

@@ -10,19 +10,6 @@ bool contains_process(const ProcessSnapshot& snapshot, const Process& process) {
   return info != nullptr && info->get_key() == process.get_key();
 }
 
-// A rank with children and no communication library may yet turn out to be their wrapper.
-std::set<pid_t> find_settled_ranks(const ProcessSnapshot& snapshot) {
-  std::set<pid_t> pids;
-  for (const auto& [name, job] : snapshot.jobs) {
-    for (const auto& [rank, pid] : job.rank_pids) {
-      if (snapshot.tree.find_process(pid)->library != CommunicationLibrary::kNone ||
-          snapshot.tree.get_children(pid).empty())
-        pids.insert(pid);
-    }
-  }
-  return pids;
-}
-
 }  // namespace
 
 Result<ProcessPointer> ProcessSnapshot::open_process(pid_t pid) const {
@@ -47,32 +34,40 @@ SnapshotPointer ProcessScanner::get_snapshot_since(TimePoint time) {
   return scan_start_time_ >= time ? snapshot_ : nullptr;
 }
 
-Result<SnapshotPointer> ProcessScanner::scan_processes() {
+SnapshotPointer ProcessScanner::build_snapshot(const ProcessSnapshot* previous) {
+  auto next = std::make_shared<ProcessSnapshot>(ProcessSnapshot{table_.build_tree()});
+  const JobTable no_jobs;
+  next->jobs = identify_jobs(next->tree, previous != nullptr ? previous->jobs : no_jobs);
+  std::erase_if(next->jobs, [&](const auto& job) {
+    return !slurm_job_.empty() && !job.second.slurm_job.empty() && job.second.slurm_job != slurm_job_;
+  });
+  for (const ProcessInfoPointer& process : next->tree.get_processes()) {
+    if (process->access != Access::kOtherUser) next->inodes[process->pid] = table_.get_inode(process->pid);
+  }
+  for (const auto& [name, job] : next->jobs) {
+    for (const auto& [rank, pid] : job.rank_pids) {
+      ProcessPointer& process = next->ranks[pid];
+      if (previous != nullptr && previous->ranks.contains(pid)) process = previous->ranks.at(pid);
+      if (!process || !contains_process(*next, *process)) process = next->open_process(pid).value_or(nullptr);
+    }
+  }
+  table_.set_ranks(next->tree, next->ranks);
+  return next;
+}
+
+Result<SnapshotPointer> ProcessScanner::scan_processes(Blocking blocking) {
   const TimePoint call_time = Clock::now();
-  const std::lock_guard scan_lock(scan_mutex_);
+  std::unique_lock scan_lock(scan_mutex_, std::try_to_lock);
+  if (!scan_lock && blocking == Blocking::kForbidden) return make_would_block_error();
+  if (!scan_lock) scan_lock.lock();
   // Callers that waited for one scan share the next.
   if (SnapshotPointer snapshot = get_snapshot_since(call_time)) return snapshot;
   const TimePoint start_time = Clock::now();
-  const auto has_changed = info_.refresh_entries();
+  const auto has_changed = table_.refresh_entries(blocking);
   if (!has_changed) return forward_error(has_changed);
-
   SnapshotPointer snapshot = get_snapshot_since({});
-  if (*has_changed) {
-    auto next = std::make_shared<ProcessSnapshot>(ProcessSnapshot{info_.build_tree()});
-    const JobTable no_jobs;
-    next->jobs = identify_jobs(next->tree, snapshot ? snapshot->jobs : no_jobs);
-    std::erase_if(next->jobs, [&](const auto& job) {
-      return !slurm_job_.empty() && !job.second.slurm_job.empty() && job.second.slurm_job != slurm_job_;
-    });
-    for (const ProcessInfoPointer& process : next->tree.get_processes()) {
-      if (process->access != Access::kOtherUser) next->inodes[process->pid] = info_.get_inode(process->pid);
-    }
-    info_.set_settled_ranks(find_settled_ranks(*next));
-    snapshot = std::move(next);
-  }
+  if (*has_changed) snapshot = build_snapshot(snapshot.get());
   const std::lock_guard snapshot_lock(snapshot_mutex_);
-  if (*has_changed)
-    std::erase_if(open_ranks_, [&](const auto& rank) { return !contains_process(*snapshot, *rank.second); });
   scan_start_time_ = start_time;
   return snapshot_ = snapshot;
 }
@@ -83,19 +78,6 @@ Result<ProcessPointer> ProcessScanner::open_process(pid_t pid) {
   }
   return scan_processes().and_then(
       [&](const SnapshotPointer& snapshot) { return snapshot->open_process(pid); });
-}
-
-Result<ProcessPointer> ProcessScanner::open_rank(const ProcessSnapshot& snapshot, pid_t pid) {
-  const uint64_t key = snapshot.tree.find_process(pid)->get_key();
-  std::unique_lock lock(snapshot_mutex_);
-  const auto found = open_ranks_.find(key);
-  ProcessPointer process = found != open_ranks_.end() ? found->second : nullptr;
-  lock.unlock();
-  if (process && process->has_thread(pid)) return process;
-  return snapshot.open_process(pid).map([&](const ProcessPointer& opened) {
-    lock.lock();
-    return open_ranks_[key] = opened;
-  });
 }
 
 std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {

@@ -10,6 +10,8 @@ struct ProcessSnapshot {
   ProcessTree tree;
   JobTable jobs;
   std::map<pid_t, uint64_t> inodes;  // Of /proc/PID, for each process of the current user.
+  // Successive snapshots share the object of a rank, and so its open files. Null if it could not be opened.
+  std::map<pid_t, ProcessPointer> ranks;
 
   // Returns ESRCH if the process with `pid` is no longer the one in this snapshot.
   Result<ProcessPointer> open_process(pid_t pid) const;
@@ -28,31 +30,29 @@ class ProcessScanner {
  public:
   // A nonempty `slurm_job` hides the jobs that belong to another Slurm job.
   ProcessScanner(std::string node_name, std::string slurm_job)
-      : slurm_job_(std::move(slurm_job)), info_(std::move(node_name)) {}
+      : slurm_job_(std::move(slurm_job)), table_(std::move(node_name)) {}
 
   // Includes every process that started before the call. A process whose read blocks delays one scan by 0.2
-  // s.
-  Result<SnapshotPointer> scan_processes();
+  // s. With kForbidden, returns EWOULDBLOCK unless the previous snapshot is current.
+  Result<SnapshotPointer> scan_processes(Blocking blocking = Blocking::kAllowed);
   // Unlike Process::open, does not block on a process that is stuck in exec, and takes no thread's ID.
   Result<ProcessPointer> open_process(pid_t pid);
-  // As `snapshot.open_process`, but all calls for one process share an object, and so its open files.
-  Result<ProcessPointer> open_rank(const ProcessSnapshot& snapshot, pid_t pid);
   // Returns nothing unless `process` is a rank. Reuses a recent snapshot that includes the process.
   std::optional<RankIdentity> find_rank(const Process& process);
   // As ProcessSnapshot::list_descendants, after a scan.
   Result<std::vector<ProcessPointer>> list_descendants(const Process& process);
 
  private:
+  SnapshotPointer build_snapshot(const ProcessSnapshot* previous);
   // Returns null unless the last scan started at or after `time`.
   SnapshotPointer get_snapshot_since(TimePoint time);
 
   const std::string slurm_job_;
-  std::mutex scan_mutex_;  // Guards `info_`.
-  ProcessTable info_;
+  std::mutex scan_mutex_;  // Guards `table_`.
+  ProcessTable table_;
   std::mutex snapshot_mutex_;  // Guards the members below, and is not held during a scan.
   SnapshotPointer snapshot_;
   TimePoint scan_start_time_;
-  std::map<uint64_t, ProcessPointer> open_ranks_;  // By key. A scan removes those that have exited.
 };
 
 }  // namespace tgfs::process

@@ -29,6 +29,31 @@ TEST_F(JobTest, ListsRanksInNumericOrder) {
               testing::StartsWith("job: " + job_name_ + "\nrank: 2\nnode: test-node\n"));
 }
 
+TEST_F(JobTest, OpensAnUnchangedRankWithoutBlocking) {
+  const Target rank = start_rank(0, "exec \"$PROGRAM\" sleep");
+  const EntryPointer jobs = open_path("jobs").value();
+  // Other processes of the user may be changing.
+  Result<EntryPointer> job;
+  ASSERT_TRUE(wait_until(std::chrono::seconds(60), [&] {
+    return jobs->find_child(job_name_, Blocking::kAllowed) &&
+           (job = jobs->find_child(job_name_, Blocking::kForbidden));
+  }));
+  EXPECT_TRUE(job.value()->find_child("0", Blocking::kForbidden));
+}
+
+TEST_F(JobTest, NextOpenNoticesAnExecOfTheSameProgramAndAnExit) {
+  Target rank = start_rank(
+      0, R"(echo $$; kill -STOP $$; OMPI_COMM_WORLD_RANK=5 exec sh -c "echo 1; kill -STOP $$; true")");
+  ASSERT_TRUE(rank.wait_for_state('T'));
+  EXPECT_THAT(list_path("jobs/" + job_name_), testing::ElementsAre("0"));
+  kill(rank.get_pid(), SIGCONT);
+  ASSERT_EQ(rank.read_number(), 1);
+  EXPECT_THAT(list_path("jobs/" + job_name_), testing::ElementsAre("5"));
+  kill(rank.get_pid(), SIGKILL);
+  ASSERT_TRUE(rank.wait_for_state('Z'));
+  EXPECT_THAT(list_path("jobs"), testing::Not(testing::Contains(job_name_)));
+}
+
 TEST_F(JobTest, SkipsWrappersAndHelpers) {
   const Target wrapped = start_rank(0, "timeout --foreground 60 \"$PROGRAM\" sleep; true");
   const Target with_helper = start_rank(1, "exec \"$PROGRAM\" vfork");
