@@ -1,6 +1,7 @@
 #include "provider/symbols/name_table.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
@@ -14,6 +15,9 @@ namespace {
 // Of a function without a symbol, in a file without a build ID.
 constexpr uint64_t kMaxComparedCodeBytes = 4096;
 
+// A pass over a larger `.symtab` takes milliseconds, so the exported symbols are tried first.
+constexpr uint64_t kLargeTableBytes = 65536 * sizeof(Elf64_Sym);
+
 // An answer is the encoded FoundSymbol::end, followed by the label.
 class NameTable final : public FileTable {
  public:
@@ -22,7 +26,13 @@ class NameTable final : public FileTable {
         file_(search.get_file()),
         code_(search.get_loaded_file().code),
         file_name_(escape_control_characters(search.get_loaded_file().get_name())),
-        headers_(compute_digest(code_->get_image().serialize_headers())) {}
+        headers_(compute_digest(code_->get_image().serialize_headers())) {
+    const Section* all_symbols = file_ ? file_->find_section(SHT_SYMTAB) : nullptr;
+    const Section* exports = file_ ? file_->find_section(SHT_DYNSYM) : nullptr;
+    if (all_symbols != nullptr && exports != nullptr &&
+        all_symbols->header.sh_size > std::max(kLargeTableBytes, 4 * exports->header.sh_size))
+      exports_.add_section(file_, *exports);
+  }
 
   std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
     std::vector<NameQuestion> decoded;
@@ -31,17 +41,32 @@ class NameTable final : public FileTable {
     }
     std::vector<NameQuestion> sorted = decoded;
     std::sort(sorted.begin(), sorted.end());
-    const std::vector<FoundSymbol> symbols = symbols_.find_symbols(sorted);
+    const std::map<NameQuestion, FoundSymbol> symbols = find_symbols(std::move(sorted));
     std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
-      const FoundSymbol& symbol =
-          symbols[std::lower_bound(sorted.begin(), sorted.end(), question) - sorted.begin()];
+      const FoundSymbol& symbol = symbols.at(question);
       answers.push_back({encode_value(symbol.end), !symbol.name.empty(), make_claim(question, symbol)});
     }
     return answers;
   }
 
  private:
+  std::map<NameQuestion, FoundSymbol> find_symbols(std::vector<NameQuestion> sorted_questions) {
+    std::map<NameQuestion, FoundSymbol> symbols;
+    for (SymbolTable* table : {&exports_, &symbols_}) {
+      if (sorted_questions.empty()) break;
+      std::vector<FoundSymbol> found = table->find_symbols(sorted_questions);
+      for (size_t index = 0; index < found.size(); ++index) {
+        const NameQuestion& question = sorted_questions[index];
+        if (table == &symbols_ || (!found[index].name.empty() && found[index].start == question.address))
+          symbols.emplace(question, std::move(found[index]));
+      }
+      std::erase_if(sorted_questions,
+                    [&](const NameQuestion& question) { return symbols.contains(question); });
+    }
+    return symbols;
+  }
+
   // Copies of a file without a build ID are different subjects, so an owner consists of what copies share.
   // The scope of a name is its file: `main` of every program and `poll` of every C library keep their names.
   LabelClaim make_claim(const NameQuestion& question, const FoundSymbol& symbol) const {
@@ -71,6 +96,7 @@ class NameTable final : public FileTable {
   }
 
   SymbolTable symbols_;
+  SymbolTable exports_;  // Empty unless `symbols_` is large.
   ElfFilePointer file_;  // May be null.
   std::shared_ptr<const unwind::CodeFile> code_;
   std::string file_name_;
