@@ -20,7 +20,7 @@ class RealProcessProvider : public ProcessProvider {
 // Does no I/O and starts no thread. Entries may outlive the provider.
 //
 // Reads use ptrace on the calling thread, so no other thread may wait for an unspecified child
-// (`waitpid(-1)`, which libev's default loop calls).
+// (`waitpid(-1)`).
 std::unique_ptr<RealProcessProvider> create_real_process_provider(std::string node_name,
                                                                   std::string slurm_job = {});
 

@@ -1,129 +1,196 @@
+// The loop calls epoll itself, because libev passes a timeout to every wait. The kernel then starts and
+// cancels a timer for each message (journal/daemon-cost.md).
 #include "runtime/transport/event_loop.h"
 
-#include <ev.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
+#include <array>
+#include <map>
 #include <mutex>
+#include <span>
 #include <system_error>
 #include <utility>
 #include <vector>
 
+#include "base/common/file_descriptor.h"
+
 namespace tgfs {
 namespace {
 
-class LibevWatch final : public DescriptorWatch {
+constexpr size_t kMaxEventCount = 64;
+
+int check_system_call(int return_value, const char* name) {
+  if (return_value < 0) throw std::system_error(errno, std::generic_category(), name);
+  return return_value;
+}
+
+class EpollLoop final : public EventLoop {
  public:
-  using Callback = std::function<void(bool, bool)>;
+  EpollLoop() = default;
+  ~EpollLoop() override { tasks_.clear(); }  // A task may own a timer or a watch.
 
-  LibevWatch(struct ev_loop* loop, int descriptor, Callback on_ready)
-      : loop_(loop), on_ready_(std::make_shared<Callback>(std::move(on_ready))) {
-    ev_io_init(&watcher_, handle_event, descriptor, EV_READ);
-    watcher_.data = this;
-    ev_io_start(loop_, &watcher_);
-  }
-  ~LibevWatch() override { ev_io_stop(loop_, &watcher_); }
-
-  void set_interest(bool is_reading, bool is_writing) override {
-    const int events = (is_reading ? EV_READ : 0) | (is_writing ? EV_WRITE : 0);
-    if (events == (watcher_.events & (EV_READ | EV_WRITE))) return;
-    ev_io_stop(loop_, &watcher_);
-    ev_io_modify(&watcher_, events);
-    if (events != 0) ev_io_start(loop_, &watcher_);
+  std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor,
+                                                    std::function<void(bool, bool)> on_ready) override {
+    return std::make_unique<Watch>(*this, descriptor, std::move(on_ready));
   }
 
- private:
-  static void handle_event(struct ev_loop* /*loop*/, ev_io* watcher, int events) {
-    const auto on_ready = static_cast<LibevWatch*>(watcher->data)->on_ready_;
-    (*on_ready)((events & EV_READ) != 0, (events & EV_WRITE) != 0);
-  }
-
-  struct ev_loop* loop_;
-  ev_io watcher_{};
-  std::shared_ptr<Callback> on_ready_;  // Shared with a running call, which may destroy the watch.
-};
-
-class LibevTimer final : public Timer {
- public:
-  using Callback = std::function<void()>;
-
-  LibevTimer(struct ev_loop* loop, Callback on_expiry)
-      : loop_(loop), on_expiry_(std::make_shared<Callback>(std::move(on_expiry))) {
-    ev_init(&watcher_, handle_event);
-    ev_set_priority(&watcher_, EV_MINPRI);  // After the descriptors of the same iteration.
-    watcher_.data = this;
-  }
-  ~LibevTimer() override { ev_timer_stop(loop_, &watcher_); }
-
-  void set_expiry(TimePoint time) override {
-    ev_timer_stop(loop_, &watcher_);
-    if (time == kNever) return;
-    const TimePoint now = std::chrono::steady_clock::now();
-    const std::chrono::duration<double> delay = std::max(time, now) - now;
-    ev_now_update(loop_);  // libev adds the delay to its cached time.
-    ev_timer_set(&watcher_, delay.count(), 0);
-    ev_timer_start(loop_, &watcher_);
-  }
-
- private:
-  static void handle_event(struct ev_loop* /*loop*/, ev_timer* watcher, int /*events*/) {
-    const auto on_expiry = static_cast<LibevTimer*>(watcher->data)->on_expiry_;
-    (*on_expiry)();
-  }
-
-  struct ev_loop* loop_;
-  ev_timer watcher_{};
-  std::shared_ptr<Callback> on_expiry_;  // Shared with a running call, which may destroy the timer.
-};
-
-// Not libev's default loop, whose SIGCHLD handler would consume the ptrace stops of worker threads.
-class LibevLoop final : public EventLoop {
- public:
-  LibevLoop() : loop_(ev_loop_new(unsigned{EVBACKEND_EPOLL} | EVFLAG_NOENV | EVFLAG_NOTIMERFD)) {
-    if (loop_ == nullptr) throw std::system_error(errno, std::generic_category(), "epoll_create");
-    ev_async_init(&task_watcher_, run_tasks);
-    task_watcher_.data = this;
-    ev_async_start(loop_, &task_watcher_);
-  }
-  ~LibevLoop() override {
-    tasks_.clear();  // A task may own a timer or a watch.
-    ev_loop_destroy(loop_);
-  }
-
-  std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, LibevWatch::Callback on_ready) override {
-    return std::make_unique<LibevWatch>(loop_, descriptor, std::move(on_ready));
-  }
-
-  std::unique_ptr<Timer> create_timer(LibevTimer::Callback on_expiry) override {
-    return std::make_unique<LibevTimer>(loop_, std::move(on_expiry));
+  std::unique_ptr<Timer> create_timer(std::function<void()> on_expiry) override {
+    return std::make_unique<QueuedTimer>(*this, std::move(on_expiry));
   }
 
   void post_task(std::function<void()> task) override {
     std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
+    const bool is_first = tasks_.size() == 1;
     lock.unlock();  // The loop's thread often preempts this one, and must not find the mutex locked.
-    ev_async_send(loop_, &task_watcher_);
+    if (is_first) eventfd_write(task_descriptor_.get(), 1);
   }
 
-  void run() override { ev_run(loop_, 0); }
-  void stop() override { ev_break(loop_, EVBREAK_ALL); }
+  void run() override {
+    for (is_stopped_ = false; !is_stopped_;) {
+      const bool has_expired_timer = !arm_timer_descriptor();
+      handle_events(has_expired_timer ? 0 : -1);
+      if (has_expired_timer) run_timers();
+    }
+  }
+
+  void stop() override { is_stopped_ = true; }
 
  private:
-  static void run_tasks(struct ev_loop* /*loop*/, ev_async* watcher, int /*events*/) {
-    for (const auto& task : static_cast<LibevLoop*>(watcher->data)->take_tasks()) task();
+  class Watch final : public DescriptorWatch {
+   public:
+    Watch(EpollLoop& loop, int descriptor, std::function<void(bool, bool)> on_ready)
+        : loop_(loop), descriptor_(descriptor), on_ready_(std::move(on_ready)) {
+      set_interest(true, false);
+    }
+    ~Watch() override {
+      if (interest_ != 0) epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+      for (epoll_event& event : loop_.events_) {
+        if (event.data.ptr == this) event.data.ptr = nullptr;
+      }
+    }
+
+    void set_interest(bool is_reading, bool is_writing) override {
+      epoll_event event{(is_reading ? EPOLLIN : 0U) | (is_writing ? EPOLLOUT : 0U), {this}};
+      if (event.events == interest_) return;
+      // epoll reports a hangup even without an interest.
+      const int change = event.events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+      check_system_call(
+          epoll_ctl(loop_.epoll_.get(), interest_ == 0 ? EPOLL_CTL_ADD : change, descriptor_, &event),
+          "epoll_ctl");
+      interest_ = event.events;
+    }
+
+    void handle_event(const epoll_event& event) {
+      const uint32_t ready =
+          (event.events & (EPOLLERR | EPOLLHUP)) != 0 ? interest_ : event.events & interest_;
+      if (ready == 0) return;
+      auto on_ready = std::move(on_ready_);  // The call may destroy this watch.
+      on_ready((ready & EPOLLIN) != 0, (ready & EPOLLOUT) != 0);
+      if (event.data.ptr != nullptr) on_ready_ = std::move(on_ready);
+    }
+
+   private:
+    EpollLoop& loop_;
+    int descriptor_;
+    uint32_t interest_ = 0;
+    std::function<void(bool, bool)> on_ready_;
+  };
+
+  class QueuedTimer;
+  using TimerQueue = std::multimap<TimePoint, QueuedTimer*>;
+
+  class QueuedTimer final : public Timer {
+   public:
+    QueuedTimer(EpollLoop& loop, std::function<void()> on_expiry)
+        : loop_(loop), on_expiry_(std::make_shared<std::function<void()>>(std::move(on_expiry))) {}
+    ~QueuedTimer() override { set_expiry(kNever); }
+
+    void set_expiry(TimePoint time) override {
+      TimerQueue& timers = loop_.timers_;
+      if (position_ != timers.end()) timers.erase(position_);
+      // A timer that a callback sets into the past waits for the next poll.
+      position_ = time == kNever ? timers.end() : timers.emplace(std::max(time, loop_.timer_run_time_), this);
+    }
+
+    void expire() {
+      set_expiry(kNever);
+      const auto on_expiry = on_expiry_;  // The call may destroy this timer.
+      (*on_expiry)();
+    }
+
+   private:
+    EpollLoop& loop_;
+    TimerQueue::iterator position_ = loop_.timers_.end();
+    std::shared_ptr<std::function<void()>> on_expiry_;
+  };
+
+  // Returns false if a timer has expired. A timeout that each message postpones costs one system call in half
+  // of its duration.
+  bool arm_timer_descriptor() {
+    if (timers_.empty()) return true;
+    const TimePoint now = Clock::now();
+    const TimePoint expiry = timers_.begin()->first;
+    if (expiry <= now) return false;
+    if (armed_time_ <= expiry && armed_time_ > now + (expiry - now) / 2) return true;
+    armed_time_ = expiry;
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(expiry.time_since_epoch());
+    const itimerspec setting{.it_value = {seconds.count(), (expiry.time_since_epoch() - seconds).count()}};
+    check_system_call(timerfd_settime(timer_descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr),
+                      "timerfd_settime");
+    return true;
   }
 
-  std::vector<std::function<void()>> take_tasks() {
-    const std::lock_guard lock(mutex_);
-    return std::exchange(tasks_, {});
+  void handle_events(int timeout_ms) {
+    std::array<epoll_event, kMaxEventCount> events;
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    if (event_count < 0 && errno == EINTR) return;
+    events_ = std::span(events).first(check_system_call(event_count, "epoll_wait"));
+    for (const epoll_event& event : events_) __builtin_prefetch(event.data.ptr);
+    for (const epoll_event& event : events_) {
+      if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->handle_event(event);
+    }
+    events_ = {};
   }
 
-  struct ev_loop* loop_;
-  ev_async task_watcher_{};
+  void run_timers() {
+    timer_run_time_ = Clock::now();
+    while (!timers_.empty() && timers_.begin()->first < timer_run_time_) timers_.begin()->second->expire();
+  }
+
+  void run_tasks() {
+    reset_counter(task_descriptor_);
+    std::unique_lock lock(mutex_);
+    const auto tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (const auto& task : tasks) task();
+  }
+
+  static void reset_counter(const FileDescriptor& descriptor) {
+    eventfd_t count = 0;
+    eventfd_read(descriptor.get(), &count);
+  }
+
+  const FileDescriptor epoll_{check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  bool is_stopped_ = false;
+  std::span<epoll_event> events_;  // Those that are being handled. A destroyed watch clears its own.
+  TimePoint armed_time_;           // Of `timer_descriptor_`.
+  TimePoint timer_run_time_;
+  TimerQueue timers_;
+  const FileDescriptor timer_descriptor_{
+      check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd_create")};
+  const FileDescriptor task_descriptor_{check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  Watch timer_watch_{*this, timer_descriptor_.get(),
+                     [this](bool, bool) { reset_counter(timer_descriptor_); }};
+  Watch task_watch_{*this, task_descriptor_.get(), [this](bool, bool) { run_tasks(); }};
   std::mutex mutex_;
   std::vector<std::function<void()>> tasks_;
 };
 
 }  // namespace
 
-std::unique_ptr<EventLoop> create_event_loop() { return std::make_unique<LibevLoop>(); }
+std::unique_ptr<EventLoop> create_event_loop() { return std::make_unique<EpollLoop>(); }
 
 }  // namespace tgfs
