@@ -12,9 +12,11 @@
 
 #include <functional>
 #include "base/common/bytes.h"
+#include "base/common/chunked_content.h"
 #include "base/common/digest.h"
 #include "base/common/error.h"
 #include "base/common/memory_budget.h"
+#include "base/common/parallel.h"
 #include "base/selectors/options.h"
 #include "base/sets/member_table.h"
 
@@ -83,9 +85,11 @@ class Collector {
   virtual Result<Chunks> render(Format format) = 0;
   // As `render`, for a caller whose `memory` counts the contents. A filter whose output grows with them adds
   // the output to `memory`, subtracts the contents that it releases, and stops with ENOMEM.
-  virtual Result<Chunks> render_within(Format format, MemoryReservation& /*memory*/) {
-    return render(format);
+  virtual Result<ContentParts> render_within(Format format, MemoryReservation& /*memory*/) {
+    return render(format).map(make_parts);
   }
+  // Lets `add_state` and the rendering use several cores.
+  virtual void set_parallel_runner(ParallelRunner /*run_tasks*/) {}
   // Returns the memory that it holds besides the contents.
   virtual uint64_t count_overhead_bytes() const { return 0; }
   // Returns the number of members in its states, if it knows them.

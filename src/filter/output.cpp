@@ -35,6 +35,19 @@ bool is_shorter_in_base64(std::string_view content) {
 
 }  // namespace
 
+std::string FoldedMembers::get_prefix(size_t max_size) const {
+  if (!lazy_text || lazy_text->size() == 0) return text.substr(0, max_size);
+  return std::string(lazy_text->render_range(0, std::min(lazy_text->size(), max_size)).view);
+}
+
+void Output::append_members(FoldedMembers members) {
+  if (!members.lazy_text) return append_owned(std::move(members.text));
+  buffer_.shrink_to_fit();
+  flush_buffer();
+  claim_bytes(members.lazy_text->count_storage_bytes());
+  parts_.push_back({.text = std::move(members.lazy_text)});
+}
+
 void Output::append_owned(std::string text) {
   if (text.size() < kMinOwnedChunkBytes) {
     reserve_bytes(text.size());
@@ -110,9 +123,9 @@ void Output::release_bytes(uint64_t size) {
   if (memory_ != nullptr) std::ignore = memory_->resize(memory_->size() - std::min(size, memory_->size()));
 }
 
-Chunks Output::take_chunks() {
+ContentParts Output::take_parts() {
   flush_buffer();
-  return std::move(chunks_);
+  return std::move(parts_);
 }
 
 void Output::reserve_bytes(size_t size) {
@@ -132,7 +145,7 @@ void Output::flush_buffer() {
 void Output::add_chunk(std::string text) {
   if (text.capacity() > text.size() + text.size() / 4 + kMinOwnedChunkBytes) text.shrink_to_fit();
   claim_bytes(text.capacity());
-  chunks_.push_back(make_bytes(std::move(text)));
+  parts_.push_back({make_bytes(std::move(text))});
 }
 
 std::string format_member_count(uint64_t count) {

@@ -15,6 +15,14 @@ struct OutputRefusal {
   Error error;
 };
 
+// The folded names of a class's members.
+struct FoldedMembers {
+  std::string text;
+  std::shared_ptr<const LazyText> lazy_text;  // If set, replaces `text`.
+
+  std::string get_prefix(size_t max_size) const;
+};
+
 class Output {
  public:
   // Each finished chunk is added to `memory`, unless that is null.
@@ -31,6 +39,7 @@ class Output {
 
   // Appends a long `text` as a chunk of its own, without a copy.
   void append_owned(std::string text);
+  void append_members(FoldedMembers members);
   void append_json_string(std::string_view text);
   // Appends `text` with its control characters escaped.
   void append_escaped(std::string_view text);
@@ -61,7 +70,8 @@ class Output {
   void claim_bytes(uint64_t size);
   // Subtracts `size` bytes that the caller has freed from the reservation.
   void release_bytes(uint64_t size);
-  Chunks take_chunks();
+  ContentParts take_parts();
+  Chunks take_chunks() { return ChunkedContent(take_parts()).render_chunks(); }
 
  private:
   // Starts a new chunk when that is cheaper than growing the buffer for `size` more bytes.
@@ -70,7 +80,7 @@ class Output {
   void add_chunk(std::string text);
 
   MemoryReservation* memory_;
-  Chunks chunks_;
+  ContentParts parts_;
   std::string buffer_;
 };
 

@@ -66,12 +66,6 @@ void MemoryReservation::force_size(uint64_t size) {
   size_ = capacity_ = size;
 }
 
-Chunks attach_reservation(Chunks chunks, std::shared_ptr<const MemoryReservation> reservation) {
-  const auto owner = attach_reservation(std::make_shared<const Chunks>(chunks), std::move(reservation));
-  for (Bytes& chunk : chunks) chunk.owner = owner;
-  return chunks;
-}
-
 Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size) {
   auto reservation = std::make_shared<MemoryReservation>(std::move(budget));
   return reservation->resize(size).map([&] { return std::move(reservation); });

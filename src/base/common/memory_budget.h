@@ -80,9 +80,6 @@ std::shared_ptr<Value> attach_reservation(std::shared_ptr<Value> value,
   return {std::make_shared<const Owners>(std::move(reservation), std::move(value)), pointer};
 }
 
-// The reservation lasts as long as any of the chunks.
-Chunks attach_reservation(Chunks chunks, std::shared_ptr<const MemoryReservation> reservation);
-
 inline Bytes attach_reservation(Bytes bytes, std::shared_ptr<const MemoryReservation> reservation) {
   return {bytes.view, attach_reservation(std::move(bytes.owner), std::move(reservation))};
 }

@@ -81,6 +81,8 @@ NameTable::NameTable(std::vector<NameRun> runs) {
 
 uint32_t NameTable::size() const { return data_->offsets.back(); }
 
+const SortedNames& NameTable::get_sorted_names() const { return data_->sorted; }
+
 uint64_t NameTable::count_storage_bytes() const {
   uint64_t byte_count = data_->runs.capacity() * (sizeof(NameRun) + sizeof(uint32_t)) +
                         data_->sorted.spans.capacity() * sizeof(NameSpan);

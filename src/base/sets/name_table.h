@@ -13,6 +13,8 @@
 
 namespace tgfs {
 
+struct SortedNames;
+
 // `count` consecutive indexes that have the same label.
 struct LabelRun {
   uint32_t label = 0;
@@ -26,6 +28,7 @@ class NameTable {
   explicit NameTable(std::vector<NameRun> runs = {});
 
   uint32_t size() const;
+  const SortedNames& get_sorted_names() const;
   uint64_t count_storage_bytes() const;
   std::string get_name(uint32_t index) const;
   // Returns the indexes of the names that occur more than once.

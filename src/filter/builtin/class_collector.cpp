@@ -90,7 +90,7 @@ RangeSet ClassCollector::find_members(ContentState state) {
 
 uint64_t ClassCollector::count_overhead_bytes() const {
   // The digest index and `first_indexes_`; in the rendering, a sort key and the folded names.
-  constexpr size_t kOtherBytesPerSlot = 64;
+  constexpr size_t kOtherBytesPerSlot = 80;
   return slots_.size() * (sizeof(ContentSlot) + kOtherBytesPerSlot) + partition_.count_storage_bytes();
 }
 
@@ -100,16 +100,24 @@ std::optional<uint64_t> ClassCollector::count_members() const {
   return member_count;
 }
 
-Result<Chunks> ClassCollector::render_output(Format format, Output output) {
+Result<Chunks> ClassCollector::render(Format format) {
+  Output output;
+  render_classes(format, output);
+  return output.take_chunks();
+}
+
+Result<ContentParts> ClassCollector::render_within(Format format, MemoryReservation& memory) {
   try {
+    Output output(&memory);
     render_classes(format, output);
-    return output.take_chunks();
+    return output.take_parts();
   } catch (const OutputRefusal& refusal) {
     return tl::unexpected(refusal.error);
   }
 }
 
-void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit, bool with_members) {
+void ClassCollector::take_classes(Output& output, const std::function<void(ContentClass)>& visit,
+                                  bool with_members) {
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
   order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {
@@ -118,8 +126,11 @@ void ClassCollector::take_classes(const std::function<void(ContentClass)>& visit
                        index);
   }
   std::ranges::sort(order);
-  std::vector<std::string> names =
-      with_members ? partition_.format_members() : std::vector<std::string>(slots_.size());
+  const uint64_t folding_bytes = with_members ? partition_.estimate_folding_bytes() : 0;
+  output.claim_bytes(folding_bytes);
+  std::vector<FoldedMembers> names =
+      with_members ? partition_.format_members() : std::vector<FoldedMembers>(slots_.size());
+  output.release_bytes(folding_bytes);  // The output counts each set that it takes.
   for (const auto& [key, index] : order) {
     Bytes content = std::exchange(slots_[index].bytes, {});
     visit({content.view, slots_[index].member_count, std::move(names[index]), std::move(content.owner)});

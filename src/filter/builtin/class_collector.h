@@ -17,7 +17,7 @@ namespace tgfs {
 struct ContentClass {
   std::string_view content;
   uint32_t member_count = 0;
-  std::string members;  // Folded names.
+  FoldedMembers members;
   std::shared_ptr<const void> content_owner;
 };
 
@@ -31,23 +31,20 @@ class ClassCollector : public Collector {
   RangeSet find_members(ContentState state) override;
   uint64_t count_overhead_bytes() const final;
   std::optional<uint64_t> count_members() const final;
-  Result<Chunks> render(Format format) final { return render_output(format, Output()); }
-  Result<Chunks> render_within(Format format, MemoryReservation& memory) final {
-    return render_output(format, Output(&memory));
-  }
+  void set_parallel_runner(ParallelRunner run_tasks) final { partition_.set_parallel_runner(run_tasks); }
+  Result<Chunks> render(Format format) final;
+  Result<ContentParts> render_within(Format format, MemoryReservation& memory) final;
 
  protected:
   virtual void render_classes(Format format, Output& output) = 0;
   // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
   // takes its content out of its slot, so that contents are freed while the output grows.
-  void take_classes(const std::function<void(ContentClass)>& visit, bool with_members = true);
+  void take_classes(Output& output, const std::function<void(ContentClass)>& visit, bool with_members = true);
   // Label `n` of the partition is slot `n - 1`.
   Partition& get_partition() { return partition_; }
   const MemberTable& get_members() const { return members_; }
 
  private:
-  Result<Chunks> render_output(Format format, Output output);
-
   const MemberTable& members_;
   Partition partition_;
   DigestIndex digest_index_;

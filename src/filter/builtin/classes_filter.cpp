@@ -15,7 +15,7 @@ struct ListStyle {
 
 void append_json_class(Output& output, ContentClass& entry) {
   output.append_formatted(R"({{"count": {}, "members": ")", entry.member_count);
-  output.append_owned(std::move(entry.members));
+  output.append_members(std::move(entry.members));
   output.append("\", ");
   output.append_json_content(entry.content);
   output.append("}");
@@ -23,7 +23,7 @@ void append_json_class(Output& output, ContentClass& entry) {
 
 void append_text_class(Output& output, ContentClass& entry) {
   output.append_formatted("{}: ", format_member_count(entry.member_count));
-  output.append_owned(std::move(entry.members));
+  output.append_members(std::move(entry.members));
   output.append("\n");
   output.append_indented_lines(entry.content);
 }
@@ -36,6 +36,7 @@ class ClassListCollector final : public ClassCollector {
     if (format == Format::kJson) output.append("[");
     size_t class_count = 0;
     take_classes(
+        output,
         [&](ContentClass entry) {
           if (entry.content.empty() && style_.hides_empty_content) return;
           if (format == Format::kJson) {

@@ -70,7 +70,7 @@ class ExtremeCollector final : public Collector {
       output.append_formatted("{}: {}\nmembers: ", extreme_.direction == Direction::kMax ? "max" : "min",
                               value);
     }
-    if (extreme_.value) output.append_owned(std::move(partition_->format_members().front()));
+    if (extreme_.value) output.append_members(std::move(partition_->format_members().front()));
     output.append(format == Format::kJson ? "\"}" : "\n");
     return output.take_chunks();
   }

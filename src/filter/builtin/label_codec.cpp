@@ -78,8 +78,8 @@ void EncodedLabels::decode(ByteReader& reader) {
 }
 
 // Eight labels are in one word. Each step halves the fields, and moves the upper halves to their own lanes.
-std::vector<uint8_t> unpack_bytes(const EncodedLabels& labels) {
-  const uint64_t count = labels.count_members();
+std::span<const uint8_t> unpack_bytes(const EncodedLabels& labels, size_t position, size_t count,
+                                      UnpackBuffer& buffer) {
   const uint32_t width = labels.get_bit_width();
   const auto make_mask = [](uint32_t bit_count, uint64_t lanes) {
     return ((uint64_t{1} << bit_count) - 1) * lanes;
@@ -87,9 +87,9 @@ std::vector<uint8_t> unpack_bytes(const EncodedLabels& labels) {
   const uint64_t quad_mask = make_mask(4 * width, 1);
   const uint64_t pair_mask = make_mask(2 * width, 0x0000000100000001);
   const uint64_t label_mask = make_mask(width, 0x0001000100010001);
-  std::vector<uint8_t> bytes(count + sizeof(uint64_t));
-  const char* input = labels.data.data();
-  for (uint8_t *output = bytes.data(), *const end = output + count; output < end;
+  const std::span<const uint8_t> bytes = std::span(buffer).subspan(position % 8, count);
+  const char* input = labels.data.data() + position / 8 * width;
+  for (uint8_t *output = buffer.data(), *const end = output + position % 8 + count; output < end;
        output += sizeof(uint64_t)) {
     uint64_t word = 0;
     std::memcpy(&word, std::exchange(input, input + width), sizeof word);
@@ -98,7 +98,6 @@ std::vector<uint8_t> unpack_bytes(const EncodedLabels& labels) {
     word = (word & label_mask) | ((word >> width) & label_mask) << 8;
     std::memcpy(output, &word, sizeof word);
   }
-  bytes.resize(count);
   return bytes;
 }
 

@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include <array>
 #include "base/common/codec.h"
 #include "base/sets/member_table.h"
 
@@ -99,10 +100,17 @@ class LabelReader {
   LabelRun run_;  // The unread part of the current run.
 };
 
-// Returns one byte for each label, which may exceed `max_label`. Requires `can_unpack_bytes`.
-std::vector<uint8_t> unpack_bytes(const EncodedLabels& labels);
+// The unpacked labels stay in the L1 cache. They are unpacked in whole words, which can begin and end outside
+// them.
+inline constexpr size_t kMaxUnpackedCount = 8192;
+using UnpackBuffer = std::array<uint8_t, kMaxUnpackedCount + 2 * sizeof(uint64_t)>;
+
+// Returns one byte for each of `count` labels from `position`. It may exceed `max_label`. Requires
+// `can_unpack_bytes`.
+std::span<const uint8_t> unpack_bytes(const EncodedLabels& labels, size_t position, size_t count,
+                                      UnpackBuffer& buffer);
 inline bool can_unpack_bytes(const EncodedLabels& labels) {
-  return labels.is_packed() && labels.get_bit_width() < 8;
+  return labels.is_packed() && labels.get_bit_width() <= 8;
 }
 
 // Appends the labels of the members of `node`.

@@ -10,6 +10,7 @@
 
 #include "base/sets/member_table.h"
 #include "filter/builtin/label_codec.h"
+#include "filter/output.h"
 
 namespace tgfs {
 
@@ -31,6 +32,8 @@ class Partition {
   // Every member starts with kNoLabel. `members` outlives the partition.
   explicit Partition(const MemberTable& members) : members_(members) {}
 
+  void set_parallel_runner(ParallelRunner run_tasks) { run_tasks_ = run_tasks; }
+
   // Returns a summary for each label from 0 to labels.max_label. Throws DecodeError if `labels` is malformed,
   // does not match the member table, or covers a node that was already added.
   std::vector<LabelSummary> summarize_labels(const EncodedLabels& labels) const;
@@ -39,7 +42,8 @@ class Partition {
   // Visits the members that have a label, in index order.
   void for_each_run(const std::function<void(const Run&)>& visit);
   // Returns the folded names of the members with each label, at index `label - 1`.
-  std::vector<std::string> format_members();
+  std::vector<FoldedMembers> format_members();
+  uint64_t estimate_folding_bytes() const;
   uint64_t count_storage_bytes() const {
     return std::visit([](const auto& storage) { return storage.capacity() * sizeof storage.front(); },
                       storage_);
@@ -55,6 +59,7 @@ class Partition {
   void convert_to_array();
 
   const MemberTable& members_;
+  ParallelRunner run_tasks_ = run_serially;
   RangeSet nodes_;
   uint32_t max_label_ = 0;
   std::variant<Runs, NarrowArray, WideArray> storage_;

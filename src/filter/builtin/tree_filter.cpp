@@ -39,7 +39,7 @@ void render_json(Output& output, std::span<ContentClass> classes) {
     output.append(R"(, "count": )");
     output.append(fmt::format_int(node.member_count).c_str());
     output.append(R"(, "members": ")");
-    if (node.stack_index != kNone) output.append_owned(std::move(classes[node.stack_index].members));
+    if (node.stack_index != kNone) output.append_members(std::move(classes[node.stack_index].members));
     output.append("\"}");
   });
 }
@@ -59,7 +59,7 @@ void render_text(Output& output, std::span<ContentClass> classes) {
     output.append("\n");
     if (node.stack_index == kNone) continue;
     output.append_formatted("{:>8}  {}  members: ", "", indentation);
-    output.append_owned(std::move(classes[node.stack_index].members));
+    output.append_members(std::move(classes[node.stack_index].members));
     output.append("\n");
   }
 }
@@ -79,8 +79,9 @@ void render_dot(Output& output, std::span<const ContentClass> classes) {
     output.append_owned(format_dot_label(node.frame, kMaxFrameBytes));
     if (node.stack_index != kNone) {
       const ContentClass& entry = classes[node.stack_index];
-      output.append_formatted("\\n{}: {}", format_member_count(entry.member_count),
-                              format_dot_label(entry.members, kMaxMembersBytes));
+      output.append_formatted(
+          "\\n{}: {}", format_member_count(entry.member_count),
+          format_dot_label(entry.members.get_prefix(kMaxMembersBytes + 1), kMaxMembersBytes));
     }
     output.append("\"];\n");
     if (node.parent != kNone) {
@@ -107,7 +108,9 @@ class TreeCollector final : public ClassCollector {
 
   void render_classes(Format format, Output& output) override {
     std::vector<ContentClass> classes;
-    take_classes([&classes](ContentClass entry) { classes.push_back(std::move(entry)); });
+    take_classes(
+        output, [&classes](ContentClass entry) { classes.push_back(std::move(entry)); },
+        /*with_members=*/format != Format::kFolded);
     switch (format) {
       case Format::kText:
         render_text(output, classes);

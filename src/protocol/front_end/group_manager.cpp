@@ -58,7 +58,7 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
                            std::shared_ptr<PluginSource> plugins, std::shared_ptr<MemoryBudget> budget)
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
-      resources_{FilterJobs(environment), std::move(budget)},
+      resources_{FilterJobs(environment), std::move(budget), environment.get_parallel_runner()},
       lookup_(coordinator, resources_.budget),
       queues_(coordinator),
       write_window_(coordinator, resources_.budget),
@@ -314,7 +314,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
                       first_reads_.record_write_end();
                       leave_window();
                       leave_queue();
-                      on_done(render_report(operation, accounting, format, std::nullopt));
+                      on_done(render_write_report(operation, accounting, format));
                     });
       };
   queues_.enqueue_operation(open_handle->files.group, deadlines.end,

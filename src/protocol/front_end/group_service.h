@@ -34,7 +34,7 @@ Callback<Value> hold_reservation(SharedReservation memory, Callback<Value> on_do
 struct Report {
   uint64_t operation = 0;
   std::optional<Error> member_error;  // The first member's error, if any member is not `ok`.
-  Chunks chunks;
+  ChunkedContent content;
   Undecided undecided;  // By the open.
 
   bool is_complete() const { return !member_error && undecided.empty(); }

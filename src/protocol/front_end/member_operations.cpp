@@ -22,7 +22,9 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
         collector_(
             parameters_.filter->create_collector(parameters_.membership->table, parameters_.max_bytes)),
         fetcher_(coordinator, resources, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},
-                 [this] { finish_if_idle(); }) {}
+                 [this] { finish_if_idle(); }) {
+    collector_->set_parallel_runner(resources.run_tasks);
+  }
 
   void send_request() {
     const auto self = shared_from_this();

@@ -15,8 +15,8 @@ uint64_t count_names(std::span<const NameRun> runs) {
                                [](const NameRun& run) { return uint64_t{run.count}; });
 }
 
-void append_runs(std::vector<NameRun>& runs, std::span<const NameRun> more) {
-  runs.insert(runs.end(), more.begin(), more.end());
+void append_runs(std::vector<NameRun>& runs, std::span<const NameRun> more, uint32_t repeat_count = 1) {
+  for (; repeat_count > 0 && !more.empty(); --repeat_count) runs.insert(runs.end(), more.begin(), more.end());
 }
 
 bool extend_run(NameRun& run, const NameRun& next) {
@@ -28,6 +28,23 @@ bool extend_run(NameRun& run, const NameRun& next) {
   }
   run.count += next.count;
   return true;
+}
+
+// Returns whether each node's names continue those of the previous one.
+bool is_block(std::span<const NameRun> node_runs, uint64_t number_step) {
+  return node_runs.size() == 1 && node_runs[0].width > 0 &&
+         number_step == uint64_t{node_runs[0].count} * node_runs[0].stride;
+}
+
+// Appends `node_runs` for each of `node_count` nodes.
+void append_node_runs(std::vector<NameRun>& runs, std::span<NameRun> node_runs, uint32_t node_count,
+                      uint64_t number_step) {
+  if (is_block(node_runs, number_step)) node_runs[0].count *= std::exchange(node_count, 1);
+  for (; node_count > 0; --node_count, node_runs[0].first += number_step) {
+    for (const NameRun& run : node_runs) {
+      if (runs.empty() || !extend_run(runs.back(), run)) runs.push_back(run);
+    }
+  }
 }
 
 bool is_job(const SelectorScope& scope) { return scope.job_size > 0; }
@@ -76,45 +93,37 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
 
 Status MembershipBuilder::add_records(std::string_view state) {
   const size_t previous_size = nodes_.size();
-  Status status = for_each_open_record(state, [&](NodeId node, const OpenRecord& record) {
-    add_members(node, record.members, /*may_extend=*/nodes_.size() > previous_size);
-    add_record(node, record);
+  Status status = for_each_open_span(state, [&](const OpenSpan& span, const OpenRecord& record) {
+    add_members(span, record.members);
+    add_record(span, record);
   });
-  // Invariant: the nodes of a malformed state have no members. `may_extend` kept them out of earlier entries.
+  // Invariant: the nodes of a malformed state have no members.
   if (!status) nodes_.resize(previous_size);
   return status;
 }
 
-void MembershipBuilder::add_cause(Causes& causes, NodeId node, Absence absence) {
+void MembershipBuilder::add_cause(Causes& causes, const OpenSpan& span, Absence absence) {
   if (causes.size() >= kMaxDistinctFailureCount && !causes.contains(absence.cause))
     absence.cause.message = std::generic_category().message(absence.cause.code);
   AffectedNames& affected = causes[absence.cause];
-  append_runs(affected.names, absence.names);
-  affected.nodes.insert(node);
+  append_runs(affected.names, absence.names, span.node_count);
+  affected.nodes.insert_range(span.first_node, uint64_t{span.first_node} + span.node_count);
 }
 
-void MembershipBuilder::add_members(NodeId node, std::span<const NameRun> members, bool may_extend) {
+void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRun> members) {
   if (members.empty()) return;
-  if (may_extend && members.size() == 1) {
-    NodeRuns& last = nodes_.back();
-    if (node == last.node + last.node_count && members[0].count == last.members_per_node &&
-        extend_run(runs_.back(), members[0])) {
-      ++last.node_count;
-      return;
-    }
-  }
   const auto begin = static_cast<uint32_t>(runs_.size());
   append_runs(runs_, members);
-  nodes_.push_back(
-      {node, 1, static_cast<uint32_t>(count_names(members)), begin, static_cast<uint32_t>(runs_.size())});
+  nodes_.push_back({span.first_node, span.node_count, count_names(members), begin,
+                    static_cast<uint32_t>(runs_.size()), span.number_step});
 }
 
-void MembershipBuilder::add_record(NodeId node, const OpenRecord& record) {
-  append_runs(excluded_, record.excluded);
-  for (const Absence& absence : record.undecided) add_cause(undecided_, node, absence);
+void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& record) {
+  append_runs(excluded_, record.excluded, span.node_count);
+  for (const Absence& absence : record.undecided) add_cause(undecided_, span, absence);
   for (const Absence& absence : record.absent_ranks) {
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
-    add_cause(absence.names.empty() ? unidentified_ranks_ : causes, node, absence);
+    add_cause(absence.names.empty() ? unidentified_ranks_ : causes, span, absence);
   }
   has_writable_member_ |= record.has_writable_member;
   is_exclusive_ &= record.is_exclusive;
@@ -144,22 +153,28 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
 }
 
 Result<Membership> MembershipBuilder::build_table(const Roster& roster) {
-  if (count_names(runs_) > NameSet::kMaxSize) {
-    return make_error(E2BIG, "the group has more than {} members", NameSet::kMaxSize);
-  }
   Membership membership;
   std::vector<uint32_t>& offsets = membership.table.offsets;
+  offsets.reserve(roster.get_entries().size() + 1);
   std::vector<NameRun> runs;
-  runs.reserve(runs_.size());
+  size_t run_count = 0;
+  for (const NodeRuns& entry : nodes_) {
+    const auto node_runs = std::span(runs_).subspan(entry.begin, entry.end - entry.begin);
+    run_count += is_block(node_runs, entry.number_step) ? 1 : node_runs.size() * entry.node_count;
+  }
+  runs.reserve(std::min(run_count, runs_.size() + roster.get_entries().size()));
   std::ranges::sort(nodes_, {}, &NodeRuns::node);
   for (const NodeRuns& entry : nodes_) {
     const uint64_t end_node = uint64_t{entry.node} + entry.node_count;
     if (end_node > roster.get_entries().size())
       return make_error(EBADMSG, "unknown node ID {}", end_node - 1);
+    if (offsets.back() + entry.members_per_node * entry.node_count > NameSet::kMaxSize)
+      return make_error(E2BIG, "the group has more than {} members", NameSet::kMaxSize);
     offsets.resize(entry.node + 1, offsets.back());
-    while (offsets.size() <= end_node) offsets.push_back(offsets.back() + entry.members_per_node);
-    std::ranges::move(std::span(runs_).subspan(entry.begin, entry.end - entry.begin),
-                      std::back_inserter(runs));
+    while (offsets.size() <= end_node)
+      offsets.push_back(offsets.back() + static_cast<uint32_t>(entry.members_per_node));
+    append_node_runs(runs, std::span(runs_).subspan(entry.begin, entry.end - entry.begin), entry.node_count,
+                     entry.number_step);
     membership.nodes.insert_range(entry.node, end_node);
   }
   membership.table.names = NameTable(std::move(runs));

@@ -7,6 +7,7 @@
 
 #include "base/selectors/path.h"
 #include "protocol/front_end/membership.h"
+#include "protocol/overlay/open_state.h"
 #include "protocol/overlay/roster.h"
 
 namespace tgfs {
@@ -29,9 +30,11 @@ class MembershipBuilder {
   struct NodeRuns {
     NodeId node = kNoNode;
     uint32_t node_count = 1;
-    uint32_t members_per_node = 0;
+    uint64_t members_per_node = 0;
     uint32_t begin = 0;  // Indexes into `runs_`.
     uint32_t end = 0;
+    // The runs are those of the first node. The first run of each further node starts this much later.
+    uint64_t number_step = 0;
   };
 
   struct AffectedNames {
@@ -40,9 +43,9 @@ class MembershipBuilder {
   };
   using Causes = std::map<Error, AffectedNames>;
 
-  static void add_cause(Causes& causes, NodeId node, Absence absence);
-  void add_members(NodeId node, std::span<const NameRun> members, bool may_extend);
-  void add_record(NodeId node, const OpenRecord& record);
+  static void add_cause(Causes& causes, const OpenSpan& span, Absence absence);
+  void add_members(const OpenSpan& span, std::span<const NameRun> members);
+  void add_record(const OpenSpan& span, const OpenRecord& record);
   Result<Membership> build_table(const Roster& roster);
   // Moves each rank that several processes claim from `membership` to `undecided_`.
   void remove_ambiguous_ranks(Membership& membership, const Roster& roster);

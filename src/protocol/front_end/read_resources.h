@@ -14,6 +14,7 @@ inline constexpr size_t kContentCacheBytes = size_t{32} << 20;
 struct ReadResources {
   FilterJobs filter_jobs;
   std::shared_ptr<MemoryBudget> budget;
+  ParallelRunner run_tasks = run_serially;
   ContentCache cache{kContentCacheBytes};
   uint64_t transit_bytes = 0;  // Requested by the batches in all fetchers' windows.
 };

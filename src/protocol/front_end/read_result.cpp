@@ -11,19 +11,12 @@ constexpr uint64_t kMaxEventLoopBytes = uint64_t{1} << 20;
 constexpr uint64_t kClassHeaderBytes = 64;
 
 bool is_small(Collector& collector) {
-  uint64_t byte_count = collector.count_repeated_bytes();
+  uint64_t byte_count = collector.count_repeated_bytes() + collector.count_overhead_bytes();
   for (const ContentSlot& slot : collector.get_contents()) {
     byte_count += slot.bytes.view.size() + kClassHeaderBytes;
     if (byte_count > kMaxEventLoopBytes) return false;
   }
   return byte_count <= kMaxEventLoopBytes;
-}
-
-Result<Report> reserve_report(Report report, std::shared_ptr<MemoryReservation> memory) {
-  if (const Status status = memory->resize(count_bytes(report.chunks)); !status) return forward_error(status);
-  memory->shrink_to_fit();
-  report.chunks = attach_reservation(std::move(report.chunks), std::move(memory));
-  return report;
 }
 
 }  // namespace
@@ -35,19 +28,18 @@ void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult r
     return std::exchange(read->collector, nullptr)->render_within(format, *read->memory);
   };
   auto send_report = [read, format = options.format, filter_name = options.filter.name,
-                      on_done = std::move(on_done)](Result<Chunks> chunks) {
-    if (!chunks) return on_done(forward_error(chunks));
-    on_done(reserve_report(render_report(read->operation, read->accounting, format,
-                                         FilterOutput{filter_name, std::move(*chunks)}),
-                           std::move(read->memory)));
+                      on_done = std::move(on_done)](Result<ContentParts> parts) {
+    if (!parts) return on_done(forward_error(parts));
+    on_done(render_read_report(read->operation, read->accounting, format,
+                               {filter_name, std::move(*parts), std::move(read->memory)}));
   };
   if (read->filter->may_block()) {
-    run_filter_call<Chunks>(coordinator, jobs, options.filter.name, deadline, render_output,
-                            std::move(send_report));
+    run_filter_call<ContentParts>(coordinator, jobs, options.filter.name, deadline, render_output,
+                                  std::move(send_report));
   } else if (is_small(*read->collector)) {
     send_report(render_output());
   } else {
-    jobs.run_job<Chunks>(options.filter.name, kNever, render_output, std::move(send_report));
+    jobs.run_job<ContentParts>(options.filter.name, kNever, render_output, std::move(send_report));
   }
 }
 

@@ -85,20 +85,33 @@ std::string render_header(uint64_t operation, const Accounting& accounting, Form
   }
 }
 
+Report make_report(uint64_t operation, const Accounting& accounting, ChunkedContent content) {
+  Report report{.operation = operation,
+                .content = std::move(content),
+                .undecided = accounting.get_membership().undecided};
+  if (!accounting.get_errors().empty()) report.member_error = accounting.get_errors().front().error;
+  return report;
+}
+
 }  // namespace
 
-Report render_report(uint64_t operation, const Accounting& accounting, Format format,
-                     std::optional<FilterOutput> output) {
-  Report report{.operation = operation, .undecided = accounting.get_membership().undecided};
-  if (!accounting.get_errors().empty()) report.member_error = accounting.get_errors().front().error;
+Report render_write_report(uint64_t operation, const Accounting& accounting, Format format) {
+  return make_report(operation, accounting, Chunks{make_bytes(render_header(operation, accounting, format))});
+}
+
+Result<Report> render_read_report(uint64_t operation, const Accounting& accounting, Format format,
+                                  FilterOutput output) {
   std::string header = render_header(operation, accounting, format);
-  if (output && format == Format::kJson) {
-    header += fmt::format(",\n  \"filter\": {},\n  \"result\": ", quote_json(output->filter_name));
+  ContentParts& parts = output.parts;
+  if (format == Format::kJson) {
+    header += fmt::format(",\n  \"filter\": {},\n  \"result\": ", quote_json(output.filter_name));
+    parts.push_back({{"\n}\n"}});
   }
-  report.chunks.push_back(make_bytes(std::move(header)));
-  if (output) std::ranges::move(output->chunks, std::back_inserter(report.chunks));
-  if (format == Format::kJson) report.chunks.push_back({"\n}\n"});
-  return report;
+  parts.insert(parts.begin(), {make_bytes(std::move(header))});
+  if (const Status status = output.memory->resize(count_storage_bytes(parts)); !status)
+    return forward_error(status);
+  output.memory->shrink_to_fit();
+  return make_report(operation, accounting, ChunkedContent(std::move(parts), std::move(output.memory)));
 }
 
 }  // namespace tgfs

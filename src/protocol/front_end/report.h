@@ -11,11 +11,12 @@ namespace tgfs {
 
 struct FilterOutput {
   std::string filter_name;
-  Chunks chunks;
+  ContentParts parts;
+  SharedReservation memory;  // Counts the report from here on.
 };
 
-// A write has no `output`.
-Report render_report(uint64_t operation, const Accounting& accounting, Format format,
-                     std::optional<FilterOutput> output);
+Report render_write_report(uint64_t operation, const Accounting& accounting, Format format);
+Result<Report> render_read_report(uint64_t operation, const Accounting& accounting, Format format,
+                                  FilterOutput output);
 
 }  // namespace tgfs

@@ -77,23 +77,31 @@ Result<std::string> merge_open_states(std::span<const std::string_view> states) 
   });
 }
 
-Status for_each_open_record(std::string_view state,
-                            const std::function<void(NodeId node, const OpenRecord& record)>& visit) {
+Status for_each_open_span(std::string_view state,
+                          const std::function<void(const OpenSpan& span, OpenRecord& record)>& visit) {
   return catch_decode_error([&]() -> Status {
     OpenRecord record;
     const char* decoded_record = nullptr;
     for_each_span(state, [&](const NodeSpan& span) {
       if (std::exchange(decoded_record, span.record.data()) != span.record.data())
         ByteReader(span.record).read(record);
-      for (uint32_t offset = 0; offset < span.node_count; ++offset) {
-        if (!record.members.empty()) {
-          record.members.front().first = span.first_number + offset * span.number_step;
-          record.members.front().count = span.run_length;
-        }
-        visit(span.first_node + offset, record);
+      if (!record.members.empty()) {
+        record.members.front().first = span.first_number;
+        record.members.front().count = span.run_length;
       }
+      visit({span.first_node, span.node_count, span.number_step}, record);
     });
     return {};
+  });
+}
+
+Status for_each_open_record(std::string_view state,
+                            const std::function<void(NodeId node, const OpenRecord& record)>& visit) {
+  return for_each_open_span(state, [&](const OpenSpan& span, OpenRecord& record) {
+    for (uint32_t offset = 0; offset < span.node_count; ++offset) {
+      visit(span.first_node + offset, record);
+      if (!record.members.empty()) record.members.front().first += span.number_step;
+    }
   });
 }
 

@@ -11,6 +11,16 @@ namespace tgfs {
 
 std::string encode_open_state(NodeId node, OpenRecord record);
 Result<std::string> merge_open_states(std::span<const std::string_view> states);
+// Consecutive nodes whose records differ only in the first number of their first run of members.
+struct OpenSpan {
+  NodeId first_node = 0;
+  uint32_t node_count = 1;
+  uint64_t number_step = 0;  // From each node to the next, modulo 2^64.
+};
+
+// `record` is that of the span's first node. `visit` may change that first number.
+Status for_each_open_span(std::string_view state,
+                          const std::function<void(const OpenSpan& span, OpenRecord& record)>& visit);
 Status for_each_open_record(std::string_view state,
                             const std::function<void(NodeId node, const OpenRecord& record)>& visit);
 

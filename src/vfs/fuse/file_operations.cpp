@@ -2,7 +2,7 @@
 #include <climits>
 
 #include "vfs/fuse/request.h"
-#include "vfs/namespace/chunked_content.h"
+#include "vfs/namespace/output_vector.h"
 #include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
@@ -94,12 +94,12 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
   }
   const OpenFilePointer file = state.files.at(info->fh).file;
   const auto reply = [&state, request, offset, key = info->fh,
-                      is_report = file->has_pending_report()](const Chunks& chunks) {
+                      is_report = file->has_pending_report()](const ChunkedContent& content) {
     uint64_t& position = state.files.at(key).position;
-    if (is_report && position == static_cast<uint64_t>(offset)) position += count_bytes(chunks);
-    reply_chunks(request, chunks);
+    if (is_report && position == static_cast<uint64_t>(offset)) position += content.size();
+    reply_chunks(request, content.render_chunks());
   };
-  file->read(offset, size, make_callback<Chunks>(request, OnInterrupt::kFail, reply));
+  file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
 }
 
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,

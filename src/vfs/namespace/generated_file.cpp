@@ -8,10 +8,10 @@ class FunctionFile final : public GeneratedFile {
   explicit FunctionFile(std::function<Result<Chunks>()> generate) : generate_(std::move(generate)) {}
 
  private:
-  void generate_content(Callback<Chunks> on_done) override {
+  void generate_content(Callback<ChunkedContent> on_done) override {
     on_done(generate_().and_then([this](Chunks chunks) {
       return reserve_bytes(count_bytes(chunks)).map([&](SharedReservation memory) {
-        return attach_reservation(std::move(chunks), std::move(memory));
+        return ChunkedContent(make_parts(std::move(chunks)), std::move(memory));
       });
     }));
   }
@@ -21,14 +21,14 @@ class FunctionFile final : public GeneratedFile {
 
 }  // namespace
 
-void GeneratedFile::read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) {
-  if (offset != 0 && content_) return on_done(content_->get_slice(offset, size));
+void GeneratedFile::read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) {
+  if (offset != 0 && content_) return on_done(content_->get_range(offset, size));
   content_.reset();
-  generate_content(
-      [this, self = shared_from_this(), offset, size, on_done = std::move(on_done)](Result<Chunks> chunks) {
-        if (!chunks) return on_done(forward_error(chunks));
-        on_done(content_.emplace(std::move(*chunks)).get_slice(offset, size));
-      });
+  generate_content([this, self = shared_from_this(), offset, size,
+                    on_done = std::move(on_done)](Result<ChunkedContent> content) {
+    if (!content) return on_done(forward_error(content));
+    on_done(content_.emplace(std::move(*content)).get_range(offset, size));
+  });
 }
 
 OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate) {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "vfs/namespace/chunked_content.h"
+#include "base/common/chunked_content.h"
 #include "vfs/namespace/open_file.h"
 
 namespace tgfs {
@@ -11,14 +11,14 @@ namespace tgfs {
 // A read at offset 0 generates the content afresh, and later offsets continue in the same content.
 class GeneratedFile : public OpenFile {
  public:
-  void read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) override;
+  void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override;
 
  protected:
   // Makes every read return the end of the file, until one at offset 0.
-  void clear_content() { content_.emplace(Chunks{}); }
+  void clear_content() { content_.emplace(); }
 
  private:
-  virtual void generate_content(Callback<Chunks> on_done) = 0;
+  virtual void generate_content(Callback<ChunkedContent> on_done) = 0;
 
   std::optional<ChunkedContent> content_;
 };

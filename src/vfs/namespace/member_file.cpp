@@ -15,11 +15,11 @@ class MemberFile final : public GeneratedFile {
         is_truncation_pending_(has_real_file_flag(O_TRUNC)),
         needs_write_at_close_(has_real_file_flag(O_TRUNC | O_CREAT)) {}
 
-  void read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) override {
-    if (size == 0) return on_done(Chunks{});
+  void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
+    if (size == 0) return on_done(ChunkedContent());
     if (report_cursor_) return on_done(read_report(size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
-    if (is_truncation_pending_) return on_done(Chunks{});
+    if (is_truncation_pending_) return on_done(ChunkedContent());
     if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
     fetch_range(offset, size, read_ahead_.get_fetch_size(size), std::move(on_done));
   }
@@ -47,7 +47,7 @@ class MemberFile final : public GeneratedFile {
         group_.get_handle(), make_request(is_exclusive ? WriteMode::kOpenExclusively : WriteMode::kOpen, 0),
         [this, self = shared_from_this(), is_exclusive, on_done = std::move(on_done)](Result<Report> report) {
           if (!report) return on_done(forward_error(report));
-          on_done(record_open_report(std::move(*report), is_exclusive));
+          on_done(record_open_report(*report, is_exclusive));
         });
   }
 
@@ -74,19 +74,19 @@ class MemberFile final : public GeneratedFile {
     return may_be_real() && is_opened_for_writing(traits_.flags) && (traits_.flags & flags) != 0;
   }
 
-  void generate_content(Callback<Chunks> on_done) override {
+  void generate_content(Callback<ChunkedContent> on_done) override {
     if (!traits_.is_group) return read_range({}, std::move(on_done));
     group_.get_service().read_group(group_.get_handle(),
                                     [this, on_done = std::move(on_done)](Result<Report> report) {
                                       if (!report) return on_done(forward_error(report));
                                       is_complete_ = report->is_complete();
-                                      on_done(std::move(report->chunks));
+                                      on_done(std::move(report->content));
                                     });
   }
 
   // Reads `fetch_size` bytes, returns `size` of them and buffers the rest. A large fetch only saves trips, so
   // one that a daemon has no memory for is repeated with the most that the kernel asks for in one read.
-  void fetch_range(uint64_t offset, uint64_t size, uint64_t fetch_size, Callback<Chunks> on_done) {
+  void fetch_range(uint64_t offset, uint64_t size, uint64_t fetch_size, Callback<ChunkedContent> on_done) {
     read_range({offset, fetch_size}, [this, self = shared_from_this(), offset, size, fetch_size,
                                       on_done = std::move(on_done)](Result<Chunks> chunks) {
       const uint64_t min_fetch_size = std::min(size, uint64_t{1} << 20);
@@ -108,11 +108,11 @@ class MemberFile final : public GeneratedFile {
         });
   }
 
-  Chunks read_report(uint64_t size) {
+  ChunkedContent read_report(uint64_t size) {
     failure_.reset();
-    Chunks slice = report_->content.get_slice(*report_cursor_, size);
-    *report_cursor_ += count_bytes(slice);
-    if (slice.empty()) report_cursor_.reset();
+    ChunkedContent slice = report_->content.get_range(*report_cursor_, size);
+    *report_cursor_ += slice.size();
+    if (slice.size() == 0) report_cursor_.reset();
     return slice;
   }
 
@@ -168,7 +168,7 @@ class MemberFile final : public GeneratedFile {
          on_done = std::move(on_done)](Result<Report> report) {
           // The members get every part, even if a missing node makes the write fail.
           const bool is_applied = report && !report->member_error;
-          const Status status = report ? record_report(std::move(*report)) : forward_error(report);
+          const Status status = report ? record_report(*report) : forward_error(report);
           if (is_applied && part_mode != WriteMode::kStage) is_truncation_pending_ = false;
           if (!is_applied || data.view.empty()) return on_done(status);
           write_parts(mode, end, data, on_done);
@@ -177,19 +177,19 @@ class MemberFile final : public GeneratedFile {
 
   // The open of a group succeeds although some members failed: the others are empty by now, and only the
   // caller's writes can fill them. The first write, or else the close, reports the failure.
-  Status record_open_report(Report report, bool is_exclusive) {
+  Status record_open_report(const Report& report, bool is_exclusive) {
     if (!report.member_error) is_truncation_pending_ = false;
     if (report.is_complete()) return {};
-    group_.get_results().add_report(report.operation, std::move(report.chunks));
+    group_.get_results().add_report(report.operation, report.content);
     const int code = report.member_error ? report.member_error->code : EIO;
     if (code == EEXIST || (!traits_.is_group && code != EINTR)) return tl::unexpected(*report.member_error);
     open_status_ = make_error(EIO, "not every member was opened; see results/{}", report.operation);
     return is_exclusive || !traits_.is_group ? open_status_ : Status();
   }
 
-  Status record_report(Report report) {
+  Status record_report(const Report& report) {
     read_ahead_ = {};
-    report_ = group_.get_results().add_report(report.operation, std::move(report.chunks));
+    report_ = group_.get_results().add_report(report.operation, report.content);
     if (!is_single_real_file()) {
       is_complete_ = report.is_complete();
       report_cursor_ = 0;

@@ -14,7 +14,7 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual ~OpenFile() = default;
 
   // Returns at most `size` bytes, and none only at the end.
-  virtual void read(uint64_t offset, uint64_t size, Callback<Chunks> on_done) = 0;
+  virtual void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) = 0;
   // Applies all of `data` or fails.
   virtual void write(uint64_t /*offset*/, std::string_view /*data*/, Callback<void> on_done) {
     on_done(make_error(EBADF, "the file is not open for writing"));

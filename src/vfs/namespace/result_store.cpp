@@ -6,11 +6,11 @@ namespace tgfs {
 
 constexpr uint64_t kReportOverheadBytes = 1024;
 
-std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, Chunks chunks) {
+std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, const ChunkedContent& content) {
   const auto memory = std::make_shared<MemoryReservation>(budget_);
-  memory->force_size(count_bytes(chunks) + kReportOverheadBytes);
+  memory->force_size(content.size() + kReportOverheadBytes);
   auto report = std::make_shared<StoredReport>(
-      StoredReport{operation, ChunkedContent(attach_reservation(std::move(chunks), memory))});
+      StoredReport{operation, ChunkedContent(make_parts(content.render_chunks()), memory)});
   total_bytes_ += memory->size();
   while (!reports_.empty() && total_bytes_ > budget_->get_limit_bytes() / 32) {
     total_bytes_ -= reports_.front()->content.size() + kReportOverheadBytes;
@@ -51,7 +51,7 @@ void ResultStore::open_file(const Path& path, int flags, Callback<OpenFilePointe
   if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
   const auto found = find_report(path);
   if (!found) return on_done(forward_error(found));
-  on_done(create_generated_file([report = *found] { return report->content.get_slice(0, UINT64_MAX); }));
+  on_done(create_generated_file([report = *found] { return report->content.render_chunks(); }));
 }
 
 }  // namespace tgfs

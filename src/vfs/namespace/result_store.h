@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "vfs/namespace/chunked_content.h"
+#include "base/common/chunked_content.h"
 #include "vfs/namespace/subtree.h"
 
 namespace tgfs {
@@ -19,7 +19,7 @@ class ResultStore final : public Subtree {
 
   // The write has happened, so its report is never refused. The oldest reports are dropped beyond 1/32
   // of the budget.
-  std::shared_ptr<StoredReport> add_report(uint64_t operation, Chunks chunks);
+  std::shared_ptr<StoredReport> add_report(uint64_t operation, const ChunkedContent& content);
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
   void list_directory(const Path& path, Callback<Listing> on_done) override;

@@ -42,7 +42,7 @@ class SelectFile final : public GeneratedFile {
   }
 
  private:
-  void generate_content(Callback<Chunks> on_done) override {
+  void generate_content(Callback<ChunkedContent> on_done) override {
     on_done(make_line_content(group_->get_selection_line()));
   }
 

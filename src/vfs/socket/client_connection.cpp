@@ -1,7 +1,7 @@
 #include "vfs/socket/client_connection.h"
 
+#include "base/common/chunked_content.h"
 #include "runtime/client_protocol/frame.h"
-#include "vfs/namespace/chunked_content.h"
 
 namespace tgfs {
 
@@ -23,9 +23,8 @@ ClientConnection::~ClientConnection() {
 }
 
 template <typename Reply>
-void ClientConnection::send_reply(Reply reply, const Chunks& payload) {
-  std::string frame =
-      protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), count_bytes(payload));
+void ClientConnection::send_reply(Reply reply, const ChunkedContent& payload) {
+  std::string frame = protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), payload.size());
   // This reply grows with the session, and a client need not read it.
   if constexpr (std::is_same_v<Reply, protocol::TopologyRequest::Reply>) {
     if (const Status status = MemoryReservation(context_.file_system.get_budget()).reserve(frame.size());
@@ -105,8 +104,9 @@ void ClientConnection::handle_request(const protocol::OpenRequest& request) {
 }
 
 void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {
-  file->read(request.offset, request.size, make_callback<Chunks>([this, file](const Chunks& chunks) {
-               send_reply(protocol::ReadRequest::Reply{file->is_complete()}, chunks);
+  file->read(request.offset, request.size,
+             make_callback<ChunkedContent>([this, file](const ChunkedContent& content) {
+               send_reply(protocol::ReadRequest::Reply{file->is_complete()}, content);
              }));
 }
 

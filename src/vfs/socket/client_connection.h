@@ -42,7 +42,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const client_protocol::ShutDownRequest& request);
 
   template <typename Reply>
-  void send_reply(Reply reply, const Chunks& payload = {});
+  void send_reply(Reply reply, const ChunkedContent& payload = {});
   void send_listing(const Listing& listing);
   void send_status(const Status& status);
   // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has

@@ -6,7 +6,7 @@
 #include <climits>
 
 #include "runtime/client_protocol/frame.h"
-#include "vfs/namespace/chunked_content.h"
+#include "vfs/namespace/output_vector.h"
 
 namespace tgfs {
 
@@ -14,6 +14,8 @@ using client_protocol::FrameHeader;
 
 // A request of at most this size never waits for another.
 constexpr uint64_t kMaxSmallRequestBytes = uint64_t{64} << 10;
+// A slice is still in the L2 cache when the kernel copies it.
+constexpr uint64_t kPayloadSliceBytes = uint64_t{256} << 10;
 constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
 
 FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
@@ -106,12 +108,19 @@ bool FrameStream::deliver_request() {
   return true;
 }
 
-void FrameStream::send_reply(std::string frame, const Chunks& payload) {
+void FrameStream::send_reply(std::string frame, const ChunkedContent& payload) {
   end_request();
-  memory_.force_size(frame.size());
+  memory_.force_size(frame.size() + std::min(payload.size(), kPayloadSliceBytes));
   output_.push_back(make_bytes(std::move(frame)));
-  output_.insert(output_.end(), payload.begin(), payload.end());
+  payload_ = payload;
+  render_payload();
   flush_output();
+}
+
+void FrameStream::render_payload() {
+  for (Bytes& chunk : payload_.get_range(0, kPayloadSliceBytes).render_chunks())
+    output_.push_back(std::move(chunk));
+  payload_ = payload_.size() > kPayloadSliceBytes ? payload_.get_range(kPayloadSliceBytes) : ChunkedContent();
 }
 
 void FrameStream::flush_output() {
@@ -127,12 +136,14 @@ void FrameStream::flush_output() {
       // The next read reports the end of the connection.
       ::shutdown(socket_.get(), SHUT_RDWR);
       output_.clear();
+      payload_ = {};
     }
     turn_size += sent_size;
     for (; !output_.empty() && sent_size >= std::ssize(output_.front().view); output_.pop_front()) {
       sent_size -= std::ssize(output_.front().view);
     }
     if (!output_.empty()) output_.front().view.remove_prefix(sent_size);
+    if (output_.empty()) render_payload();
     if (output_.empty()) memory_.force_size(0);
   }
   watch_->set_interest(true, !output_.empty());

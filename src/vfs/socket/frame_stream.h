@@ -4,7 +4,7 @@
 #include <deque>
 
 #include <optional>
-#include "base/common/bytes.h"
+#include "base/common/chunked_content.h"
 #include "base/common/file_descriptor.h"
 #include "base/common/memory_budget.h"
 #include "runtime/transport/event_loop.h"
@@ -30,7 +30,7 @@ class FrameStream {
 
   // Sends the reply to the pending request: the output of `encode_frame`, then the payload, which is not
   // copied.
-  void send_reply(std::string frame, const Chunks& payload = {});
+  void send_reply(std::string frame, const ChunkedContent& payload = {});
 
  private:
   // Both return false if the connection has ended.
@@ -39,6 +39,7 @@ class FrameStream {
   // Returns false if the request whose header has arrived must wait in the socket.
   bool admit_request();
   void end_request();
+  void render_payload();
   void flush_output();
 
   FileDescriptor socket_;
@@ -53,6 +54,7 @@ class FrameStream {
   std::unique_ptr<Timer> retry_timer_;
   std::string input_;
   std::deque<Bytes> output_;
+  ChunkedContent payload_;  // The part that is not yet in `output_`. Empty if that is.
   bool is_request_pending_ = false;
 };
 

@@ -85,7 +85,7 @@ TEST(ChunkedContentTest, SlicesEqualSubstrings) {
   const std::string text = join_chunks(chunks);
   for (size_t offset = 0; offset < 10; ++offset) {
     for (size_t size = 0; size < 10; ++size) {
-      EXPECT_EQ(join_chunks(ChunkedContent(chunks).get_slice(offset, size)),
+      EXPECT_EQ(join_chunks(ChunkedContent(chunks).get_range(offset, size).render_chunks()),
                 text.substr(std::min(offset, text.size()), size));
     }
   }

@@ -1,0 +1,222 @@
+#include "base/sets/range_lists.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <numeric>
+
+namespace tgfs {
+namespace {
+
+// The numbers of a block differ only in their last four digits.
+constexpr size_t kBlockDigitCount = 4;
+constexpr uint32_t kBlockSize = 10'000;
+constexpr size_t kBlocksPerTask = 4;
+// Each label takes six bytes in each block.
+constexpr uint32_t kMaxLabelCount = 2048;
+
+// A token is a printed number with the separator before it: the number's offset in its block, and this flag.
+using Token = uint16_t;
+constexpr int kRangeEndShift = 15;  // The separator is `-` instead of `,`.
+static_assert(',' + 1 == '-' && kBlockSize < 1 << kRangeEndShift);
+
+constexpr auto kBlockDigits = [] {
+  std::array<std::array<char, kBlockDigitCount>, kBlockSize> table{};
+  for (size_t value = 0; value < kBlockSize; ++value) {
+    for (size_t index = 0; index < kBlockDigitCount; ++index)
+      table[value][index] = static_cast<char>('0' + value / kPowersOfTen[kBlockDigitCount - 1 - index] % 10);
+  }
+  return table;
+}();
+
+struct Block {
+  std::vector<Token> tokens;      // Sorted by label, then by number.
+  std::vector<uint16_t> offsets;  // Of each label's first token, then the token count.
+
+  std::span<const Token> get_tokens(uint32_t label) const {
+    return std::span(tokens).subspan(offsets[label], offsets[label + 1] - offsets[label]);
+  }
+};
+
+// The label of each number of a block, between those of the numbers before and after it.
+using BlockLabels = std::array<uint16_t, kBlockSize + 2>;
+
+// A number without a name or a label gets `skipped_label`.
+template <typename Label>
+void gather_labels(std::span<const NameSpan> spans, std::span<const Label> labels, uint64_t first,
+                   uint16_t skipped_label, BlockLabels& output) {
+  output.fill(skipped_label);
+  const uint64_t begin = std::max<uint64_t>(first, 1) - 1;
+  const uint64_t end = first + kBlockSize + 1;
+  auto span = std::ranges::upper_bound(spans, begin, {},
+                                       [](const NameSpan& other) { return other.first + other.count; });
+  for (; span != spans.end() && span->first < end; ++span) {
+    const uint64_t number = std::max(span->first, begin);
+    const size_t count = std::min(span->first + span->count, end) - number;
+    const size_t stride = span->index_stride;
+    const Label* source = &labels[span->get_index(number - span->first)];
+    uint16_t* target = &output[number + 1 - first];
+    for (size_t index = 0; index < count; ++index)
+      target[index] = static_cast<uint16_t>(std::min<uint32_t>(source[index * stride], skipped_label));
+  }
+}
+
+// A counting sort. No branch depends on a label.
+Block sort_tokens(const BlockLabels& labels, uint16_t skipped_label) {
+  // A number inside a range is not printed, and sorts with the skipped ones.
+  std::array<uint16_t, kBlockSize> keys;
+  std::array<Token, kBlockSize> tokens;
+  uint16_t token_count = 0;
+  for (uint16_t offset = 0; offset < uint16_t{kBlockSize}; ++offset) {
+    const uint16_t label = labels[offset + 1];
+    const uint16_t previous_difference = label ^ labels[offset];
+    const uint16_t next_difference = label ^ labels[offset + 2];
+    keys[offset] = (previous_difference | next_difference) == 0 ? skipped_label : label;
+    tokens[offset] = offset | (previous_difference == 0 ? 1 << kRangeEndShift : 0);
+    token_count += keys[offset] != skipped_label ? 1 : 0;
+  }
+  Block block{.offsets = std::vector<uint16_t>(skipped_label + 1)};
+  if (token_count == 0) return block;
+
+  // Each part of the block has its own counters, so that equal labels seldom wait for each other's store.
+  constexpr size_t kLaneCount = 4;
+  constexpr size_t kLaneSize = kBlockSize / kLaneCount;
+  std::vector<std::array<uint32_t, kLaneCount>> positions(skipped_label + 1);
+  for (size_t offset = 0; offset < kLaneSize; ++offset) {
+    for (size_t lane = 0; lane < kLaneCount; ++lane) ++positions[keys[lane * kLaneSize + offset]][lane];
+  }
+  for (uint32_t label = 0, end = 0; label <= skipped_label; ++label) {
+    block.offsets[label] = static_cast<uint16_t>(end);
+    for (uint32_t& position : positions[label]) end += std::exchange(position, end);
+  }
+  std::array<Token, kBlockSize> sorted;
+  for (size_t offset = 0; offset < kLaneSize; ++offset) {
+    for (size_t lane = 0; lane < kLaneCount; ++lane)
+      sorted[positions[keys[lane * kLaneSize + offset]][lane]++] = tokens[lane * kLaneSize + offset];
+  }
+  block.tokens.assign(sorted.begin(), sorted.begin() + token_count);
+  return block;
+}
+
+class RangeList final : public LazyText {
+ public:
+  RangeList(std::shared_ptr<const std::vector<Block>> blocks, uint32_t label)
+      : blocks_(std::move(blocks)), label_(label) {
+    for (const Token token : blocks_->front().get_tokens(label))
+      (first_text_ += get_separator(token)) += fmt::format_int(get_offset(token)).c_str();
+    ends_.reserve(blocks_->size());
+    ends_.push_back(static_cast<uint32_t>(first_text_.size()));
+    for (size_t block = 1; block < blocks_->size(); ++block) {
+      const size_t count = (*blocks_)[block].get_tokens(label).size();
+      token_count_ += count;
+      ends_.push_back(static_cast<uint32_t>(ends_.back() + count * get_token_size(block)));
+    }
+  }
+
+  uint64_t size() const override { return std::max(ends_.back(), 1U) - 1; }
+
+  uint64_t count_storage_bytes() const override {
+    return token_count_ * sizeof(Token) + first_text_.size() +
+           ends_.size() * (sizeof(uint32_t) + sizeof(uint16_t));
+  }
+
+  Bytes render_range(uint64_t offset, uint64_t size) const override {
+    // For the cut parts of the first and last tokens, and for a store beyond the last.
+    constexpr size_t kPaddingBytes = 32;
+    const std::shared_ptr<char[]> buffer(new char[size + kPaddingBytes]);  // NOLINT(modernize-avoid-c-arrays)
+    char* output = buffer.get();
+    ++offset;  // The first token's separator is no part of the text.
+    size_t block = std::ranges::upper_bound(ends_, offset) - ends_.begin();
+    const char* begin = output;
+    size_t first_token = 0;
+    if (block == 0) {
+      output += first_text_.copy(output, size, offset);
+      ++block;
+    } else {
+      first_token = (offset - ends_[block - 1]) / get_token_size(block);
+      begin += (offset - ends_[block - 1]) % get_token_size(block);
+    }
+    for (; output < begin + size; ++block) {
+      const auto tokens = (*blocks_)[block].get_tokens(label_).subspan(std::exchange(first_token, 0));
+      const size_t needed_count = (begin + size - output - 1) / get_token_size(block) + 1;
+      if (!tokens.empty())
+        output = write_tokens(output, block, tokens.first(std::min(tokens.size(), needed_count)));
+    }
+    return {{begin, size}, buffer};
+  }
+
+ private:
+  static char get_separator(Token token) { return static_cast<char>(',' + (token >> kRangeEndShift)); }
+  static uint32_t get_offset(Token token) { return token & ((1 << kRangeEndShift) - 1); }
+  static size_t get_token_size(size_t block) { return 1 + count_digits(block, 1) + kBlockDigitCount; }
+
+  static char* write_tokens(char* output, size_t block, std::span<const Token> tokens) {
+    // The separator and the leading digits, for each separator.
+    std::array<std::array<char, sizeof(uint64_t)>, 2> heads{{{','}, {'-'}}};
+    const fmt::format_int digits(block);
+    for (auto& head : heads) std::copy_n(digits.data(), std::min(digits.size(), head.size() - 1), &head[1]);
+    const size_t head_size = 1 + digits.size();
+#pragma GCC unroll 4
+    for (const Token token : tokens) {
+      std::memcpy(output, heads[token >> kRangeEndShift].data(), sizeof(uint64_t));
+      std::memcpy(output + head_size, kBlockDigits[get_offset(token)].data(), kBlockDigitCount);
+      output += head_size + kBlockDigitCount;
+    }
+    return output;
+  }
+
+  std::shared_ptr<const std::vector<Block>> blocks_;
+  uint32_t label_;
+  uint64_t token_count_ = 0;
+  std::string first_text_;      // Of block 0, whose numbers differ in length.
+  std::vector<uint32_t> ends_;  // The offset after each block's text, counting the first separator.
+};
+
+}  // namespace
+
+bool can_build_range_lists(const SortedNames& names, uint32_t label_count) {
+  if (label_count > kMaxLabelCount || names.patterns != std::vector{NamePattern{.has_number = true}})
+    return false;
+  uint64_t name_count = 0;
+  uint64_t end = 0;
+  for (const NameSpan& span : names.spans) {
+    if (span.first < end || get_width(span.first, span.digit_count) != 1) return false;
+    name_count += span.count;
+    end = span.first + span.count;
+  }
+  constexpr uint64_t kMaxNumbersPerName = 8;
+  return name_count >= uint64_t{2} * kBlockSize && end <= name_count * kMaxNumbersPerName;
+}
+
+template <typename Label>
+std::vector<std::shared_ptr<const LazyText>> build_range_lists(const SortedNames& names,
+                                                               std::span<const Label> labels,
+                                                               uint32_t label_count,
+                                                               ParallelRunner run_tasks) {
+  const uint64_t last_number = names.spans.back().first + names.spans.back().count - 1;
+  const auto blocks = std::make_shared<std::vector<Block>>(last_number / kBlockSize + 1);
+  const auto skipped_label = static_cast<uint16_t>(label_count);
+  run_tasks((blocks->size() - 1) / kBlocksPerTask + 1, [&](size_t task) {
+    BlockLabels block_labels;
+    for (size_t block = task * kBlocksPerTask; block < std::min(blocks->size(), (task + 1) * kBlocksPerTask);
+         ++block) {
+      gather_labels<Label>(names.spans, labels, block * kBlockSize, skipped_label, block_labels);
+      (*blocks)[block] = sort_tokens(block_labels, skipped_label);
+    }
+  });
+  std::vector<std::shared_ptr<const LazyText>> lists;
+  for (uint32_t label = 0; label < label_count; ++label)
+    lists.push_back(std::make_shared<RangeList>(blocks, label));
+  return lists;
+}
+
+template std::vector<std::shared_ptr<const LazyText>> build_range_lists(const SortedNames&,
+                                                                        std::span<const uint8_t>, uint32_t,
+                                                                        ParallelRunner);
+template std::vector<std::shared_ptr<const LazyText>> build_range_lists(const SortedNames&,
+                                                                        std::span<const uint32_t>, uint32_t,
+                                                                        ParallelRunner);
+
+}  // namespace tgfs
