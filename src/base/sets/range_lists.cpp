@@ -58,8 +58,14 @@ void gather_labels(std::span<const NameSpan> spans, std::span<const Label> label
     const size_t stride = span->index_stride;
     const Label* source = &labels[span->get_index(number - span->first)];
     uint16_t* target = &output[number + 1 - first];
-    for (size_t index = 0; index < count; ++index)
-      target[index] = static_cast<uint16_t>(std::min<uint32_t>(source[index * stride], skipped_label));
+    const auto narrow_label = [limit = static_cast<Label>(skipped_label)](Label label) {
+      return static_cast<uint16_t>(std::min(label, limit));
+    };
+    if (stride == 1) {
+      std::transform(source, source + count, target, narrow_label);  // The compiler vectorizes this case.
+    } else {
+      for (size_t index = 0; index < count; ++index) target[index] = narrow_label(source[index * stride]);
+    }
   }
 }
 
@@ -140,6 +146,7 @@ class RangeList final : public LazyText {
     }
     for (; output < begin + size; ++block) {
       const auto tokens = (*blocks_)[block].get_tokens(label_).subspan(std::exchange(first_token, 0));
+      prefetch_tokens(block + 2);
       const size_t needed_count = (begin + size - output - 1) / get_token_size(block) + 1;
       if (!tokens.empty())
         output = write_tokens(output, block, tokens.first(std::min(tokens.size(), needed_count)));
@@ -151,6 +158,18 @@ class RangeList final : public LazyText {
   static char get_separator(Token token) { return static_cast<char>(',' + (token >> kRangeEndShift)); }
   static uint32_t get_offset(Token token) { return token & ((1 << kRangeEndShift) - 1); }
   static size_t get_token_size(size_t block) { return 1 + count_digits(block, 1) + kBlockDigitCount; }
+
+  // A label's tokens are short pieces of many allocations, which the hardware does not prefetch.
+  void prefetch_tokens(size_t block) const {
+    constexpr size_t kTokensPerLine = 64 / sizeof(Token);
+    constexpr size_t kMaxLineCount = 8;
+    if (block + 2 >= blocks_->size()) return;
+    __builtin_prefetch(&(*blocks_)[block + 2].offsets[label_]);
+    const auto tokens = (*blocks_)[block].get_tokens(label_);
+    for (size_t index = 0; index < std::min(tokens.size(), kMaxLineCount * kTokensPerLine);
+         index += kTokensPerLine)
+      __builtin_prefetch(&tokens[index]);
+  }
 
   static char* write_tokens(char* output, size_t block, std::span<const Token> tokens) {
     // The separator and the leading digits, for each separator.

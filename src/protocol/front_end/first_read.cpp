@@ -9,15 +9,19 @@ constexpr size_t kMaxReadPathCount = 1024;
 // Holds the few stacks of a real node of a hung job. See journal/one-round-trip.md.
 constexpr uint64_t kMinAttachedBytes = 8 << 10;
 
-// A stack file is opened in order to be read, and a read that nobody uses changes no later one. A group
-// below `proc/` may include the caller, which a node recognizes only by the descriptor that it waits on.
-bool is_rank_stack_file(const Path& path) {
-  if (classify_path(path) != PathKind::kGeneratedFile) return false;
-  if (!is_merged_path(path) && !has_literal_component(path, 2, kJobsDirectory)) return false;
-  const size_t depth = path.components.size();
+// Returns the file's name if `path` names one generated file of ranks. A group below `proc/` may include the
+// caller, which a node recognizes only by the descriptor that it waits on.
+std::string_view find_rank_file_name(const Path& path) {
+  if (classify_path(path) != PathKind::kGeneratedFile) return {};
+  if (!is_merged_path(path) && !has_literal_component(path, 2, kJobsDirectory)) return {};
   const PathComponent& file = path.components.back();
-  return !file.is_selector && !has_literal_component(path, depth - 2, "globals") &&
-         file.text.find("stack") != std::string::npos;
+  if (file.is_selector || has_literal_component(path, path.components.size() - 2, "globals")) return {};
+  return file.text;
+}
+
+// A stack file is opened in order to be read, and a read that nobody uses changes no later one.
+bool is_rank_stack_file(const Path& path) {
+  return find_rank_file_name(path).find("stack") != std::string::npos;
 }
 
 // The nodes have read all their matches, so each of those must be a member.
@@ -28,6 +32,17 @@ bool matches_membership(const FirstRead& read, const Membership& membership) {
 }
 
 }  // namespace
+
+bool is_shareable_path(const Path& path) {
+  return path.get_selector_count() > 0 && (is_rank_stack_file(path) || find_rank_file_name(path) == "status");
+}
+
+void FirstRead::publish_report(const Result<Report>& result, TimePoint now) {
+  report = result;
+  // A later caller has a later deadline, by which the cause of a failure may have ended.
+  if (!result || result->member_error) report_expiry = now + kMaxFirstReadDelay;
+  for (const Callback<Report>& on_done : std::exchange(waiting_callers, {})) on_done(result);
+}
 
 FirstReadRequest FirstRead::make_request(uint64_t target_count) const {
   FirstReadRequest sent = request;
@@ -47,8 +62,8 @@ void FirstRead::add_result(FirstReadResult result) {
 }
 
 std::vector<PartialResult> FirstRead::take_results() {
-  std::ignore = memory->resize(0);
-  memory->shrink_to_fit();
+  has_started = true;
+  memory->force_size(0);
   return std::exchange(results, {});
 }
 
@@ -80,21 +95,24 @@ bool FirstReads::record_path(const Path& path) {
 
 void FirstReads::store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
                             Duration timeout) {
-  if (!read || read->is_beyond_budget || !matches_membership(*read, membership)) return discard_read(read);
+  if (!read || read->is_beyond_budget || !matches_membership(*read, membership)) return;
+  ++read->holder_count;
   const TimePoint expiry = coordinator_.get_time() + (read->write_count ? kMaxFirstReadDelay : timeout);
   stored_reads_[handle] = {std::move(read),
                            coordinator_.start_timer(expiry, [this, handle] { discard_stored_read(handle); })};
 }
 
 void FirstReads::discard_read(const std::shared_ptr<FirstRead>& read) {
-  if (read) coordinator_.end_operation(read->request.number);
+  if (read && --read->holder_count == 0 && !read->has_started)
+    coordinator_.end_operation(read->request.number);
 }
 
 std::shared_ptr<FirstRead> FirstReads::take_read(GroupHandle handle, const ReadOperation& operation) {
   const auto position = stored_reads_.find(handle);
   if (position == stored_reads_.end()) return nullptr;
   // The timer may be overdue, if this process was paused.
-  const bool has_expired = coordinator_.get_time() > position->second.expiry_timer.first;
+  const bool has_expired = coordinator_.get_time() > std::min(position->second.expiry_timer.first,
+                                                              position->second.read->report_expiry);
   std::shared_ptr<FirstRead> read = remove_read(handle);
   // Invariant: a read shows every write that returned before its call. The sample may precede a write that
   // was pending at the start of the open, or was issued after it.

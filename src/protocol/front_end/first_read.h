@@ -18,7 +18,8 @@ namespace tgfs {
 // Without `is_read_at_open`, a read call that comes later than this after the open's return reads afresh.
 inline constexpr Duration kMaxFirstReadDelay = std::chrono::milliseconds(10);
 
-// A pending operation, which some of the group's nodes have answered already.
+// A pending operation, which some of the group's nodes have answered already. Opens that shared a trip share
+// this read too: the first caller completes it, and the others get its report.
 struct FirstRead {
   FirstReadRequest request;
   TimePoint node_deadline;  // The earliest of any node.
@@ -31,23 +32,36 @@ struct FirstRead {
   bool is_cold = false;  // The cache probably lacks the contents.
   bool is_beyond_budget = false;
 
+  size_t holder_count = 1;   // The open, and the handles that have it stored.
+  bool has_started = false;  // A caller has taken it, and ends the operation.
+  std::vector<Callback<Report>> waiting_callers;
+  std::optional<Result<Report>> report;
+  TimePoint report_expiry = kNever;
+
   FirstReadRequest make_request(uint64_t target_count) const;
   void add_result(FirstReadResult result);
   std::vector<PartialResult> take_results();
+  void publish_report(const Result<Report>& result, TimePoint now);
 };
+
+// Returns whether the members' files keep no state for each open, and a read has no effect on them, so that
+// clients can share opens and reads.
+bool is_shareable_path(const Path& path);
 
 class FirstReads {
  public:
   FirstReads(Coordinator& coordinator, ReadResources& resources)
       : coordinator_(coordinator), resources_(resources) {}
 
-  // Returns null if an open of `path` carries no read. The caller passes any other result to `store_read` or
-  // `discard_read`.
+  // Returns null if an open of `path` carries no read. The caller passes any other result to `discard_read`,
+  // after
+  // `store_read` for each of its handles.
   std::shared_ptr<FirstRead> begin_read(const Path& path, OpenMode mode);
   void store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
                   Duration timeout);
   void discard_read(const std::shared_ptr<FirstRead>& read);
-  // Returns the stored read of `handle` if it can stand for `operation`. Its receiver ends the operation.
+  // Returns the stored read of `handle` if it can stand for `operation`. Unless it has started, the receiver
+  // starts it.
   std::shared_ptr<FirstRead> take_read(GroupHandle handle, const ReadOperation& operation);
   void discard_stored_read(GroupHandle handle) { discard_read(remove_read(handle)); }
 

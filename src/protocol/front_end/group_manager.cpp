@@ -52,17 +52,30 @@ Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudge
   return MemoryReservation(budget).reserve(byte_count);
 }
 
+// Covers every option, and `values`.
+template <typename... Values>
+Digest compute_sharing_key(const Path& path, const Values&... values) {
+  const auto& [filter, format, timeout, quorum, max_bytes, range, where, lookup_duration, is_read_at_open] =
+      path.options;
+  std::string key;
+  ByteWriter(key).write(format_components(path), filter, format, timeout, quorum.member_count, quorum.percent,
+                        max_bytes, range, where, is_read_at_open, values...);
+  return compute_digest(key);
+}
+
 }  // namespace
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
                            std::shared_ptr<PluginSource> plugins, std::shared_ptr<MemoryBudget> budget)
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
-      resources_{FilterJobs(environment), std::move(budget), environment.get_parallel_runner()},
+      resources_{FilterJobs(environment), std::move(budget)},
       lookup_(coordinator, resources_.budget),
       queues_(coordinator),
       write_window_(coordinator, resources_.budget),
-      first_reads_(coordinator, resources_) {}
+      first_reads_(coordinator, resources_),
+      shared_opens_(coordinator),
+      shared_reads_(coordinator) {}
 
 Result<std::shared_ptr<Filter>> GroupManager::get_checked_filter(const GroupOptions& options) {
   const auto filter = filters_.get_filter(options.filter);
@@ -120,31 +133,51 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
-  const auto first_read = begin_first_read(path, mode);
-  start_open(coordinator_, {path, mode, first_read},
-             [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
-               on_done(add_opened_group(path, std::move(group), first_read));
-             });
+  auto add_group = [this, on_done = std::move(on_done)](const Result<SharedOpen>& open) {
+    on_done(open ? add_opened_group(*open) : forward_error(open));
+  };
+  if (mode != OpenMode::kRead || !is_shareable_path(path)) return run_open(path, mode, std::move(add_group));
+  const TimePoint now = coordinator_.get_time();
+  auto start = [this, delayed_path = path, now](Callback<SharedOpen> on_open) mutable {
+    delayed_path.options.add_lookup_duration(coordinator_.get_time() - now);
+    run_open(delayed_path, OpenMode::kRead, std::move(on_open));
+  };
+  shared_opens_.join_trip(
+      {compute_sharing_key(path), now - path.options.lookup_duration, path.options.timeout}, std::move(start),
+      std::move(add_group));
 }
 
-std::shared_ptr<FirstRead> GroupManager::begin_first_read(const Path& path, OpenMode mode) {
+void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done) {
   // Relays merge the results of an open on their event loops.
   const auto filter = filters_.get_filter(path.options.filter);
-  return filter && !(*filter)->may_block() ? first_reads_.begin_read(path, mode) : nullptr;
+  const auto first_read = filter && !(*filter)->may_block() ? first_reads_.begin_read(path, mode) : nullptr;
+  start_open(
+      coordinator_, {path, mode, first_read},
+      [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
+        if (!group) {
+          first_reads_.discard_read(first_read);
+          return on_done(forward_error(group));
+        }
+        // Keeps the group open until every caller has its handle.
+        const OperationQueues::QueueId queue = queues_.create_queue(group->id);
+        const auto membership = std::make_shared<const Membership>(std::move(group->membership));
+        on_done(
+            reserve_memory(resources_.budget, count_storage_bytes(*membership))
+                .map([&](SharedReservation memory) {
+                  return SharedOpen{{{.group = group->id}, membership, path, std::move(memory)}, first_read};
+                }));
+        first_reads_.discard_read(first_read);
+        queues_.release_queue(queue);
+      });
 }
 
-Result<GroupHandle> GroupManager::add_opened_group(const Path& path, Result<OpenedGroup> group,
-                                                   const std::shared_ptr<FirstRead>& first_read) {
-  auto handle = std::move(group).and_then([&](OpenedGroup opened) {
-    return add_handle(
-        {{.group = opened.id}, std::make_shared<const Membership>(std::move(opened.membership)), path});
-  });
-  if (handle) {
-    first_reads_.store_read(*handle, first_read, *handles_.at(*handle).membership, path.options.timeout);
-  } else {
-    first_reads_.discard_read(first_read);
-  }
-  return handle;
+Result<GroupHandle> GroupManager::add_opened_group(const SharedOpen& open) {
+  OpenHandle handle = open.handle;
+  handle.queue = queues_.create_queue(handle.files.group);
+  const Result<GroupHandle> id = add_handle(std::move(handle));
+  if (id)
+    first_reads_.store_read(*id, open.first_read, *open.handle.membership, open.handle.path.options.timeout);
+  return id;
 }
 
 Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& path) {
@@ -173,14 +206,12 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
   if (*membership != handle->membership) handle->memory.reset();
   handle->membership = std::move(*membership);
   handle->path.options = path.options;
+  queues_.retain_queue(handle->queue);
   return add_handle(std::move(*handle));
 }
 
 Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
   const GroupHandle id = next_handle_++;
-  // Retained before the checks, so that a refused handle releases a new group's members through
-  // `close_group`.
-  queues_.retain_group(handle.files.group);
   handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget);
   Status status = handle.own_memory->resize(kBookkeepingBytes);
   if (status && !handle.memory) {
@@ -197,7 +228,7 @@ Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
 void GroupManager::close_group(GroupHandle handle) {
   first_reads_.discard_stored_read(handle);
   const auto entry = handles_.extract(handle);
-  if (!entry.empty()) queues_.release_group(entry.mapped().files.group);
+  if (!entry.empty()) queues_.release_queue(entry.mapped().queue);
 }
 
 std::string GroupManager::format_members(GroupHandle handle) {
@@ -216,9 +247,8 @@ Result<GroupManager::OpenHandle> GroupManager::prepare_operation(GroupHandle han
   });
 }
 
-void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle,
-                                const std::shared_ptr<Filter>& filter, bool will_render,
-                                ReadHandler on_done) {
+ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& handle,
+                                          const std::shared_ptr<Filter>& filter) {
   const GroupOptions& options = handle.path.options;
   // A plug-in renders after the last reply, and needs its share of the timeout for that.
   const Duration render_time =
@@ -227,19 +257,49 @@ void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle,
                             filter,
                             {handle.files, options.range, options.filter},
                             coordinator_.compute_deadlines(options.timeout - render_time),
-                            options.max_bytes,
-                            will_render};
+                            options.max_bytes};
   parameters.deadlines.timeout = options.timeout;
   parameters.first_read = first_reads_.take_read(id, parameters.operation);
   if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;
-  auto start = [this, parameters, on_done = hold_reservation(handle.own_memory, std::move(on_done))](
+  return parameters;
+}
+
+void GroupManager::enqueue_read(const OpenHandle& handle, const ReadParameters& parameters,
+                                Callback<Report> on_done) {
+  const GroupOptions& options = handle.path.options;
+  const auto run_read =
+      [this, parameters, options,
+       deadline = coordinator_.compute_deadlines(options.timeout).end](const Callback<Report>& on_report) {
+        start_read(coordinator_, resources_, parameters,
+                   [this, options, deadline, on_report](Result<ReadResult> result) {
+                     if (!result) return on_report(forward_error(result));
+                     render_read_result(coordinator_, resources_.filter_jobs, std::move(*result), options,
+                                        deadline, on_report);
+                   });
+      };
+  std::optional<SharedCall> call;
+  if (!parameters.first_read && is_shareable_path(handle.path)) {
+    // Subgroups of one group can have different members.
+    const auto membership_id = reinterpret_cast<uintptr_t>(handle.membership.get());
+    call = {compute_sharing_key(handle.path, handle.files, membership_id), coordinator_.get_time(),
+            options.timeout};
+  }
+  auto start = [this, run_read, call, first_read = parameters.first_read,
+                on_done = hold_reservation(handle.own_memory, std::move(on_done))](
                    const std::function<void()>& on_end) {
-    start_read(coordinator_, resources_, parameters, [on_end, on_done](Result<ReadResult> result) {
+    const Callback<Report> finish = [on_end, on_done](Result<Report> report) {
       on_end();
-      on_done(std::move(result));
+      on_done(std::move(report));
+    };
+    if (call) return shared_reads_.join_trip(*call, run_read, finish);
+    if (!first_read) return run_read(finish);
+    first_read->waiting_callers.push_back(finish);
+    if (first_read->has_started) return;
+    run_read([this, first_read](const Result<Report>& report) {
+      first_read->publish_report(report, coordinator_.get_time());
     });
   };
-  queues_.enqueue_operation(handle.files.group, parameters.deadlines.end, std::move(start));
+  queues_.enqueue_operation(handle.queue, parameters.deadlines.end, std::move(start), call);
 }
 
 void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
@@ -248,13 +308,9 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
   const GroupOptions& options = open_handle->path.options;
   const auto filter = filters_.get_filter(options.filter);
   if (!filter) return on_done(forward_error(filter));
-  enqueue_read(handle, *open_handle, *filter, /*will_render=*/true,
-               [this, options, deadline = coordinator_.compute_deadlines(options.timeout).end,
-                on_done = std::move(on_done)](Result<ReadResult> result) {
-                 if (!result) return on_done(forward_error(result));
-                 render_read_result(coordinator_, resources_.filter_jobs, std::move(*result), options,
-                                    deadline, on_done);
-               });
+  const ReadParameters parameters = prepare_read(handle, *open_handle, *filter);
+  if (parameters.first_read && parameters.first_read->report) return on_done(*parameters.first_read->report);
+  enqueue_read(*open_handle, parameters, std::move(on_done));
 }
 
 void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) {
@@ -262,22 +318,29 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
-  enqueue_read(
-      handle, *open_handle, filters_.get_filter(options.filter).value(), /*will_render=*/false,
-      [on_done = std::move(on_done)](Result<ReadResult> result) {
-        if (!result) return on_done(forward_error(result));
-        const Accounting& accounting = result->accounting;
-        Collector& collector = *result->collector;
-        const std::vector<ErrorRecord>& errors = accounting.get_errors();
-        if (!errors.empty() && accounting.get_members(Outcome::kOk).empty())
-          return on_done(tl::unexpected(errors.back().error));
-        if (collector.get_contents().size() != 1)
-          return on_done(make_error(EISDIR, "the path names several files"));
-        const Bytes& bytes = collector.get_contents().front().bytes;
-        on_done(FileContent{attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
-                                               std::move(result->memory)),
-                            errors.empty()});
-      });
+  ReadParameters parameters = prepare_read(handle, *open_handle, filters_.get_filter(options.filter).value());
+  parameters.will_render = false;
+  const auto finish = [on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
+                          const std::function<void()>& on_end, Result<ReadResult> result) {
+    on_end();
+    if (!result) return on_done(forward_error(result));
+    const Accounting& accounting = result->accounting;
+    Collector& collector = *result->collector;
+    const std::vector<ErrorRecord>& errors = accounting.get_errors();
+    if (!errors.empty() && accounting.get_members(Outcome::kOk).empty())
+      return on_done(tl::unexpected(errors.back().error));
+    if (collector.get_contents().size() != 1)
+      return on_done(make_error(EISDIR, "the path names several files"));
+    const Bytes& bytes = collector.get_contents().front().bytes;
+    on_done(FileContent{attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
+                                           std::move(result->memory)),
+                        errors.empty()});
+  };
+  queues_.enqueue_operation(open_handle->queue, parameters.deadlines.end,
+                            [this, parameters, finish](const std::function<void()>& on_end) {
+                              start_read(coordinator_, resources_, parameters,
+                                         std::bind_front(finish, on_end));
+                            });
 }
 
 void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) {
@@ -317,7 +380,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
                       on_done(render_write_report(operation, accounting, format));
                     });
       };
-  queues_.enqueue_operation(open_handle->files.group, deadlines.end,
+  queues_.enqueue_operation(open_handle->queue, deadlines.end,
                             [this, transit_bytes, deadlines,
                              send_write = std::move(send_write)](std::function<void()> leave_queue) mutable {
                               write_window_.start_write(

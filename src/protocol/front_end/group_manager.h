@@ -20,6 +20,7 @@ class GroupManager final : public GroupService {
                std::shared_ptr<MemoryBudget> budget);
 
   const std::shared_ptr<MemoryBudget>& get_budget() override { return resources_.budget; }
+  void set_parallel_runner(ParallelRunner run_tasks) override { resources_.run_tasks = run_tasks; }
   void check_options(const GroupOptions& options, Callback<void> on_done) override;
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
@@ -42,6 +43,12 @@ class GroupManager final : public GroupService {
     Path path;                                        // From the namespace's root to the members' files.
     std::shared_ptr<const MemoryReservation> memory;  // Counts `membership`, and is shared with it.
     SharedReservation own_memory;  // Counts this handle, or the operation that has this copy of it.
+    OperationQueues::QueueId queue = 0;
+  };
+
+  struct SharedOpen {
+    OpenHandle handle;
+    std::shared_ptr<FirstRead> first_read;
   };
 
   // Checks all but what only a plug-in can tell.
@@ -50,13 +57,14 @@ class GroupManager final : public GroupService {
   template <typename Value, typename Starter>
   void start_checked(const Path& path, Callback<Value> on_done, Starter start);
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
-  std::shared_ptr<FirstRead> begin_first_read(const Path& path, OpenMode mode);
-  Result<GroupHandle> add_opened_group(const Path& path, Result<OpenedGroup> group,
-                                       const std::shared_ptr<FirstRead>& first_read);
+  void run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done);
+  Result<GroupHandle> add_opened_group(const SharedOpen& open);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
+  // Takes over a reference to the queue of `handle`.
   Result<GroupHandle> add_handle(OpenHandle handle);
-  void enqueue_read(GroupHandle id, const OpenHandle& handle, const std::shared_ptr<Filter>& filter,
-                    bool will_render, ReadHandler on_done);
+  ReadParameters prepare_read(GroupHandle id, const OpenHandle& handle,
+                              const std::shared_ptr<Filter>& filter);
+  void enqueue_read(const OpenHandle& handle, const ReadParameters& parameters, Callback<Report> on_done);
 
   Coordinator& coordinator_;
   FilterFactory filters_;
@@ -65,6 +73,8 @@ class GroupManager final : public GroupService {
   OperationQueues queues_;
   WriteWindow write_window_;
   FirstReads first_reads_;
+  SharedTrips<SharedOpen> shared_opens_;
+  SharedTrips<Report> shared_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
   GroupHandle next_handle_ = 1;
 };

@@ -73,6 +73,8 @@ class GroupService {
 
   // Returns the front end's budget. The caller counts its paths and the listings that it keeps.
   virtual const std::shared_ptr<MemoryBudget>& get_budget() = 0;
+  // Lets large results use several cores. The protocol starts no thread itself.
+  virtual void set_parallel_runner(ParallelRunner /*run_tasks*/) {}
 
   // Without a match, these three calls give ENOENT only if every node that can have one has answered.
   // Returns EINVAL for bad options. Every call with a path does this itself, except `open_subgroup`, which

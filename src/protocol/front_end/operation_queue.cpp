@@ -2,32 +2,47 @@
 
 namespace tgfs {
 
-void OperationQueues::release_group(uint64_t group) {
-  if (--queues_.at(group).reference_count > 0) return;
-  queues_.erase(group);
+OperationQueues::QueueId OperationQueues::create_queue(uint64_t group) {
+  ++queue_counts_[group];
+  queues_[next_id_].group = group;
+  return next_id_++;
+}
+
+void OperationQueues::release_queue(QueueId id) {
+  if (--queues_.at(id).reference_count > 0) return;
+  const uint64_t group = queues_.extract(id).mapped().group;
+  if (--queue_counts_.at(group) > 0) return;
+  queue_counts_.erase(group);
   coordinator_.remove_group(group);
 }
 
-void OperationQueues::enqueue_operation(uint64_t group, TimePoint deadline, Starter start) {
-  Queue& queue = queues_.at(group);
-  const auto position = queue.waiting.insert(queue.waiting.end(), {std::move(start)});
+void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter start,
+                                        std::optional<SharedCall> shared_call) {
+  Queue& queue = queues_.at(id);
+  const auto position = queue.waiting.insert(queue.waiting.end(), {std::move(start), shared_call});
   position->deadline_timer = coordinator_.start_timer(
       deadline, [this, &queue, position] { take_operation(queue, position)([] {}); });
-  start_next(group);
+  start_next(id);
 }
 
-void OperationQueues::start_next(uint64_t group) {
-  Queue& queue = queues_.at(group);
-  // Invariant: a group has one pending operation. Two could reach a node by different paths, in either order.
-  if (queue.is_running || queue.waiting.empty()) return;
-  queue.is_running = true;
-  // The last handle may close meanwhile, and the nodes must keep the members until the operation has ended.
-  retain_group(group);
-  take_operation(queue, queue.waiting.begin())([this, group] {
-    queues_.at(group).is_running = false;
-    start_next(group);
-    release_group(group);
-  });
+void OperationQueues::start_next(QueueId id) {
+  Queue& queue = queues_.at(id);
+  // Invariant: a queue has one pending trip. Two could reach a node by different paths, in either order.
+  if (queue.running_count > 0 || queue.waiting.empty()) return;
+  const std::optional<SharedCall> first_call = queue.waiting.front().shared_call;
+  const auto can_share = [&](const std::optional<SharedCall>& call) {
+    return first_call && call && first_call->can_share(*call);
+  };
+  do {
+    ++queue.running_count;
+    // The last handle may close meanwhile, and the nodes must keep the members until the operation has ended.
+    retain_queue(id);
+    take_operation(queue, queue.waiting.begin())([this, id] {
+      --queues_.at(id).running_count;
+      start_next(id);
+      release_queue(id);
+    });
+  } while (!queue.waiting.empty() && can_share(queue.waiting.front().shared_call));
 }
 
 OperationQueues::Starter OperationQueues::take_operation(Queue& queue,

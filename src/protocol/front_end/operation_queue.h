@@ -1,45 +1,56 @@
-// Runs the operations of each group one at a time, in order, and closes a group after its last use.
+// Runs the operations of each open one at a time, in order, and closes a group after its last use. Opens that
+// shared a trip have one group on the nodes, but a queue each, so that no client waits for another.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <map>
 
+#include "protocol/front_end/shared_trips.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
 
 class OperationQueues {
  public:
+  using QueueId = uint64_t;
   // Starts an operation, which calls `on_end` when it is no longer pending, and never before this call
   // returns.
   using Starter = std::function<void(std::function<void()> on_end)>;
 
   explicit OperationQueues(Coordinator& coordinator) : coordinator_(coordinator) {}
 
-  void retain_group(uint64_t group) { ++queues_[group].reference_count; }
-  void release_group(uint64_t group);
+  // The new queue has one reference.
+  QueueId create_queue(uint64_t group);
+  void retain_queue(QueueId id) { ++queues_.at(id).reference_count; }
+  void release_queue(QueueId id);
+
   // An operation that still waits at `deadline` starts then, out of order; past its deadline, it sends
-  // nothing.
-  void enqueue_operation(uint64_t group, TimePoint deadline, Starter start);
+  // nothing. Consecutive operations whose `shared_call` values can share a trip start together.
+  void enqueue_operation(QueueId id, TimePoint deadline, Starter start,
+                         std::optional<SharedCall> shared_call = {});
 
  private:
   struct WaitingOperation {
     Starter start;
+    std::optional<SharedCall> shared_call;
     Coordinator::TimerId deadline_timer;
   };
 
   struct Queue {
-    size_t reference_count = 0;  // Handles, and the running operation.
-    bool is_running = false;
+    uint64_t group = 0;
+    size_t reference_count = 1;  // Handles, and running operations.
+    size_t running_count = 0;
     std::list<WaitingOperation> waiting;
   };
 
-  void start_next(uint64_t group);
+  void start_next(QueueId id);
   Starter take_operation(Queue& queue, std::list<WaitingOperation>::iterator position);
 
   Coordinator& coordinator_;
-  std::map<uint64_t, Queue> queues_;
+  std::map<QueueId, Queue> queues_;
+  std::map<uint64_t, size_t> queue_counts_;  // By group.
+  QueueId next_id_ = 1;
 };
 
 }  // namespace tgfs

@@ -5,6 +5,7 @@
 namespace tgfs {
 namespace {
 
+constexpr std::string_view kJsonEnd = "\n}\n";
 constexpr std::array<std::string_view, kOutcomeCount> kOutcomeNames{"ok", "failed", "timed_out", "unknown",
                                                                     "omitted"};
 
@@ -96,7 +97,9 @@ Report make_report(uint64_t operation, const Accounting& accounting, ChunkedCont
 }  // namespace
 
 Report render_write_report(uint64_t operation, const Accounting& accounting, Format format) {
-  return make_report(operation, accounting, Chunks{make_bytes(render_header(operation, accounting, format))});
+  std::string text = render_header(operation, accounting, format);
+  if (format == Format::kJson) text += kJsonEnd;
+  return make_report(operation, accounting, Chunks{make_bytes(std::move(text))});
 }
 
 Result<Report> render_read_report(uint64_t operation, const Accounting& accounting, Format format,
@@ -105,7 +108,7 @@ Result<Report> render_read_report(uint64_t operation, const Accounting& accounti
   ContentParts& parts = output.parts;
   if (format == Format::kJson) {
     header += fmt::format(",\n  \"filter\": {},\n  \"result\": ", quote_json(output.filter_name));
-    parts.push_back({{"\n}\n"}});
+    parts.push_back({{kJsonEnd}});
   }
   parts.insert(parts.begin(), {make_bytes(std::move(header))});
   if (const Status status = output.memory->resize(count_storage_bytes(parts)); !status)

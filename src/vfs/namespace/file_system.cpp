@@ -69,7 +69,9 @@ FileSystem::FileSystem(GroupService& service)
     : context_(std::make_shared<FileContext>(service)),
       root_(std::make_unique<RootDirectory>()),
       distributed_(create_distributed_subtree(context_)),
-      groups_(std::make_unique<GroupsSubtree>(context_)) {}
+      groups_(std::make_unique<GroupsSubtree>(context_)) {
+  service.set_parallel_runner(run_in_parallel);
+}
 
 FileSystem::~FileSystem() = default;
 

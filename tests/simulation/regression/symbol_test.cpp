@@ -36,7 +36,7 @@ class SymbolTest : public testing::Test {
   std::vector<std::string> finish_read() {
     EXPECT_TRUE(scheduler_.run_until([&] { return report_.has_value(); }, 2min));
     latency_ = scheduler_.get_time() - start_time_;
-    const auto result = nlohmann::json::parse(join_chunks(report_->value().chunks));
+    const auto result = nlohmann::json::parse(join_chunks(report_->value().content.render_chunks()));
     std::vector<std::string> frames;
     member_count_ = 0;
     errors_ = result.at("errors");

@@ -33,7 +33,9 @@ class UndecidedTest : public RaceTest {
     return run_call<FileStatus>([&](auto on_done) { file_system_->stat_path(path, on_done); });
   }
   std::string read_file(const OpenFilePointer& file) {
-    return join_chunks(run_call<Chunks>([&](auto on_done) { file->read(0, UINT64_MAX, on_done); }).value());
+    return join_chunks(run_call<ChunkedContent>([&](auto on_done) { file->read(0, UINT64_MAX, on_done); })
+                           .value()
+                           .render_chunks());
   }
   Status write_mark(const OpenFilePointer& file) {
     return run_call<void>([&](auto on_done) { file->write(0, "mark 0", on_done); });

@@ -91,7 +91,7 @@ void Checker::check_report(Operation& operation, const Result<Report>& report) {
                      report.error().message);
     return;
   }
-  const auto json = nlohmann::json::parse(join_chunks(report->chunks));
+  const auto json = nlohmann::json::parse(join_chunks(report->content.render_chunks()));
   if (scheduler_.is_tracing())
     scheduler_.print_trace("{} {}", json.at("members").dump(), json.at("errors").dump());
   check_accounting(operation, json, report->is_complete());

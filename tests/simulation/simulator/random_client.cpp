@@ -26,6 +26,7 @@ void RandomClient::run_action() {
     last_operation_ = &open;
     if (!spec.file.empty() && scheduler_.draw_percent(60)) read_after_open(open);
     groups_.push_back(last_operation_->group);
+    if (spec.file == "stack" || spec.file == "status") repeat_open(spec);
     return;
   }
   Group& group = *groups_[scheduler_.draw_below(groups_.size())];
@@ -37,16 +38,36 @@ void RandomClient::run_action() {
     last_operation_ = &recorder_.write_group(group);
   } else {
     last_operation_ = &recorder_.read_group(group);
+    if (group.spec.file != "ctl" && scheduler_.draw_percent(50)) read_similar_groups(group.spec);
+  }
+}
+
+void RandomClient::repeat_open(const GroupSpec& spec) {
+  while (scheduler_.draw_percent(60)) {
+    scheduler_.schedule_after(scheduler_.draw_duration(1us, 20ms), [this, spec] {
+      if (!cluster_.get_daemon(kFrontEndHost).is_running()) return;
+      Operation& open = recorder_.open_group(spec);
+      if (scheduler_.draw_percent(80)) read_after_open(open);
+      groups_.push_back(open.group);
+    });
+  }
+}
+
+void RandomClient::read_similar_groups(const GroupSpec& spec) {
+  for (Group* group : groups_) {
+    while (group->spec.file == spec.file && scheduler_.draw_percent(50)) schedule_read(*group);
   }
 }
 
 void RandomClient::read_after_open(Operation& open) {
-  open.on_return = [this, &group = *open.group] {
-    scheduler_.schedule_after(scheduler_.draw_duration(10us, 20ms), [this, &group] {
-      if (recorder_.is_open(group) && cluster_.get_daemon(kFrontEndHost).is_running())
-        last_operation_ = &recorder_.read_group(group);
-    });
-  };
+  open.on_return = [this, &group = *open.group] { schedule_read(group); };
+}
+
+void RandomClient::schedule_read(Group& group) {
+  scheduler_.schedule_after(scheduler_.draw_duration(10us, 20ms), [this, &group] {
+    if (recorder_.is_open(group) && cluster_.get_daemon(kFrontEndHost).is_running())
+      last_operation_ = &recorder_.read_group(group);
+  });
 }
 
 GroupSpec RandomClient::draw_spec() {

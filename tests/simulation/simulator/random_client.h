@@ -16,6 +16,10 @@ class RandomClient {
  private:
   void run_action();
   void read_after_open(Operation& open);
+  void schedule_read(Group& group);
+  // These two issue equal calls at nearly the same time, which can share a trip.
+  void repeat_open(const GroupSpec& spec);
+  void read_similar_groups(const GroupSpec& spec);
   GroupSpec draw_spec();
 
   Scheduler& scheduler_;
