@@ -4,9 +4,20 @@
 #include <tgfs/tgfs.h>
 
 #include "client/connection.h"
+#include "client/receive_buffer.h"
 
 struct tgfs_session {
   std::shared_ptr<tgfs::Connection> connection;
+};
+
+struct tgfs_file {
+  std::shared_ptr<tgfs::Connection> connection;
+  tgfs::client_protocol::FileId id = 0;
+  tgfs::Duration timeout{};
+  bool is_select_file = false;  // Its timeout is that of the selection written to it.
+  bool is_complete = true;
+  bool has_unsent_write = false;
+  tgfs::ReceiveBuffer content;  // Of tgfs_read_all.
 };
 
 namespace tgfs {

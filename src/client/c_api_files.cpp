@@ -9,16 +9,6 @@ using tgfs::run_api_call;
 static_assert(TGFS_MAX_WRITE_BYTES == tgfs::kMaxWriteBytes);
 static_assert(TGFS_O_READ_AT_OPEN == tgfs::kReadAtOpenFlag);
 
-struct tgfs_file {
-  std::shared_ptr<tgfs::Connection> connection;
-  protocol::FileId id = 0;
-  tgfs::Duration timeout{};
-  bool is_select_file = false;  // Its timeout is that of the selection written to it.
-  bool is_complete = true;
-  bool has_unsent_write = false;
-  std::string content;  // Of tgfs_read_all.
-};
-
 namespace {
 
 // Returns the number of bytes received.
@@ -58,19 +48,17 @@ ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t offset) {
 
 const char* tgfs_read_all(tgfs_file* file, size_t* size) {
   return run_api_call<const char*>(nullptr, {file}, [&]() -> Result<const char*> {
-    std::string& content = file->content;
+    tgfs::ReceiveBuffer& content = file->content;
     content.clear();
-    const auto extend_content = [&](size_t payload_size) {
-      content.resize(content.size() + payload_size);
-      return std::span(content).last(payload_size);
-    };
+    const auto extend_content = [&](size_t payload_size) { return content.extend(payload_size); };
     Result<size_t> received_size;
     do {
-      received_size = read_range(*file, content.size(), UINT64_MAX, extend_content);
+      received_size = read_range(*file, content.get_bytes().view.size(), UINT64_MAX, extend_content);
       if (!received_size) return forward_error(received_size);
     } while (*received_size > 0);
-    if (size != nullptr) *size = content.size();
-    return content.c_str();
+    const std::string_view text = content.get_bytes().view;
+    if (size != nullptr) *size = text.size();
+    return text.data();
   });
 }
 
