@@ -94,8 +94,9 @@ bool FirstReads::record_path(const Path& path) {
 }
 
 void FirstReads::store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
-                            Duration timeout) {
+                            Duration timeout, uint64_t ended_write_count) {
   if (!read || read->is_beyond_budget || !matches_membership(*read, membership)) return;
+  if (read->write_count.value_or(ended_write_count) != ended_write_count) return;
   ++read->holder_count;
   const TimePoint expiry = coordinator_.get_time() + (read->write_count ? kMaxFirstReadDelay : timeout);
   stored_reads_[handle] = {std::move(read),

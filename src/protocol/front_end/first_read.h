@@ -57,14 +57,16 @@ class FirstReads {
   // after
   // `store_read` for each of its handles.
   std::shared_ptr<FirstRead> begin_read(const Path& path, OpenMode mode);
+  // `ended_write_count` is that at the call of the open, which can precede its trip.
   void store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
-                  Duration timeout);
+                  Duration timeout, uint64_t ended_write_count);
   void discard_read(const std::shared_ptr<FirstRead>& read);
   // Returns the stored read of `handle` if it can stand for `operation`. Unless it has started, the receiver
   // starts it.
   std::shared_ptr<FirstRead> take_read(GroupHandle handle, const ReadOperation& operation);
   void discard_stored_read(GroupHandle handle) { discard_read(remove_read(handle)); }
 
+  uint64_t get_ended_write_count() const { return write_count_ - pending_write_count_; }
   void record_write_start();
   void record_write_end() { --pending_write_count_; }
 

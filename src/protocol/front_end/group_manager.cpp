@@ -71,11 +71,11 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       filters_(std::move(plugins)),
       resources_{FilterJobs(environment), std::move(budget)},
       lookup_(coordinator, resources_.budget),
-      queues_(coordinator),
-      write_window_(coordinator, resources_.budget),
-      first_reads_(coordinator, resources_),
       shared_opens_(coordinator),
-      shared_reads_(coordinator) {}
+      shared_reads_(coordinator),
+      queues_(coordinator, shared_reads_),
+      write_window_(coordinator, resources_.budget),
+      first_reads_(coordinator, resources_) {}
 
 Result<std::shared_ptr<Filter>> GroupManager::get_checked_filter(const GroupOptions& options) {
   const auto filter = filters_.get_filter(options.filter);
@@ -133,8 +133,9 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
-  auto add_group = [this, on_done = std::move(on_done)](const Result<SharedOpen>& open) {
-    on_done(open ? add_opened_group(*open) : forward_error(open));
+  auto add_group = [this, ended_write_count = first_reads_.get_ended_write_count(),
+                    on_done = std::move(on_done)](const Result<SharedOpen>& open) {
+    on_done(open ? add_opened_group(*open, ended_write_count) : forward_error(open));
   };
   if (mode != OpenMode::kRead || !is_shareable_path(path)) return run_open(path, mode, std::move(add_group));
   const TimePoint now = coordinator_.get_time();
@@ -171,12 +172,13 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
       });
 }
 
-Result<GroupHandle> GroupManager::add_opened_group(const SharedOpen& open) {
+Result<GroupHandle> GroupManager::add_opened_group(const SharedOpen& open, uint64_t ended_write_count) {
   OpenHandle handle = open.handle;
   handle.queue = queues_.create_queue(handle.files.group);
   const Result<GroupHandle> id = add_handle(std::move(handle));
   if (id)
-    first_reads_.store_read(*id, open.first_read, *open.handle.membership, open.handle.path.options.timeout);
+    first_reads_.store_read(*id, open.first_read, *open.handle.membership, open.handle.path.options.timeout,
+                            ended_write_count);
   return id;
 }
 

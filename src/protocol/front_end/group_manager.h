@@ -58,7 +58,7 @@ class GroupManager final : public GroupService {
   void start_checked(const Path& path, Callback<Value> on_done, Starter start);
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
   void run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done);
-  Result<GroupHandle> add_opened_group(const SharedOpen& open);
+  Result<GroupHandle> add_opened_group(const SharedOpen& open, uint64_t ended_write_count);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
   // Takes over a reference to the queue of `handle`.
   Result<GroupHandle> add_handle(OpenHandle handle);
@@ -70,11 +70,11 @@ class GroupManager final : public GroupService {
   FilterFactory filters_;
   ReadResources resources_;
   PathLookup lookup_;
+  SharedTrips<SharedOpen> shared_opens_;
+  SharedTrips<Report> shared_reads_;
   OperationQueues queues_;
   WriteWindow write_window_;
   FirstReads first_reads_;
-  SharedTrips<SharedOpen> shared_opens_;
-  SharedTrips<Report> shared_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
   GroupHandle next_handle_ = 1;
 };

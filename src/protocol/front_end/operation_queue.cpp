@@ -25,16 +25,19 @@ void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter 
   start_next(id);
 }
 
+// Invariant: a queue has one pending trip. Two could reach a node by different paths, in either order. So a
+// further read starts only to join the trip for which the running ones still wait. Without another queue,
+// that is any waiting trip.
+bool OperationQueues::can_start(const Queue& queue, const std::optional<SharedCall>& call) const {
+  if (queue.running_count == 0) return true;
+  return call && queue.running_call && call->can_share(*queue.running_call) &&
+         queue_counts_.at(queue.group) == 1 && shared_reads_.has_waiting_call(call->key);
+}
+
 void OperationQueues::start_next(QueueId id) {
   Queue& queue = queues_.at(id);
-  // Invariant: a queue has one pending trip. Two could reach a node by different paths, in either order.
-  if (queue.running_count > 0 || queue.waiting.empty()) return;
-  const std::optional<SharedCall> first_call = queue.waiting.front().shared_call;
-  const auto can_share = [&](const std::optional<SharedCall>& call) {
-    return first_call && call && first_call->can_share(*call);
-  };
-  do {
-    ++queue.running_count;
+  while (!queue.waiting.empty() && can_start(queue, queue.waiting.front().shared_call)) {
+    if (queue.running_count++ == 0) queue.running_call = queue.waiting.front().shared_call;
     // The last handle may close meanwhile, and the nodes must keep the members until the operation has ended.
     retain_queue(id);
     take_operation(queue, queue.waiting.begin())([this, id] {
@@ -42,7 +45,7 @@ void OperationQueues::start_next(QueueId id) {
       start_next(id);
       release_queue(id);
     });
-  } while (!queue.waiting.empty() && can_share(queue.waiting.front().shared_call));
+  }
 }
 
 OperationQueues::Starter OperationQueues::take_operation(Queue& queue,

@@ -18,7 +18,8 @@ class OperationQueues {
   // returns.
   using Starter = std::function<void(std::function<void()> on_end)>;
 
-  explicit OperationQueues(Coordinator& coordinator) : coordinator_(coordinator) {}
+  OperationQueues(Coordinator& coordinator, const SharedTrips<Report>& shared_reads)
+      : coordinator_(coordinator), shared_reads_(shared_reads) {}
 
   // The new queue has one reference.
   QueueId create_queue(uint64_t group);
@@ -41,13 +42,16 @@ class OperationQueues {
     uint64_t group = 0;
     size_t reference_count = 1;  // Handles, and running operations.
     size_t running_count = 0;
+    std::optional<SharedCall> running_call;  // Of the first running operation.
     std::list<WaitingOperation> waiting;
   };
 
+  bool can_start(const Queue& queue, const std::optional<SharedCall>& call) const;
   void start_next(QueueId id);
   Starter take_operation(Queue& queue, std::list<WaitingOperation>::iterator position);
 
   Coordinator& coordinator_;
+  const SharedTrips<Report>& shared_reads_;
   std::map<QueueId, Queue> queues_;
   std::map<uint64_t, size_t> queue_counts_;  // By group.
   QueueId next_id_ = 1;

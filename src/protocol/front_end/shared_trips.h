@@ -47,6 +47,11 @@ class SharedTrips {
     update_timer(call.key);
   }
 
+  bool has_waiting_call(const Digest& key) const {
+    const auto position = states_.find(key);
+    return position != states_.end() && !position->second.waiting.empty();
+  }
+
  private:
   static constexpr Duration kConcurrencyLifetime = std::chrono::seconds(10);
 

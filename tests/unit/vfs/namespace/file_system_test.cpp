@@ -38,7 +38,7 @@ class FakeGroupService final : public GroupService {
   }
   void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
     writes.push_back(std::move(request));
-    on_done(Report{writes.size(), member_error, {report}, undecided});
+    on_done(Report{writes.size(), member_error, Chunks{report}, undecided});
   }
 
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the test", kBudgetBytes);
