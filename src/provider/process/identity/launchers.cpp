@@ -1,5 +1,6 @@
 #include "provider/process/identity/launchers.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
