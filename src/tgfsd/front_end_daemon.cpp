@@ -15,10 +15,10 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
   if (!epoch) return forward_error(epoch);
   auto roster = settings.session->load_state(SavedState::kRoster);
   if (!roster) return forward_error(roster);
-  const auto save_roster = [&settings](std::string_view content) {
-    if (settings.session->is_deleted()) return;  // Another session may have its path now.
-    const Status status = settings.session->save_state(SavedState::kRoster, content);
-    if (!status) log_event("{}", status.error().message);
+  const auto save_roster = [&session = *settings.session](const RosterUpdate& update) {
+    if (session.is_deleted()) return Status();  // Another session may have its path now.
+    return update.is_snapshot ? session.save_state(SavedState::kRoster, update.bytes)
+                              : session.append_state(SavedState::kRoster, update.bytes);
   };
   return FrontEndConfig{.epoch = *epoch,
                         .fan_out = options.fan_out,

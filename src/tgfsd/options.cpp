@@ -27,6 +27,8 @@ void visit_options(const Visitor& visit) {
         "The front end's address. Default: from the session's directory.");
   visit("--key-file", &Options::key_file, "FILE",
         "The session key, with mode 0600; - reads it from standard input.");
+  visit("--join-relay", &Options::join_relay, "HOST:PORT",
+        "Joins through this relay, which spares the front end a connection.");
   visit("--parent", &Options::preferred_parent, "NAME", "The relay that this daemon prefers as its parent.");
   visit("--listen", &Options::listen_address, "HOST[:PORT]",
         "Default: 127.0.0.1 for the front end, else the address that reaches the front end.");
@@ -127,6 +129,7 @@ Status validate_role_options(const DaemonOptions& options) {
   const bool has_nodes = is_simulation || options.mode == DaemonMode::kNode;
   const std::initializer_list<std::pair<std::string_view, bool>> misuses = {
       {"--join", is_front_end && !options.join_address.empty()},
+      {"--join-relay", (is_front_end || is_simulation) && !options.join_relay.empty()},
       {"--parent", (is_front_end || is_simulation) && !options.preferred_parent.empty()},
       {"--mount", !is_front_end && !options.mount_point.empty()},
       {"--expected-nodes", !is_front_end && !options.expected_nodes.empty()},

@@ -39,6 +39,7 @@ struct DaemonOptions {
   std::string join_address;      // --join HOST:PORT
   std::string key_file;          // --key-file. "-" reads one line from standard input.
   std::string preferred_parent;  // --parent
+  std::string join_relay;        // --join-relay HOST:PORT
   // --join-timeout. A daemon that has not reached the front end this long after its start fails.
   Duration join_timeout = std::chrono::seconds(60);
 

@@ -41,8 +41,9 @@ class SettingsLoader {
 
   Result<DaemonSettings> load() {
     for (const auto step : {&SettingsLoader::find_plugin_directory, &SettingsLoader::open_session,
-                            &SettingsLoader::find_join_address, &SettingsLoader::find_listen_address,
-                            &SettingsLoader::create_tls_context, &SettingsLoader::open_log}) {
+                            &SettingsLoader::find_join_address, &SettingsLoader::find_join_relay,
+                            &SettingsLoader::find_listen_address, &SettingsLoader::create_tls_context,
+                            &SettingsLoader::open_log}) {
       if (const Status status = (this->*step)(); !status) return forward_error(status);
     }
     return std::move(settings_);
@@ -89,6 +90,16 @@ class SettingsLoader {
     if (address->get_port() == 0) return make_error(EINVAL, "--join must be HOST:PORT, got '{}'", *text);
     join_address_ = *address;
     settings_.config.join_address = address->to_string();
+    return {};
+  }
+
+  Status find_join_relay() {
+    if (options_.join_relay.empty()) return {};
+    const auto address = resolve_address(options_.join_relay);
+    if (!address) return forward_error(address);
+    if (address->get_port() == 0)
+      return make_error(EINVAL, "--join-relay must be HOST:PORT, got '{}'", options_.join_relay);
+    settings_.config.join_relay_address = address->to_string();
     return {};
   }
 

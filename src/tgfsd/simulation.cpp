@@ -43,6 +43,11 @@ struct Simulation {
     own_settings.config.identity.name = daemon.name;
     own_settings.config.identity.role = daemon.role;
     own_settings.config.identity.preferred_parent = daemon.preferred_parent;
+    // A node whose relay is on another machine joins through any local one.
+    if (const auto relay = relay_addresses.lower_bound(daemon.preferred_parent); !relay_addresses.empty()) {
+      own_settings.config.join_relay_address =
+          (relay != relay_addresses.end() ? relay : relay_addresses.begin())->second;
+    }
     own_settings.listen_address = choose_listen_address(settings.listen_address, daemon);
     own_settings.session.reset();  // The first supervisor checks it.
     // An idle thread in each of thousands of node servers would use up this machine's PIDs.
@@ -77,10 +82,11 @@ struct Simulation {
     _exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
   }
 
-  // The relays join first, so that no node has to change its parent.
-  Status start_cluster(DaemonSpan daemons, Supervisor& supervisor) const {
+  // The relays join first, so that nodes can join through them, and none has to change its parent.
+  Status start_cluster(DaemonSpan daemons, Supervisor& supervisor) {
     const size_t relay_count = std::ranges::count(daemons, Role::kRelay, &PlannedDaemon::role);
     Status status = start_daemons(daemons.first(relay_count), supervisor);
+    relay_addresses = supervisor.take_addresses();
     DaemonSpan nodes = daemons.subspan(relay_count);
     for (; status && nodes.size() > kBatchSize; nodes = nodes.subspan(kBatchSize)) {
       status = supervisor.fork_daemon("simulation", [&](const auto& on_readiness) {
@@ -94,6 +100,7 @@ struct Simulation {
   const Workload& workload;
   const NodeFiles& files;
   Startup& startup;
+  AddressesByName relay_addresses;
 };
 
 }  // namespace
@@ -109,7 +116,7 @@ Status run_simulation(const DaemonOptions& options, const DaemonSettings& settin
   if (!files) return forward_error(files);
   warm_up_tls(*settings.tls_context);
 
-  const Simulation simulation{settings, *workload, *files, startup};
+  Simulation simulation{settings, *workload, *files, startup};
   return run_supervisor(
       settings.session ? &*settings.session : nullptr,
       [&](Supervisor& supervisor) { return simulation.start_cluster(*daemons, supervisor); },

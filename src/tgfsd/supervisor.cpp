@@ -21,8 +21,10 @@ constexpr size_t kMaxReportMessageBytes = 1024;
 struct ReadinessReport {
   uint32_t pid = 0;
   std::string error_message;  // Empty if the daemon is ready.
+  std::string name;
+  std::string address;
 
-  TGFS_FIELDS(pid, error_message)
+  TGFS_FIELDS(pid, error_message, name, address)
 };
 
 class ProcessSupervisor final : public Supervisor {
@@ -33,6 +35,7 @@ class ProcessSupervisor final : public Supervisor {
   Status fork_daemon(const std::string& name,
                      const std::function<void(ReadinessCallback)>& run_daemon) override;
   Status wait_for_readiness(size_t max_starting_count) override;
+  AddressesByName take_addresses() override { return std::exchange(addresses_, {}); }
   void wait_for_exits();
   void end_daemons();
 
@@ -48,6 +51,7 @@ class ProcessSupervisor final : public Supervisor {
   FileDescriptor report_sender_;
   std::set<pid_t> running_pids_;
   std::set<pid_t> starting_pids_;
+  AddressesByName addresses_;
   Status status_;  // The first failure to start, or request to stop.
 };
 
@@ -74,7 +78,8 @@ Status ProcessSupervisor::fork_daemon(const std::string& name,
   signal_descriptor_.reset();
   report_receiver_.reset();
   run_daemon([this, &name](const Result<std::string>& address) {
-    ReadinessReport report{.pid = static_cast<uint32_t>(getpid())};
+    ReadinessReport report{
+        .pid = static_cast<uint32_t>(getpid()), .name = name, .address = address.value_or("")};
     if (!address)
       report.error_message = (name + ": " + address.error().message).substr(0, kMaxReportMessageBytes);
     const std::string datagram = encode_value(report);
@@ -128,6 +133,7 @@ void ProcessSupervisor::read_reports() {
   while ((size = recv(report_receiver_.get(), datagram.data(), datagram.size(), MSG_DONTWAIT)) > 0) {
     const auto report = decode_value<ReadinessReport>({datagram.data(), static_cast<size_t>(size)}).value();
     starting_pids_.erase(static_cast<pid_t>(report.pid));
+    addresses_[report.name] = report.address;
     if (!report.error_message.empty()) record_failure({ECHILD, report.error_message});
   }
 }

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "tgfsd/joining_daemon.h"
 
 namespace tgfs {
+
+using AddressesByName = std::map<std::string, std::string>;
 
 class Supervisor {
  public:
@@ -18,6 +21,8 @@ class Supervisor {
   // Waits until at most `max_starting_count` daemons are not ready. Fails if one fails, or on a request to
   // stop.
   virtual Status wait_for_readiness(size_t max_starting_count) = 0;
+  // Returns the daemons that have become ready since the previous call.
+  virtual AddressesByName take_addresses() = 0;
 };
 
 // Calls `start_daemons` and, if it succeeds, `on_ready`. Returns the status of `start_daemons` when no daemon

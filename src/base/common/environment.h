@@ -35,6 +35,9 @@ class Environment {
   virtual void send_message(LinkId link, std::string_view message) = 0;
   // Discards unsent messages. No further event of `link` is delivered. Does nothing if `link` is closed.
   virtual void close_link(LinkId link) = 0;
+  // Returns whether the peer's host has not accepted the connection, or has left data unacknowledged for a
+  // retransmission timeout. The host of a paused or busy daemon is not silent. False if `link` is closed.
+  virtual bool is_host_silent(LinkId /*link*/) { return false; }
 
   // Runs `work` on another thread, then `on_done` on the state machine's. Work that blocks forever does not
   // delay other work.

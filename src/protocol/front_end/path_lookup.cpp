@@ -209,9 +209,11 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   const Roster& roster = coordinator_.get_roster();
   Listing listing;
   if (path.components.size() == 1 && !is_merged_path(path)) {
+    listing.undecided = find_missing_nodes(roster, roster.get_unknown_nodes(), {});
     std::vector<NameRun> names;
-    roster.get_nodes().for_each(
-        [&](uint64_t node) { append_name(names, roster.get_entries()[node].identity.name); });
+    (roster.get_nodes() - roster.get_unknown_nodes()).for_each([&](uint64_t node) {
+      append_name(names, roster.get_entries()[node].identity.name);
+    });
     for (NameRun& run : names) listing.add_run(std::move(run), kDirectoryAttributes);
     return on_done(std::move(listing));
   }

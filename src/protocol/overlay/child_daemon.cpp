@@ -14,6 +14,9 @@ void ChildDaemon::handle_message(LinkId link, std::string_view bytes) {
     reject_link(link, message.error());
   } else if (const auto* reply = std::get_if<JoinReply>(&*message); reply != nullptr && link == join_link_) {
     handle_join_reply(*reply);
+  } else if (const auto* batch = std::get_if<JoinReplyBatch>(&*message);
+             batch != nullptr && link == join_link_) {
+    if (!batch->replies.empty()) handle_join_reply(batch->replies.back());
   } else if (!handle_child_message(link, *message)) {
     handle_parent_message(link, *message);
   }
@@ -28,9 +31,9 @@ void ChildDaemon::handle_join_reply(const JoinReply& reply) {
     return send_join();
   }
   close_join_link();
-  record_contact();
   if (reply.refusal) return exit_with_error(*reply.refusal);
-  if (config_.on_join) config_.on_join();
+  if (has_been_admitted_) log_event("joined the front end at {} again", config_.join_address);
+  record_contact();
 }
 
 void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
@@ -38,14 +41,15 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (!accept_parent(link, request->incarnation) || request->targets.empty()) return;
     auto operation = decode_value<Operation>(request->operation);
     if (!operation) return reject_link(link, operation.error());
-    if (session_.update(operation->session)) reconcile_session();
+    if (!accept_session(operation->session)) return;
     // Invariant: a request runs only while its operation is pending in the newest session state. A paused
     // relay can deliver a write after its caller has the result and a later write has taken effect here.
     const bool is_in_order = session_.is_pending(operation->session.epoch, operation->number);
     if (is_in_order) handle_request(link, *request, *operation);
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
-    if (session_.update(heartbeat->session)) reconcile_session();
+    if (accept_session(heartbeat->session) && heartbeat->plan.version > plan_.version)
+      plan_ = heartbeat->plan;
     handle_heartbeat(link, *heartbeat);
   } else if (const auto* answers = std::get_if<QueryReply>(&message)) {
     handle_answers(link, *answers);
@@ -69,7 +73,13 @@ bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
     reject_link(link, {ESTALE, "the message is for another incarnation"});
     return false;
   }
+  return true;
+}
+
+bool ChildDaemon::accept_session(const SessionState& session) {
+  if (session.is_superseded_by(session_.epoch, session_.roster_id)) return false;
   record_contact();
+  if (session_.update(session)) reconcile_session();
   return true;
 }
 
@@ -84,7 +94,8 @@ void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
   if (link == join_link_) {
     join_link_ = kNoLink;
     join_failure_ = error.message;
-    if (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT) exit_with_error(error);
+    if (!is_joining_through_relay_ && (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT))
+      exit_with_error(error);
   } else {
     release_link(link, error);
   }
@@ -100,7 +111,9 @@ void ChildDaemon::advance_time() {
 void ChildDaemon::update_wakeup() { environment_.set_wakeup(std::min(finish_event(), next_join_time_)); }
 
 void ChildDaemon::record_contact() {
-  has_been_admitted_ = true;
+  // A parent's message also proves the admission, and can overtake the reply to the join.
+  close_join_link();
+  if (!std::exchange(has_been_admitted_, true) && config_.on_join) config_.on_join();
   next_join_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
   join_interval_ = {};
   orphaned_time_ = {};
@@ -117,9 +130,14 @@ void ChildDaemon::try_join() {
     return;
   }
   handle_parent_loss();
-  if (join_link_age_ > 2 * timing.rejoin_timeout) close_join_link();
+  if (join_link_age_ >
+      (is_joining_through_relay_ ? timing.get_max_regular_silence() : 2 * timing.rejoin_timeout))
+    close_join_link();
   if (join_link_ == kNoLink) {
-    join_link_ = environment_.open_link(config_.join_address);
+    // Only the first attempt goes through the relay.
+    const std::string relay_address = std::exchange(config_.join_relay_address, {});
+    is_joining_through_relay_ = !relay_address.empty();
+    join_link_ = environment_.open_link(is_joining_through_relay_ ? relay_address : config_.join_address);
     join_link_age_ = {};
     send_join();
   }
@@ -131,8 +149,9 @@ void ChildDaemon::try_join() {
 }
 
 void ChildDaemon::send_join() {
-  send_message(environment_, join_link_,
-               Join{config_.identity, generation_, has_been_admitted_, session_.epoch});
+  const Join join{config_.identity, generation_,        has_been_admitted_,
+                  session_.epoch,   session_.roster_id, plan_};
+  send_message(environment_, join_link_, is_joining_through_relay_ ? Message(JoinBatch{{join}}) : join);
 }
 
 void ChildDaemon::close_join_link() {

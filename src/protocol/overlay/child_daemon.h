@@ -23,7 +23,7 @@ class ChildDaemon : public StateMachine {
   virtual void handle_request(LinkId link, Request& request, Operation& operation) = 0;
   virtual void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) = 0;
   virtual void handle_answers(LinkId link, const QueryReply& reply) = 0;
-  // Returns whether `link` leads to a child.
+  // Returns whether the message was from a child or a joining daemon, or is on its way to the latter.
   virtual bool handle_child_message(LinkId /*link*/, Message& /*message*/) { return false; }
   virtual void release_link(LinkId /*link*/, const Error& /*error*/) {}
   // Releases what the new session state no longer names.
@@ -47,6 +47,8 @@ class ChildDaemon : public StateMachine {
   void handle_parent_message(LinkId link, Message& message);
   // Returns whether the message is for this incarnation; closes the link if not.
   bool accept_parent(LinkId link, uint64_t incarnation);
+  // Returns false for the state of an earlier front end, which does not count as contact.
+  bool accept_session(const SessionState& session);
   void record_contact();
   void try_join();
   void send_join();
@@ -60,8 +62,10 @@ class ChildDaemon : public StateMachine {
   Duration orphaned_time_{};  // The sum of the join intervals, which leaves out this daemon's own pauses.
   Duration join_link_age_{};
   LinkId join_link_ = kNoLink;
+  bool is_joining_through_relay_ = false;
   uint64_t generation_ = 0;
   bool has_been_admitted_ = false;
+  PlanSummary plan_;
   std::string join_failure_ = "no answer";
   DaemonConfig config_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/common/event_log.h"
-#include "protocol/overlay/tree_plan.h"
 
 namespace tgfs {
 
@@ -11,6 +10,10 @@ using namespace std::chrono_literals;
 
 // A joining daemon may have missed the last epochs of its session, whose requests may still be in transit.
 constexpr uint64_t kEpochMargin = 1000;
+// A plan takes time in proportion to the roster, and so does its delay: a launch stays linear. No operation
+// waits for a repair, so that is later, when the operation that met the failure has ended.
+constexpr Duration kJoinPlanDelayPerDaemon = 1us;
+constexpr Duration kRepairPlanDelayPerDaemon = 6us;
 
 Coverage make_violated_coverage(const RangeSet& targets, const Error& violation) {
   return {.covered = targets,
@@ -26,10 +29,11 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
       roster_(std::move(roster)),
       save_roster_(std::move(save_roster)),
       check_join_(std::move(check_join)),
-      session_{.epoch = std::max(epoch, roster_.get_epoch() + 1)},
-      router_(environment, timing, session_,
-              [this](GatherId id, PartialResult result, bool is_last) {
-                results_.push_back({id, std::move(result), is_last});
+      session_{.epoch = std::max(epoch, roster_.get_epoch() + 1),
+               .roster_id = static_cast<uint32_t>(roster_.get_id())},
+      router_(environment, Role::kFrontEnd, timing, session_,
+              [this](GatherId id, PartialResult result, const RangeSet& declined, bool is_last) {
+                results_.push_back({id, std::move(result), is_last, declined});
               }),
       route_(seal_route({})) {
   roster_.set_epoch(session_.epoch);
@@ -40,7 +44,14 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
   received_byte_count_ += bytes.size();
   auto message = decode_value<Message>(bytes);
   if (message && std::holds_alternative<Join>(*message)) {
-    handle_join(link, std::get<Join>(*message));
+    const JoinReply reply = admit_daemon(std::get<Join>(*message));
+    save_changed_roster();
+    send_message(environment_, link, reply);
+  } else if (message && std::holds_alternative<JoinBatch>(*message)) {
+    JoinReplyBatch batch;
+    for (const Join& join : std::get<JoinBatch>(*message).joins) batch.replies.push_back(admit_daemon(join));
+    save_changed_roster();
+    send_message(environment_, link, std::move(batch));
   } else if (!message || !router_.handle_message(link, *message)) {
     environment_.close_link(link);
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
@@ -74,7 +85,7 @@ void Coordinator::deliver_results() {
 }
 
 void Coordinator::apply_health_report() {
-  if (roster_.apply_report(router_.get_peers().build_report())) schedule_plan();
+  if (roster_.apply_report(router_.get_peers().build_report())) schedule_plan(kRepairPlanDelayPerDaemon);
 }
 
 void Coordinator::update_wakeup() {
@@ -82,49 +93,62 @@ void Coordinator::update_wakeup() {
   environment_.set_wakeup(results_.empty() ? std::min(next_timer, router_.get_wakeup()) : get_time());
 }
 
-void Coordinator::handle_join(LinkId link, const Join& join) {
+// Invariant: the caller saves the roster before it replies, so the next front end knows every admitted
+// daemon.
+JoinReply Coordinator::admit_daemon(const Join& join) {
   Status status = check_join_ ? check_join_(join.identity) : Status();
   if (is_exiting_) status = make_error(ESHUTDOWN, "the session has ended");
   const Result<Admission> admission = status.and_then([&] { return roster_.join_daemon(join); });
   if (!admission) {
     log_event("refused the join of {}: {}", join.identity.name, admission.error().message);
-    return send_message(environment_, link, JoinReply{admission.error()});
+    return {.refusal = admission.error(), .return_path = join.return_path};
   }
   // Invariant: the epoch is above that of every earlier front end of a daemon in the roster. After the loss
   // of the session directory, the daemon would otherwise answer heartbeats but drop every request as stale.
-  if (admission->is_new && join.epoch >= session_.epoch) {
+  if (session_.is_superseded_by(join.epoch, join.roster_id)) {
     session_.epoch = join.epoch + kEpochMargin;
     roster_.set_epoch(session_.epoch);
-    save_changed_roster();
   }
-  if (admission->needs_plan) schedule_plan();
-  send_message(environment_, link, JoinReply{.offered_generation = admission->offered_generation});
+  if (admission->needs_plan) schedule_plan(kJoinPlanDelayPerDaemon);
+  return {.offered_generation = admission->offered_generation, .return_path = join.return_path};
 }
 
 void Coordinator::save_changed_roster() {
-  if (roster_.take_change_flag() && save_roster_) save_roster_(roster_.encode_daemons());
+  const std::optional<RosterUpdate> update = roster_.take_update();
+  if (!update || !save_roster_) return;
+  if (const Status status = save_roster_(*update); !status) {
+    log_event("{}", status.error().message);
+    roster_.request_snapshot();
+  }
 }
 
-// A plan takes time in proportion to the roster, and so does its delay: a launch stays linear.
-void Coordinator::schedule_plan() {
-  if (std::exchange(is_plan_scheduled_, true)) return;
+void Coordinator::schedule_plan(Duration delay_per_daemon) {
   const auto daemon_count = static_cast<int64_t>(roster_.get_entries().size());
-  start_timer(get_time() + 2ms + daemon_count * 15us, [this] { update_plan(); });
+  const TimePoint time = get_time() + 2ms + daemon_count * delay_per_daemon;
+  if (plan_timer_ && plan_timer_->first <= time) return;
+  if (plan_timer_) cancel_timer(*plan_timer_);
+  plan_timer_ = start_timer(time, [this] { update_plan(); });
 }
 
 void Coordinator::update_plan() {
-  is_plan_scheduled_ = false;
+  plan_timer_.reset();
   if (is_exiting_) return;
   save_changed_roster();
   roster_.set_parents(plan_parents(roster_, fan_out_));
-  route_ = build_route(roster_);
-  router_.get_peers().set_route(route_, {session_.epoch, ++plan_count_});
+  route_ = route_builder_.build_route(roster_);
+  PeerTable& peers = router_.get_peers();
+  const bool has_roster_changed = peers.get_plan().roster != roster_.get_summary();
+  peers.set_route(route_, {{session_.epoch, roster_.get_plan_number()}, roster_.get_summary()});
+  // These children would be the first to join the next front end.
+  if (has_roster_changed) peers.send_heartbeats();
 }
 
 Status Coordinator::remove_daemons(const NameSet& names) {
   Status status = roster_.remove_daemons(names);
-  if (status) schedule_plan();
-  return status;
+  if (!status) return status;
+  save_changed_roster();
+  schedule_plan(kJoinPlanDelayPerDaemon);
+  return {};
 }
 
 void Coordinator::send_exit(bool should_resume) {
@@ -188,7 +212,7 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
   }
   const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });
   exchanges_[id] = std::make_shared<ActiveExchange>(
-      ActiveExchange{std::move(exchange), {.skipped = std::move(skipped)}, timer});
+      ActiveExchange{std::move(exchange), {.skipped = std::move(skipped)}, timer, roster_.get_plan_number()});
   return id;
 }
 
@@ -206,9 +230,10 @@ void Coordinator::apply_result(ResultEvent event) {
     return finish_exchange(event.id);
   }
   coverage.unreachable |= event.result.unreachable;
+  coverage.unreachable |= event.declined;
   roster_.record_replies(event.result.covered);
   if (!event.result.unreachable.empty()) {
-    roster_.record_unreachable(event.result.unreachable & roster_.get_nodes());
+    roster_.record_unreachable(event.result.unreachable, active->plan_number);
     apply_health_report();
   }
   for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));
@@ -242,7 +267,7 @@ void Coordinator::cancel_exchange(GatherId id) {
 std::optional<ExchangeProgress> Coordinator::find_exchange(GatherId id) const {
   const auto position = exchanges_.find(id);
   if (position == exchanges_.end()) return std::nullopt;
-  const auto& [exchange, coverage, timer] = *position->second;
+  const auto& [exchange, coverage, timer, plan_number] = *position->second;
   return ExchangeProgress{exchange.deadlines,
                           exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped};
 }
@@ -260,7 +285,7 @@ Counters Coordinator::get_counters() const {
           {"open_groups", session_.open_groups.size()},
           {"pending_operations", session_.pending_operations.size()},
           {"operations", operation_count_},
-          {"tree_plans", plan_count_},
+          {"tree_plans", roster_.get_plan_number()},
           {"received_bytes", received_byte_count_},
           {"front_end_hedges", router.hedge_count},
           {"front_end_retries", router.retry_count},

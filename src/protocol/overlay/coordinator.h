@@ -11,6 +11,7 @@
 #include "protocol/overlay/invariant.h"
 #include "protocol/overlay/roster.h"
 #include "protocol/overlay/router.h"
+#include "protocol/overlay/tree_plan.h"
 
 namespace tgfs {
 
@@ -58,7 +59,7 @@ struct ExchangeProgress {
 class Coordinator final : public StateMachine {
  public:
   using TimerId = std::pair<TimePoint, uint64_t>;
-  using RosterWriter = std::function<void(std::string_view roster)>;
+  using RosterWriter = std::function<Status(const RosterUpdate& update)>;
   using QueryHandler = std::function<void(LinkId link, QueryRequest& request)>;
   using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
 
@@ -105,17 +106,19 @@ class Coordinator final : public StateMachine {
     Exchange exchange;
     Coverage coverage;
     TimerId deadline_timer;
+    uint32_t plan_number = 0;
   };
 
   struct ResultEvent {
     GatherId id = 0;
     PartialResult result;
     bool is_last = false;
+    RangeSet declined;
   };
 
-  void handle_join(LinkId link, const Join& join);
+  JoinReply admit_daemon(const Join& join);
   void save_changed_roster();
-  void schedule_plan();
+  void schedule_plan(Duration delay_per_daemon);
   void update_plan();
   void apply_result(ResultEvent event);
   void deliver_results();
@@ -131,15 +134,15 @@ class Coordinator final : public StateMachine {
   QueryHandler on_query_;
   SessionState session_;
   Router router_;
+  RouteBuilder route_builder_;
   RoutePointer route_;
   std::map<GatherId, std::shared_ptr<ActiveExchange>> exchanges_;
   std::deque<ResultEvent> results_;
   std::map<TimerId, std::function<void()>> timers_;
   uint64_t next_id_ = 1;
   uint64_t operation_count_ = 0;
-  uint64_t plan_count_ = 0;
   uint64_t received_byte_count_ = 0;
-  bool is_plan_scheduled_ = false;
+  std::optional<TimerId> plan_timer_;
   bool is_exiting_ = false;
 };
 

@@ -14,10 +14,11 @@ namespace tgfs {
 struct DaemonConfig {
   DaemonIdentity identity;
   std::string join_address;               // The front end's address. Unused by the front end.
+  std::string join_relay_address;         // Optional. The relay through which the first join goes.
   std::shared_ptr<PluginSource> plugins;  // Null allows only the built-in filters.
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>();
   Timing timing;
-  std::function<void()> on_join;  // Optional. Runs whenever the front end accepts this daemon.
+  std::function<void()> on_join;  // Optional. Runs once, at the admission and before any request.
 };
 
 }  // namespace tgfs

@@ -15,22 +15,59 @@
 
 namespace tgfs {
 
+// Identifies the set of a roster's nodes. From it, a front end that has lost its roster knows what it lacks.
+struct RosterSummary {
+  uint64_t roster_id = 0;  // Random. It lasts as long as the saved roster.
+  uint64_t node_count = 0;
+  uint64_t name_checksum = 0;  // The sum of the digests of the nodes' names.
+
+  bool operator==(const RosterSummary&) const = default;
+  TGFS_FIELDS(roster_id, node_count, name_checksum)
+};
+
+// Orders the front end's plans of the tree: its epoch, then a counter.
+using PlanVersion = std::pair<uint64_t, uint64_t>;
+
+struct PlanSummary {
+  PlanVersion version;
+  RosterSummary roster;
+
+  TGFS_FIELDS(version, roster)
+};
+
 // A daemon to the front end.
 struct Join {
   DaemonIdentity identity;
   uint64_t generation = 0;         // Orders the incarnations of one name. From the last `offered_generation`.
   bool has_been_admitted = false;  // By this or an earlier front end.
   uint64_t epoch = 0;              // The newest that the daemon has seen.
+  uint32_t roster_id = 0;          // That of `epoch`.
+  PlanSummary plan;                // The newest that the daemon has seen.
+  std::vector<LinkId> return_path;  // Each relay on the way appends the link on which it received the join.
 
-  TGFS_FIELDS(identity, generation, has_been_admitted, epoch)
+  TGFS_FIELDS(identity, generation, has_been_admitted, epoch, roster_id, plan, return_path)
 };
 
 struct JoinReply {
   std::optional<Error> refusal;
   // If not 0, another incarnation has the name, and a Join with this generation replaces it.
   uint64_t offered_generation = 0;
+  std::vector<LinkId> return_path;
 
-  TGFS_FIELDS(refusal, offered_generation)
+  TGFS_FIELDS(refusal, offered_generation, return_path)
+};
+
+// A daemon to the relay through which it joins, or a relay to its parent.
+struct JoinBatch {
+  std::vector<Join> joins;
+
+  TGFS_FIELDS(joins)
+};
+
+struct JoinReplyBatch {
+  std::vector<JoinReply> replies;
+
+  TGFS_FIELDS(replies)
 };
 
 // The route of the receiving relay.
@@ -41,18 +78,15 @@ struct RouteReference {
   TGFS_FIELDS(digest, encoded)
 };
 
-// Orders the front end's plans of the tree: its epoch, then a counter.
-using PlanVersion = std::pair<uint64_t, uint64_t>;
-
 // A parent to a child, which answers with a HealthReport. `incarnation`, in each message to a child, is that
 // of the intended receiver: another daemon may have taken its address.
 struct Heartbeat {
   uint64_t incarnation = 0;
   SessionState session;
   std::optional<RouteReference> route;  // The subtree that a relay is to monitor.
-  PlanVersion plan_version;
+  PlanSummary plan;
 
-  TGFS_FIELDS(incarnation, session, route, plan_version)
+  TGFS_FIELDS(incarnation, session, route, plan)
 };
 
 struct Fault {
@@ -93,8 +127,10 @@ struct Request {
   RangeSet targets;
   NodeArguments arguments;
   std::string_view operation;  // An encoded Operation.
+  // If not 0, the receiver is a proxy: it bypasses the root of `route`. Counts the proxies so far.
+  uint32_t proxy_depth = 0;
 
-  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation)
+  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation, proxy_depth)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is
@@ -102,8 +138,9 @@ struct Request {
 struct Reply {
   AttemptId attempt;
   PartialResult result;
+  RangeSet declined;  // Targets that the sender gives up without any evidence that they have failed.
 
-  TGFS_FIELDS(attempt, result)
+  TGFS_FIELDS(attempt, result, declined)
 };
 
 struct Exit {
@@ -113,8 +150,8 @@ struct Exit {
   TGFS_FIELDS(incarnation, should_resume)
 };
 
-using Message =
-    std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest, QueryReply>;
+using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest,
+                             QueryReply, JoinBatch, JoinReplyBatch>;
 
 void send_message(Environment& environment, LinkId link, const Message& message);
 

@@ -21,12 +21,16 @@ namespace tgfs {
 // node.
 struct SessionState {
   uint64_t epoch = 0;
+  uint32_t roster_id = 0;  // A front end that has lost its roster can repeat an epoch.
   uint64_t version = 0;
   RangeSet open_groups;  // A group's ID is the number of the operation that opened it.
   RangeSet pending_operations;
   // Raised to discard the cached answers about files. Operations with lower numbers began before that.
   uint64_t answer_generation = 0;
 
+  bool is_superseded_by(uint64_t seen_epoch, uint32_t seen_roster_id) const {
+    return epoch < seen_epoch || (epoch == seen_epoch && roster_id != seen_roster_id);
+  }
   // Replaces this state if `other` is newer, and returns whether it did.
   bool update(const SessionState& other) {
     if (std::tie(other.epoch, other.version) <= std::tie(epoch, version)) return false;
@@ -37,7 +41,7 @@ struct SessionState {
     return operation_epoch == epoch && pending_operations.contains(number);
   }
 
-  TGFS_FIELDS(epoch, version, open_groups, pending_operations, answer_generation)
+  TGFS_FIELDS(epoch, roster_id, version, open_groups, pending_operations, answer_generation)
 };
 
 // State: std::vector<ListingEntry>. Without `is_listing`, the entries describe the matches and have no names.

@@ -1,35 +1,55 @@
 #include "protocol/overlay/peer_table.h"
+
+#include <algorithm>
+
 #include "base/common/event_log.h"
 
 namespace tgfs {
 namespace {
 
 // In heartbeat intervals. A silent link is replaced, because TCP's retransmission backoff would delay
-// recovery long after a partition ends.
+// recovery long after a partition ends. A connection that a host ignores costs no handshake.
 constexpr int kReconnectIntervalCount = 10;
+constexpr int kSilentHostReconnectIntervalCount = 2;
 constexpr int kUnusedIntervalCount = 10;
 // Unlike a refusal, a reset does not show that nothing listens.
 constexpr int kMaxResetCount = 4;
 
-}  // namespace
-
-void PeerTable::set_route(RoutePointer route, PlanVersion plan_version) {
-  plan_version_ = plan_version;
-  if (route == route_ || (route && route_ && route->digest == route_->digest)) return;
-  route_ = std::move(route);
-  update_monitored_peers();
-}
-
-void PeerTable::collect_monitored(const Route& route, std::map<uint64_t, RoutePointer>& monitored) {
-  for (const RoutePointer& child : route.children) {
-    monitored[child->incarnation] = child;
-    if (use_peer(child).health != Health::kUp) collect_monitored(*child, monitored);
+LinkFault classify_link_error(int code) {
+  switch (code) {
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+    case ENOBUFS:
+    case EADDRNOTAVAIL:
+    case EADDRINUSE:
+    case EAGAIN:
+      return LinkFault::kNoResources;
+    case ENETDOWN:
+    case ENETUNREACH:
+    case EHOSTDOWN:
+    case EHOSTUNREACH:
+    case ETIMEDOUT:
+    case EPERM:  // These three come from this host's firewall or routing table.
+    case EACCES:
+    case EINVAL:
+      return LinkFault::kNoRoute;
+    default:
+      return LinkFault::kNone;
   }
 }
 
-void PeerTable::update_monitored_peers() {
+}  // namespace
+
+void PeerTable::set_route(RoutePointer route, const PlanSummary& plan) {
+  plan_ = plan;
+  if (route == route_ || (route && route_ && route->digest == route_->digest)) return;
+  route_ = std::move(route);
   std::map<uint64_t, RoutePointer> monitored;
-  if (route_) collect_monitored(*route_, monitored);
+  for (const RoutePointer& child : route_ ? route_->children : std::vector<RoutePointer>()) {
+    monitored[child->incarnation] = child;
+    use_peer(child).daemon = child;  // Releases the subtree of an earlier plan.
+  }
   for (auto& [incarnation, peer] : peers_) {
     const RoutePointer previous = std::exchange(peer.monitored_route, monitored[incarnation]);
     if (peer.monitored_route && (!previous || previous->digest != peer.monitored_route->digest)) {
@@ -37,6 +57,12 @@ void PeerTable::update_monitored_peers() {
     }
   }
   has_new_report_ = true;
+}
+
+void PeerTable::send_heartbeats() {
+  for (auto& [incarnation, peer] : peers_) {
+    if (peer.monitored_route) send_heartbeat(peer);
+  }
 }
 
 Peer& PeerTable::use_peer(const RoutePointer& route) {
@@ -48,11 +74,52 @@ Peer& PeerTable::use_peer(const RoutePointer& route) {
   return peer;
 }
 
+bool PeerTable::reserve_peers(const Route& route, const RangeSet& targets, size_t max_count) {
+  std::vector<RoutePointer> new_children;
+  for (const RoutePointer& child : route.children) {
+    if ((child->nodes & targets).empty()) continue;
+    if (peers_.contains(child->incarnation)) {
+      use_peer(child);
+    } else {
+      new_children.push_back(child);
+    }
+  }
+  const auto can_add_peers = [&] {
+    const size_t count = peers_.size() - (route_ ? route_->children.size() : 0);
+    return count + new_children.size() <= std::max(max_count, route.children.size());
+  };
+  if (new_children.empty()) return true;
+  if (!can_add_peers() && std::exchange(has_aged_peers_, false))
+    remove_unused_peers(timing_.heartbeat_interval);
+  if (!can_add_peers()) return false;
+  for (const RoutePointer& child : new_children) use_peer(child);
+  return true;
+}
+
+// Rendezvous hashing spreads the relays over the proxies, and lets successive operations use the same links.
+Peer* PeerTable::choose_proxy(const Route& route) {
+  Peer* proxy = nullptr;
+  Digest max_weight;
+  for (auto& [incarnation, peer] : peers_) {
+    const bool is_responsive = peer.health == Health::kUp && peer.has_answered && !peer.is_slow &&
+                               !peer.probe_age && !peer.is_recovering();
+    if (!peer.monitored_route || peer.daemon->role != Role::kRelay || incarnation == route.incarnation ||
+        !is_responsive || peer.overload_time_left > Duration{}) {
+      continue;
+    }
+    const Digest weight = compute_digest(encode_value(std::pair(incarnation, route.incarnation)));
+    if (weight < max_weight) continue;
+    max_weight = weight;
+    proxy = &peer;
+  }
+  return proxy;
+}
+
 LinkId PeerTable::connect_peer(Peer& peer) {
   if (peer.link == kNoLink) {
     peer.link = environment_.open_link(peer.daemon->address);
+    peer.link_age = {};
     peers_by_link_[peer.link] = &peer;
-    ++opened_link_count_;
   }
   return peer.link;
 }
@@ -61,9 +128,15 @@ void PeerTable::disconnect_peer(Peer& peer) {
   if (peer.link == kNoLink) return;
   environment_.close_link(peer.link);
   peers_by_link_.erase(std::exchange(peer.link, kNoLink));
+  peer.link_fault = LinkFault::kNone;
   peer.has_answered = false;
   peer.sent_route = {};
   has_new_failure_ = true;
+}
+
+void PeerTable::reconnect_peer(Peer& peer) {
+  disconnect_peer(peer);
+  send_heartbeat(peer);
 }
 
 std::optional<RouteReference> PeerTable::reference_route(Peer& peer, const Route& route) {
@@ -74,8 +147,7 @@ std::optional<RouteReference> PeerTable::reference_route(Peer& peer, const Route
 
 void PeerTable::send_heartbeat(Peer& peer) {
   const LinkId link = connect_peer(peer);
-  Heartbeat heartbeat{
-      .incarnation = peer.daemon->incarnation, .session = session_, .plan_version = plan_version_};
+  Heartbeat heartbeat{.incarnation = peer.daemon->incarnation, .session = session_, .plan = plan_};
   if (peer.monitored_route) heartbeat.route = reference_route(peer, *peer.monitored_route);
   send_message(environment_, link, std::move(heartbeat));
   peer.time_since_heartbeat = {};
@@ -83,7 +155,10 @@ void PeerTable::send_heartbeat(Peer& peer) {
 
 void PeerTable::send_exit(bool should_resume) {
   for (auto& [incarnation, peer] : peers_) {
-    if (peer.link != kNoLink) send_message(environment_, peer.link, Exit{incarnation, should_resume});
+    // A partition may have ended since the link last retransmitted.
+    if (peer.link_fault != LinkFault::kNone || is_host_silent(peer)) disconnect_peer(peer);
+    if (peer.link != kNoLink || peer.health != Health::kDown)
+      send_message(environment_, connect_peer(peer), Exit{incarnation, should_resume});
   }
 }
 
@@ -103,11 +178,41 @@ void PeerTable::advance_probes(Duration interval) {
     if (peer.probe_age) {
       *peer.probe_age += increment;
       has_probe = true;
+      // Invariant: no operation's timeout decides a peer's health, which all operations share.
+      if (*peer.probe_age > timing_.get_min_probe_timeout() && is_host_silent(peer))
+        suspect_peer(peer, "no answer from its host during an operation");
     } else if (peer.has_answered && (witness == nullptr || peer.silence < witness->silence)) {
       witness = &peer;
     }
   }
   if (has_probe && witness != nullptr) send_heartbeat(*witness);
+}
+
+bool PeerTable::is_host_silent(const Peer& peer) const {
+  return peer.link_fault == LinkFault::kNoRoute || environment_.is_host_silent(peer.link);
+}
+
+void PeerTable::drop_stale_suspicion(Peer& peer) {
+  if (peer.health != Health::kSuspect || environment_.get_time() < peer.suspicion_expiry) return;
+  disconnect_peer(peer);
+  peer.health = Health::kUp;
+  peer.silence = {};
+  peer.probe_age.reset();
+}
+
+void PeerTable::discard_silence() {
+  for (auto& [incarnation, peer] : peers_) {
+    peer.silence = {};
+    peer.probe_age.reset();
+    if (is_host_silent(peer)) reconnect_peer(peer);
+  }
+}
+
+void PeerTable::suspect_peer(Peer& peer, std::string reason) {
+  peer.suspicion_expiry =
+      is_host_silent(peer) ? environment_.get_time() + timing_.heartbeat_interval / 2 : kNever;
+  set_health(peer, Health::kSuspect,
+             peer.link_fault == LinkFault::kNoRoute ? peer.reason : std::move(reason));
 }
 
 void PeerTable::set_health(Peer& peer, Health health, std::string reason) {
@@ -119,29 +224,28 @@ void PeerTable::set_health(Peer& peer, Health health, std::string reason) {
   peer.report = {};
   has_new_report_ = true;
   has_new_failure_ |= health != Health::kUp;
-  if (peer.daemon->role == Role::kRelay) update_monitored_peers();
 }
 
-bool PeerTable::record_message(LinkId link) {
+Peer* PeerTable::record_message(LinkId link) {
   const auto position = peers_by_link_.find(link);
-  if (position == peers_by_link_.end()) return false;
+  if (position == peers_by_link_.end()) return nullptr;
   Peer& peer = *position->second;
-  if (peer.daemon->role == Role::kRelay && peer.silence >= timing_.get_max_regular_silence()) {
+  if (peer.daemon->role == Role::kRelay && (peer.silence >= timing_.get_max_regular_silence() ||
+                                            peer.probe_age >= timing_.get_min_probe_timeout() / 2)) {
     peer.recovery_time_left = timing_.suspect_timeout;
   }
   peer.silence = {};
   peer.reset_count = 0;
   peer.probe_age.reset();
+  peer.is_slow = false;
   has_new_message_ = true;
-  peer.is_slow = peer.recovery_time_left > Duration{};
   has_new_report_ |= !std::exchange(peer.has_answered, true);
-  set_health(peer, Health::kUp, {});
-  return true;
+  if (peer.health != Health::kUp) set_health(peer, Health::kUp, {});
+  return &peer;
 }
 
-void PeerTable::handle_report(LinkId link, HealthReport report) {
-  Peer& peer = *peers_by_link_.at(link);
-  if (peer.recovery_time_left > Duration{}) report.faults.clear();
+void PeerTable::handle_report(Peer& peer, HealthReport report) {
+  if (peer.is_recovering()) report.faults.clear();
   if (report == peer.report) return;
   peer.report = std::move(report);
   has_new_report_ = true;
@@ -151,46 +255,65 @@ void PeerTable::handle_link_closed(LinkId link, const Error& error) {
   const auto position = peers_by_link_.find(link);
   if (position == peers_by_link_.end()) return;
   Peer& peer = *position->second;
-  const bool was_established = peer.has_answered;
-  disconnect_peer(peer);
   const bool is_reset = error.code == ECONNRESET && peer.health == Health::kUp;
-  if (was_established || (is_reset && ++peer.reset_count <= kMaxResetCount)) {
-    send_heartbeat(peer);  // Only a failed new connection shows that the peer is down.
-  } else if (error.code != ETIMEDOUT || peer.health == Health::kUp) {
+  // Only a failed new connection shows that the peer is down.
+  if (peer.has_answered || (is_reset && ++peer.reset_count <= kMaxResetCount)) return reconnect_peer(peer);
+  // With a fault, the peer keeps its closed link until `check_peer` replaces it.
+  peer.link_fault = classify_link_error(error.code);
+  if (peer.link_fault == LinkFault::kNone) {
+    disconnect_peer(peer);
     set_health(peer, Health::kDown, error.message);
+  } else if (peer.link_fault == LinkFault::kNoResources) {
+    // Invariant: a daemon's own failure is no evidence about a peer.
+    if (peer.reason != error.message) log_event("no link to {}: {}", peer.daemon->address, error.message);
+    peer.silence = {};
+    peer.probe_age.reset();
+    has_new_failure_ = true;
   }
+  if (peer.health == Health::kUp) peer.reason = error.message;
 }
 
 void PeerTable::check_peer(Peer& peer) {
   const Duration tick = get_tick_interval();
+  const Duration interval = timing_.heartbeat_interval;
   peer.silence += tick;
   peer.time_since_heartbeat += tick;
+  peer.link_age += tick;
   peer.recovery_time_left -= std::min(tick, peer.recovery_time_left);
-  if (peer.health == Health::kUp && peer.silence >= timing_.heartbeat_interval + timing_.suspect_timeout) {
-    set_health(peer, Health::kSuspect,
-               fmt::format("no answer to heartbeats for {}", format_duration(timing_.suspect_timeout)));
-  }
-  if (peer.silence % (kReconnectIntervalCount * timing_.heartbeat_interval) < tick) disconnect_peer(peer);
+  peer.overload_time_left -= std::min(tick, peer.overload_time_left);
+  if (peer.health == Health::kUp && peer.silence >= interval + timing_.suspect_timeout)
+    suspect_peer(peer,
+                 fmt::format("no answer to heartbeats for {}", format_duration(timing_.suspect_timeout)));
+
+  const Duration link_silence = std::min(peer.silence, peer.link_age);
+  const bool needs_new_link =
+      peer.link_fault != LinkFault::kNone
+          ? peer.health == Health::kUp || peer.link_age >= interval
+          : link_silence >= kReconnectIntervalCount * interval ||
+                (link_silence >= kSilentHostReconnectIntervalCount * interval && is_host_silent(peer));
+  if (needs_new_link) return reconnect_peer(peer);
   // A node's replies stand for heartbeats. A relay's heartbeats also carry its route and renew its report.
-  const bool needs_heartbeat =
-      peer.daemon->role == Role::kRelay || peer.silence >= timing_.heartbeat_interval;
-  if (needs_heartbeat && peer.time_since_heartbeat >= timing_.heartbeat_interval) send_heartbeat(peer);
+  const bool needs_heartbeat = peer.daemon->role == Role::kRelay || peer.silence >= interval;
+  if (needs_heartbeat && peer.time_since_heartbeat >= interval) send_heartbeat(peer);
+}
+
+void PeerTable::remove_unused_peers(Duration min_unused_time) {
+  for (auto position = peers_.begin(); position != peers_.end();) {
+    const bool is_unused = position->second.unused_time >= min_unused_time;
+    if (is_unused) disconnect_peer(position->second);
+    position = is_unused ? peers_.erase(position) : std::next(position);
+  }
 }
 
 void PeerTable::advance_time() {
   const TimePoint now = environment_.get_time();
   if (now < next_tick_) return;
-  for (auto position = peers_.begin(); position != peers_.end();) {
-    Peer& peer = position->second;
+  for (auto& [incarnation, peer] : peers_) {
     peer.unused_time = peer.monitored_route ? Duration{} : peer.unused_time + get_tick_interval();
-    if (peer.unused_time >= kUnusedIntervalCount * timing_.heartbeat_interval) {
-      disconnect_peer(peer);
-      position = peers_.erase(position);
-    } else {
-      check_peer(peer);
-      ++position;
-    }
+    check_peer(peer);
   }
+  remove_unused_peers(kUnusedIntervalCount * timing_.heartbeat_interval);
+  has_aged_peers_ = true;
   next_tick_ = peers_.empty() ? kNever : now + get_tick_interval();
 }
 

@@ -16,9 +16,17 @@
 
 namespace tgfs {
 
+// Why a new link failed, if that is no evidence about the peer.
+enum class LinkFault : uint8_t {
+  kNone,
+  kNoRoute,      // Counts as silence: either host may be the one that is cut off.
+  kNoResources,  // This daemon lacks a descriptor, a port or memory.
+};
+
 struct Peer {
   LinkId link = kNoLink;
-  Health health = Health::kUp;        // A new peer is presumed up.
+  Health health = Health::kUp;  // A new peer is presumed up.
+  LinkFault link_fault = LinkFault::kNone;
   bool has_answered = false;          // On the current link.
   bool is_slow = false;               // A relay that has been silent since an operation was hedged around it.
   uint8_t reset_count = 0;            // Connections reset since the last message, while the peer was up.
@@ -26,14 +34,20 @@ struct Peer {
   Duration silence{};                 // Since the last message from the peer.
   Duration unused_time{};             // Since an operation or the monitored route last needed the peer.
   Duration time_since_heartbeat{};
-  // Positive for a while after a long silence. A relay that was cut off may still suspect healthy children,
-  // so its faults are ignored and operations also go around it.
+  Duration link_age{};
+  // Positive for a while after a long silence. A relay that was cut off may still suspect healthy daemons, so
+  // neither its faults nor its unreachable nodes are believed.
   Duration recovery_time_left{};
+  Duration overload_time_left{};  // Positive for a while after the peer has declined to act as a proxy.
+  // Set for a peer that is suspect because its host was silent. See `drop_stale_suspicion`.
+  TimePoint suspicion_expiry = kNever;
   Digest sent_route;
   RoutePointer monitored_route;  // Set while this daemon reports the peer's health.
   RoutePointer daemon;           // Gives the peer's role, incarnation and address.
   std::string reason;
   HealthReport report;
+
+  bool is_recovering() const { return recovery_time_left > Duration{}; }
 };
 
 class PeerTable {
@@ -42,30 +56,38 @@ class PeerTable {
   PeerTable(Environment& environment, const Timing& timing, const SessionState& session)
       : environment_(environment), timing_(timing), session_(session) {}
 
-  // Monitors the children of `route`, and those of each relay among them that is not up. Null monitors
-  // nothing.
-  void set_route(RoutePointer route, PlanVersion plan_version);
-  PlanVersion get_plan_version() const { return plan_version_; }
+  // Monitors the children of `route`. Null monitors nothing.
+  void set_route(RoutePointer route, const PlanSummary& plan);
+  const PlanSummary& get_plan() const { return plan_; }
+  void send_heartbeats();
 
   // Returns the peer for the root of `route`. The reference is valid until `advance_time`.
   Peer& use_peer(const RoutePointer& route);
+  // Adds the children of `route` that have `targets`. Returns false instead if the peers that are not
+  // monitored would exceed both `max_count` and the number of children of `route`.
+  bool reserve_peers(const Route& route, const RangeSet& targets, size_t max_count);
+  // Returns a responsive child relay that can act for the root of `route`, or null. The choice is stable.
+  Peer* choose_proxy(const Route& route);
   // Returns the link to `peer`, opening one if there is none.
   LinkId connect_peer(Peer& peer);
-  uint64_t get_opened_link_count() const { return opened_link_count_; }
   // Returns how a message on the peer's current link names `route`. A node needs none.
   static std::optional<RouteReference> reference_route(Peer& peer, const Route& route);
   void send_exit(bool should_resume);
+
   // A faster failure detection, for a peer that an operation awaits. A probe is a heartbeat. The caller calls
-  // `advance_probes` at each `interval`, and `expire_probe` when the peer's `probe_age` is too high.
+  // `advance_probes` at each `interval`, and compares `probe_age` with each operation's own limit.
   void probe_peer(Peer& peer);
   void advance_probes(Duration interval);
-  void expire_probe(Peer& peer) {
-    set_health(peer, Health::kSuspect, "no answer to heartbeats during an operation");
-  }
+  bool is_host_silent(const Peer& peer) const;
+  // The front end skips the nodes whose failure it has accepted. If it targets one that has long been suspect
+  // here, this daemon may have been the one that was cut off, so it presumes the node up again.
+  void drop_stale_suspicion(Peer& peer);
+  // Discards the silence that was counted while this daemon received nothing at all.
+  void discard_silence();
 
-  // Records a message on `link`, and returns whether it is a peer's link.
-  bool record_message(LinkId link);
-  void handle_report(LinkId link, HealthReport report);
+  // Records a message on `link`, and returns the link's peer, or null.
+  Peer* record_message(LinkId link);
+  void handle_report(Peer& peer, HealthReport report);
   void handle_link_closed(LinkId link, const Error& error);
   void advance_time();
   TimePoint get_wakeup() const { return next_tick_; }
@@ -78,23 +100,24 @@ class PeerTable {
 
  private:
   Duration get_tick_interval() const { return timing_.heartbeat_interval / 4; }
-  void update_monitored_peers();
-  void collect_monitored(const Route& route, std::map<uint64_t, RoutePointer>& monitored);
   void set_health(Peer& peer, Health health, std::string reason);
+  void suspect_peer(Peer& peer, std::string reason);
   void check_peer(Peer& peer);
+  void remove_unused_peers(Duration min_unused_time);
   void send_heartbeat(Peer& peer);
   void disconnect_peer(Peer& peer);
+  void reconnect_peer(Peer& peer);
 
   Environment& environment_;
   Timing timing_;
   const SessionState& session_;
   RoutePointer route_;
-  PlanVersion plan_version_;
+  PlanSummary plan_;
   std::map<uint64_t, Peer> peers_;  // By incarnation.
   std::unordered_map<LinkId, Peer*> peers_by_link_;
   TimePoint next_tick_ = kNever;
-  uint64_t opened_link_count_ = 0;
   bool has_new_message_ = false;  // Since the last `advance_probes`.
+  bool has_aged_peers_ = false;   // Since `reserve_peers` last looked for unused ones.
   bool has_new_failure_ = false;
   bool has_new_report_ = false;
 };

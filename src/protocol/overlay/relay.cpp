@@ -17,13 +17,15 @@ constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
 
 Relay::Relay(Environment& environment, DaemonConfig config)
     : ChildDaemon(environment, std::move(config)),
-      router_(environment, get_config().timing, get_session(), std::bind_front(&Relay::handle_result, this)),
+      router_(environment, Role::kRelay, get_config().timing, get_session(),
+              std::bind_front(&Relay::handle_result, this)),
       filters_(get_config().plugins),
       filter_jobs_(environment, [this] { update_wakeup(); }),
-      queries_(environment, get_config().timing, std::bind_front(&Relay::find_parent, this)) {}
+      queries_(environment, get_config().timing, std::bind_front(&Relay::find_parent, this)),
+      joins_(environment) {}
 
-RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference) {
-  RoutePointer& route = parents_[link].route;
+RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference,
+                                  RoutePointer& route) {
   if (reference && !reference->encoded.empty()) route = decode_route(reference->encoded).value_or(nullptr);
   // Invariant: a request is routed with the route that its parent used. A lost or reordered message can leave
   // another one here, which may name other incarnations of the nodes.
@@ -33,7 +35,9 @@ RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReferenc
 }
 
 void Relay::handle_request(LinkId link, Request& request, Operation& operation) {
-  RoutePointer route = resolve_route(link, request.route);
+  RoutePointer proxy_route;
+  RoutePointer route =
+      resolve_route(link, request.route, request.proxy_depth > 0 ? proxy_route : parents_[link].route);
   if (!route) return;
   // The request is held encoded and decoded. Each link counts its own copy for as long as it has not sent it.
   uint64_t held_bytes = 2 * request.operation.size();
@@ -51,13 +55,15 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .operation = std::move(operation),
                .memory = std::move(*memory),
                .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2),
+               .keepalive_time = now + get_config().timing.get_keepalive_interval(),
                .deadline = now + request.budget + kMaxFilterJobWait};
   forwarded.results.reserve(route->children.size());
   router_.start_gather(gather, {.operation = std::string(request.operation),
                                 .route = std::move(route),
                                 .targets = std::move(request.targets),
                                 .arguments = std::move(request.arguments),
-                                .node_deadline = now + request.budget});
+                                .node_deadline = now + request.budget,
+                                .proxy_depth = request.proxy_depth});
 }
 
 void Relay::refuse_request(LinkId link, const Request& request, const Operation& operation,
@@ -76,8 +82,9 @@ std::optional<QuerySource> Relay::find_parent(GatherId gather) const {
   return QuerySource{position->second.link, position->second.attempt.gather};
 }
 
-void Relay::handle_result(GatherId gather, PartialResult result, bool is_last) {
+void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last) {
   ForwardedRequest& request = requests_.at(gather);
+  if (!declined.empty()) send_message(get_environment(), request.link, Reply{request.attempt, {}, declined});
   size_t state_bytes = result.state ? result.state->size() : 0;
   if (result.first_read && result.first_read->state) state_bytes += result.first_read->state->size();
   // A result that the budget cannot hold is passed on at once.
@@ -139,6 +146,7 @@ void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
   request.memory->force_size(request.memory->size() - std::exchange(request.buffered_bytes, 0));
   request.has_flushed = true;
   request.flush_time = get_environment().get_time() + get_config().timing.progress_interval;
+  request.keepalive_time = get_environment().get_time() + get_config().timing.get_keepalive_interval();
 }
 
 void Relay::cancel_requests(const std::function<bool(const ForwardedRequest&)>& should_cancel) {
@@ -152,25 +160,36 @@ void Relay::cancel_requests(const std::function<bool(const ForwardedRequest&)>& 
 void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
   PeerTable& peers = router_.get_peers();
   if (heartbeat.route) {
-    RoutePointer route = resolve_route(link, heartbeat.route);
+    RoutePointer route = resolve_route(link, heartbeat.route, parents_[link].route);
     if (!route) return;
     // A delayed heartbeat of a previous parent must not restore an older plan.
-    if (heartbeat.plan_version >= peers.get_plan_version())
-      peers.set_route(std::move(route), heartbeat.plan_version);
+    if (heartbeat.plan.version >= peers.get_plan().version) {
+      peers.set_route(std::move(route), heartbeat.plan);
+      joins_.set_parent(link);
+    }
   }
   parents_[link].is_monitoring = heartbeat.route.has_value();
   send_message(get_environment(), link, heartbeat.route ? peers.build_report() : HealthReport{});
 }
 
 bool Relay::handle_child_message(LinkId link, Message& message) {
-  isolation_time_ = get_environment().get_time() + get_config().timing.get_max_regular_silence();
-  if (!router_.handle_message(link, message)) return false;
+  const TimePoint now = get_environment().get_time();
+  if (now >= isolation_time_) router_.get_peers().discard_silence();
+  isolation_time_ = now + get_config().timing.get_max_regular_silence();
+  if (auto* joins = std::get_if<JoinBatch>(&message)) {
+    joins_.add_joins(link, std::move(*joins));
+  } else if (auto* replies = std::get_if<JoinReplyBatch>(&message)) {
+    joins_.forward_replies(std::move(*replies));
+  } else if (!router_.handle_message(link, message)) {
+    return false;
+  }
   if (auto* request = std::get_if<QueryRequest>(&message)) queries_.handle_request(link, *request);
   return true;
 }
 
 void Relay::release_link(LinkId link, const Error& error) {
   parents_.erase(link);
+  joins_.release_link(link);
   cancel_requests([link](const ForwardedRequest& request) { return request.link == link; });
   router_.handle_link_closed(link, error);
 }
@@ -186,7 +205,7 @@ void Relay::reconcile_session() {
 // Stops the heartbeats, so that the children also notice that the session is gone.
 void Relay::handle_parent_loss() {
   cancel_requests([](const ForwardedRequest& /*request*/) { return true; });
-  router_.get_peers().set_route(nullptr, router_.get_peers().get_plan_version());
+  router_.get_peers().set_route(nullptr, router_.get_peers().get_plan());
 }
 
 void Relay::prepare_exit(const Exit* request) {
@@ -198,8 +217,12 @@ void Relay::run_timers() {
   if (now >= isolation_time_) return;
   router_.advance_time();
   queries_.advance_time();
+  joins_.advance_time();
   for (auto& [gather, request] : requests_) {
     if (now >= request.flush_time) flush_results(gather, request);
+    if (now < request.keepalive_time) continue;
+    request.keepalive_time = now + get_config().timing.get_keepalive_interval();
+    send_message(get_environment(), request.link, Reply{request.attempt});
   }
   if (now < report_time_) return;
   report_time_ = kNever;
@@ -214,8 +237,10 @@ TimePoint Relay::finish_event() {
   if (router_.get_peers().take_report_flag()) {
     report_time_ = std::min(report_time_, get_environment().get_time() + kBatchDelay);
   }
-  TimePoint wakeup = std::min({report_time_, router_.get_wakeup(), queries_.finish_event()});
-  for (const auto& [gather, request] : requests_) wakeup = std::min(wakeup, request.flush_time);
+  TimePoint wakeup =
+      std::min({report_time_, router_.get_wakeup(), joins_.get_wakeup(), queries_.finish_event()});
+  for (const auto& [gather, request] : requests_)
+    wakeup = std::min({wakeup, request.flush_time, request.keepalive_time});
   return std::max(wakeup, get_environment().get_time()) < isolation_time_ ? wakeup : kNever;
 }
 

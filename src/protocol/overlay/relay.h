@@ -7,6 +7,7 @@
 #include "filter/factory.h"
 #include "protocol/overlay/child_daemon.h"
 #include "protocol/overlay/filter_jobs.h"
+#include "protocol/overlay/join_forwarder.h"
 #include "protocol/overlay/query_relay.h"
 #include "protocol/overlay/router.h"
 
@@ -32,6 +33,7 @@ class Relay final : public ChildDaemon {
     size_t buffered_bytes = 0;
     size_t attached_bytes = 0;  // Of all first reads' contents so far.
     TimePoint flush_time;
+    TimePoint keepalive_time;
     TimePoint deadline;
     bool has_flushed = false;
     bool has_last_result = false;  // Set after the flush of that result.
@@ -50,10 +52,12 @@ class Relay final : public ChildDaemon {
   TimePoint finish_event() override;
 
   // Returns null, and closes `link`, if `reference` is malformed or names an unknown route.
-  RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference);
+  // `route` is the previous route on the link, and becomes the new one.
+  RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference,
+                             RoutePointer& route);
   void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
   std::optional<QuerySource> find_parent(GatherId gather) const;
-  void handle_result(GatherId gather, PartialResult result, bool is_last);
+  void handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last);
   void flush_results(GatherId gather, ForwardedRequest& request);
   void start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter);
   void finish_merge(GatherId gather, PartialResult merged);
@@ -63,6 +67,7 @@ class Relay final : public ChildDaemon {
   FilterFactory filters_;
   FilterJobs filter_jobs_;
   QueryRelay queries_;
+  JoinForwarder joins_;
   std::map<LinkId, Parent> parents_;
   std::map<GatherId, ForwardedRequest> requests_;
   GatherId next_gather_ = 1;

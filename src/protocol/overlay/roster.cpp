@@ -5,8 +5,10 @@ namespace tgfs {
 namespace {
 
 constexpr std::string_view kFormatName = "tgfs roster ";
-constexpr std::string_view kFormatHeader = "tgfs roster 2\n";
-constexpr std::string_view kJoiningReason = "has not answered its parent yet";
+constexpr std::string_view kFormatHeader = "tgfs roster 3\n";
+constexpr const char* kUnknownNodesReason =
+    "the roster of the previous front end is lost, and some of its nodes have not joined again; if they are "
+    "gone, run `tgfs remove unknown_nodes`";
 constexpr size_t kMaxNameBytes = 255;
 
 Status check_identity(const DaemonIdentity& identity) {
@@ -15,6 +17,7 @@ Status check_identity(const DaemonIdentity& identity) {
       name.find('/') != std::string::npos) {
     return make_error(EINVAL, "daemon name '{}' is not a valid file name", name);
   }
+  if (name == kUnknownNodesName) return make_error(EINVAL, "daemon name '{}' is reserved", name);
   if ((identity.role != Role::kNode && identity.role != Role::kRelay) || identity.incarnation == 0) {
     return make_error(EINVAL, "daemon '{}' has an invalid role or incarnation", name);
   }
@@ -26,25 +29,58 @@ Status check_identity(const DaemonIdentity& identity) {
 Status Roster::restore_daemons(std::string_view saved) {
   if (!saved.starts_with(kFormatName)) return make_error(EINVAL, "the saved roster has an unknown format");
   if (!saved.starts_with(kFormatHeader)) return {};
-  const auto decoded =
-      decode_value<std::pair<uint64_t, std::vector<RosterEntry>>>(saved.substr(kFormatHeader.size()));
-  if (!decoded) return make_error(EINVAL, "the saved roster is damaged: {}", decoded.error().message);
-  epoch_ = decoded->first;
-  for (const RosterEntry& entry : decoded->second) {
+  Roster latest;  // Has the last record of each name.
+  ByteReader reader(saved.substr(kFormatHeader.size()));
+  for (bool is_snapshot = true; is_snapshot || reader.get_remaining_size() > 0; is_snapshot = false) {
+    std::pair<Header, std::vector<RosterEntry>> update;
+    const Status decoded = catch_decode_error([&]() -> Status {
+      reader.read(update);
+      return {};
+    });
+    // A crash can truncate the last update, whose joins were not acknowledged.
+    if (!decoded && !is_snapshot) break;
+    if (!decoded) return make_error(EINVAL, "the saved roster is damaged: {}", decoded.error().message);
+    header_ = update.first;
+    for (RosterEntry& entry : update.second) {
+      const NodeId id = latest.add_daemon(entry.identity.name, entry.identity.role);
+      latest.entries_[id] = std::move(entry);
+    }
+  }
+  reserve_daemons(latest.entries_.size());
+  for (const RosterEntry& entry : latest.entries_) {
     if (entry.is_removed) continue;
+    const Join join{.identity = entry.identity,
+                    .generation = entry.generation,
+                    .has_been_admitted = true,
+                    .plan = entry.is_from_lost_roster ? header_.lost_plan : PlanSummary{}};
     if (!entry.has_joined()) {
       expect_node(entry.identity.name);
-    } else if (const auto admission = join_daemon({entry.identity, entry.generation, true}); !admission) {
+    } else if (const auto admission = join_daemon(join); !admission) {
       return forward_error(admission);
     }
   }
   return {};
 }
 
-std::string Roster::encode_daemons() const {
-  std::string saved(kFormatHeader);
-  ByteWriter(saved).write(epoch_, entries_);
-  return saved;
+std::optional<RosterUpdate> Roster::take_update() {
+  if (!std::exchange(has_unsaved_header_, false) && unsaved_daemons_.empty()) return std::nullopt;
+  RosterUpdate update{.is_snapshot = saved_record_count_ == 0 || saved_record_count_ > 4 * entries_.size()};
+  RangeSet ids = std::exchange(unsaved_daemons_, {});
+  if (update.is_snapshot) {
+    update.bytes = kFormatHeader;
+    ids = RangeSet::from_range(0, entries_.size());
+    saved_record_count_ = 0;
+  }
+  saved_record_count_ += ids.size();
+  ByteWriter writer(update.bytes);
+  writer.write(header_, ids.size());
+  ids.for_each([&](uint64_t id) { writer.write(entries_[id]); });
+  return update;
+}
+
+void Roster::reserve_daemons(size_t count) {
+  entries_.reserve(count);
+  ids_by_name_.reserve(count);
 }
 
 NodeId Roster::add_daemon(const std::string& name, Role role) {
@@ -53,17 +89,70 @@ NodeId Roster::add_daemon(const std::string& name, Role role) {
   return position->second;
 }
 
+void Roster::set_listed(NodeId id, bool is_listed) {
+  RosterEntry& entry = entries_[id];
+  entry.is_removed = !is_listed;
+  unsaved_daemons_.insert(id);
+  RangeSet& daemons = entry.identity.role == Role::kNode ? nodes_ : relays_;
+  if (daemons.contains(id) == is_listed) return;
+  is_listed ? daemons.insert(id) : daemons.erase(id);
+  if (entry.identity.name == kUnknownNodesName) {
+    unknown_nodes_ = is_listed ? RangeSet::from_value(id) : RangeSet();
+  } else if (entry.identity.role == Role::kNode) {
+    const uint64_t digest = compute_digest(entry.identity.name).low;
+    name_checksum_ += is_listed ? digest : -digest;
+  }
+}
+
 void Roster::expect_node(const std::string& name) {
-  if (ids_by_name_.contains(name)) return;
+  if (find_daemon(name) != kNoNode) return;
   const NodeId id = add_daemon(name, Role::kNode);
-  has_changed_ = true;
-  nodes_.insert(id);
-  set_health(id, Health::kDown, "has not joined");
+  set_listed(id, true);
+  set_health(id, Health::kDown, name == kUnknownNodesName ? kUnknownNodesReason : "has not joined");
+}
+
+RosterSummary Roster::get_summary() const {
+  if (!unknown_nodes_.empty()) return header_.lost_plan.roster;
+  return {header_.id, nodes_.size(), name_checksum_};
+}
+
+void Roster::record_lost_plan(const PlanSummary& plan) {
+  if (plan.version <= header_.lost_plan.version || plan.roster == header_.lost_plan.roster) return;
+  log_event("the previous front end had {} nodes, and its roster is lost", plan.roster.node_count);
+  header_.lost_plan = plan;
+  has_unsaved_header_ = true;
+  expect_node(kUnknownNodesName);
+  resolve_unknown_nodes();
+}
+
+// The checksum also accounts for nodes that are expected, or whose servers have restarted.
+void Roster::resolve_unknown_nodes() {
+  const RosterSummary& lost = header_.lost_plan.roster;
+  if (!unknown_nodes_.empty() &&
+      (recovered_node_count_ >= lost.node_count || name_checksum_ == lost.name_checksum))
+    set_listed(static_cast<NodeId>(unknown_nodes_.front()), false);
+}
+
+Admission Roster::readmit_daemon(RosterEntry& entry) {
+  if (entry.parent == kNoNode) return {};
+  const RosterEntry& parent = entries_[entry.parent];
+  const bool is_cut_off =
+      parent.has_failed() || (parent.health == Health::kUp && entry.health != Health::kUp);
+  // One join may precede the parent's reconnection after a partition. A second shows a lasting cut.
+  if (!is_cut_off || ++entry.rejoin_count < 2) return {};
+  if (parent.has_failed()) {
+    entry.needs_live_parent = true;
+  } else {
+    entry.avoided_parent = entry.parent;
+  }
+  return {.needs_plan = true};
 }
 
 Result<Admission> Roster::join_daemon(const Join& join) {
   const DaemonIdentity& identity = join.identity;
   if (const Status status = check_identity(identity); !status) return forward_error(status);
+  const bool has_lost_plan = join.plan.roster.node_count > 0 && join.plan.roster.roster_id != header_.id;
+  if (has_lost_plan) record_lost_plan(join.plan);
   const NodeId id = add_daemon(identity.name, identity.role);
   RosterEntry& entry = entries_[id];
   if (entry.identity.role != identity.role) {
@@ -83,23 +172,19 @@ Result<Admission> Roster::join_daemon(const Join& join) {
     // offered. The delayed Join of a dead predecessor would otherwise evict the holder for good.
     if (!is_later) return Admission{.offered_generation = entry.generation + 1};
   }
-  if (!is_new && !entry.is_removed) {
-    // One join may precede the parent's reconnection after a partition. A second shows a lasting cut.
-    const bool has_live_parent = entry.parent != kNoNode && entries_[entry.parent].health == Health::kUp;
-    if (!entry.has_failed() || !has_live_parent || ++entry.rejoin_count < 2) return Admission{};
-    entry.avoided_parent = entry.parent;
-    return Admission{.needs_plan = true};
-  }
+  if (!is_new && !entry.is_removed) return readmit_daemon(entry);
+  if (has_lost_plan && !entry.is_from_lost_roster && identity.role == Role::kNode) ++recovered_node_count_;
   entry = {.identity = identity,
+           .is_from_lost_roster = entry.is_from_lost_roster || has_lost_plan,
            .generation = join.generation,
            .is_first_admission = !join.has_been_admitted,
+           .first_plan_number = plan_number_ + 1,
            .parent = entry.parent};
-  if (identity.role == Role::kNode) nodes_.insert(id);
   log_event("{} joined from {}, PID {} on {}", identity.name, identity.address, identity.pid, identity.host);
-  unplanned_daemons_.insert(id);
-  set_health(id, std::nullopt, std::string(kJoiningReason));
-  has_changed_ = true;
-  return Admission{.is_new = is_new, .needs_plan = true};
+  set_listed(id, true);
+  set_health(id, std::nullopt, {});
+  resolve_unknown_nodes();
+  return Admission{.needs_plan = true};
 }
 
 void Roster::set_health(NodeId id, std::optional<Health> health, std::string reason) {
@@ -108,18 +193,29 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
   entry.reason = std::move(reason);
   up_daemons_.erase(id);
   failed_daemons_.erase(id);
+  down_daemons_.erase(id);
   unreachable_nodes_.erase(id);
+  if (health == Health::kDown) down_daemons_.insert(id);
   if (entry.has_failed()) failed_daemons_.insert(id);
   if (health != Health::kUp) return;
   up_daemons_.insert(id);
   entry.rejoin_count = 0;
 }
 
+void Roster::record_unreachable(const RangeSet& nodes, uint32_t plan_number) {
+  ((nodes & nodes_) - failed_daemons_).for_each([&](uint64_t id) {
+    // The failure of one incarnation is no evidence about its successor.
+    if (entries_[id].first_plan_number <= plan_number) unreachable_nodes_.insert(id);
+  });
+}
+
 bool Roster::apply_report(const HealthReport& report) {
   bool has_relay_changed = false;
   const auto apply_health = [&](uint64_t id, Health health, const std::string& reason) {
     // A report names a daemon by its ID, so until the next plan it describes the previous incarnation.
-    if (id >= entries_.size() || entries_[id].health == health || unplanned_daemons_.contains(id)) return;
+    if (id >= entries_.size() || entries_[id].health == health ||
+        entries_[id].first_plan_number > plan_number_)
+      return;
     if (health != Health::kUp || entries_[id].has_failed())
       log_event("{} is {}{}{}", entries_[id].identity.name, get_health_name(health),
                 reason.empty() ? "" : ": ", reason);
@@ -151,20 +247,24 @@ Status Roster::remove_daemons(const NameSet& names) {
       ids.insert(id);
     }
   }
-  ids.for_each([this](uint64_t id) { entries_[id].is_removed = true; });
-  nodes_ -= ids;
-  has_changed_ = true;
+  ids.for_each([this](uint64_t id) { set_listed(static_cast<NodeId>(id), false); });
   return {};
 }
 
 void Roster::set_epoch(uint64_t epoch) {
-  epoch_ = epoch;
-  has_changed_ = true;
+  header_.epoch = epoch;
+  has_unsaved_header_ = true;
+}
+
+uint64_t Roster::count_daemons(Role role, Health health) const {
+  const RangeSet& daemons = role == Role::kNode ? nodes_ : relays_;
+  if (health == Health::kSuspect) return (daemons - up_daemons_ - down_daemons_).size();
+  return (daemons & (health == Health::kUp ? up_daemons_ : down_daemons_)).size();
 }
 
 void Roster::set_parents(std::span<const NodeId> parents) {
   for (size_t id = 0; id < entries_.size(); ++id) entries_[id].parent = parents[id];
-  unplanned_daemons_ = {};
+  ++plan_number_;
 }
 
 NodeId Roster::find_daemon(const std::string& name) const {

@@ -11,75 +11,120 @@
 
 namespace tgfs {
 
+// Stands for the nodes of a lost roster that have not joined again. It is a node that is down, so every
+// result that they could change is partial and names it, until they have joined or the user removes it.
+inline constexpr const char* kUnknownNodesName = "unknown_nodes";
+
 struct RosterEntry {
   DaemonIdentity identity;
   bool is_removed = false;
+  bool is_from_lost_roster = false;
   uint64_t generation = 0;
 
   std::optional<Health> health;  // Empty until a parent reports on this incarnation.
   std::string reason;
   bool is_first_admission = false;  // No earlier front end admitted this incarnation.
+  bool needs_live_parent = false;   // It kept joining while the plan left it under a failed relay.
   uint32_t rejoin_count = 0;        // Joins since the daemon was last up.
+  uint32_t first_plan_number = 0;   // Of the first plan that has this incarnation.
   NodeId parent = kNoNode;          // In the current plan. kNoNode is the front end.
   NodeId avoided_parent = kNoNode;  // A relay that could not reach this daemon while the front end could.
 
   bool has_joined() const { return identity.incarnation != 0 && !is_removed; }
   bool has_failed() const { return health.value_or(Health::kUp) != Health::kUp; }
 
-  TGFS_FIELDS(identity, is_removed, generation)
+  TGFS_FIELDS(identity, is_removed, is_from_lost_roster, generation)
 };
 
 struct Admission {
   uint64_t offered_generation = 0;  // As in JoinReply: if not 0, the daemon was not admitted.
-  bool is_new = false;              // The roster did not have this incarnation.
   bool needs_plan = false;
+};
+
+// Bytes to append to the saved roster, or with `is_snapshot` to replace it.
+struct RosterUpdate {
+  std::string bytes;
+  bool is_snapshot = false;
 };
 
 class Roster {
  public:
-  // Restores the result of `encode_daemons` into an empty roster. One of another format version restores
+  explicit Roster(uint64_t id = 0) : header_{.id = id} {}
+
+  // Restores a snapshot and its later updates into an empty roster. One of another format version restores
   // nothing: its daemons run another protocol version.
   Status restore_daemons(std::string_view saved);
-  std::string encode_daemons() const;
+  // Returns what has changed since the previous call, if anything has.
+  std::optional<RosterUpdate> take_update();
+  // Makes the next update a snapshot, after a failure to save one.
+  void request_snapshot() { saved_record_count_ = 0; }
 
+  void reserve_daemons(size_t count);
   // Lists a node that has not joined yet.
   void expect_node(const std::string& name);
   Result<Admission> join_daemon(const Join& join);
   // Records nodes that no path of an operation could reach. `apply_report` makes each one suspect as soon as
-  // no parent reports it as up, unless `record_replies` names it first.
-  void record_unreachable(const RangeSet& nodes) { unreachable_nodes_ |= nodes - failed_daemons_; }
+  // no parent reports it as up, unless `record_replies` names it first. The operation used the route of
+  // `plan_number`.
+  void record_unreachable(const RangeSet& nodes, uint32_t plan_number);
   void record_replies(const RangeSet& nodes) { unreachable_nodes_ -= nodes; }
   // Returns whether the tree must be planned again.
   bool apply_report(const HealthReport& report);
   Status remove_daemons(const NameSet& names);
   void set_parents(std::span<const NodeId> parents);
+  // Counts the calls of `set_parents`.
+  uint32_t get_plan_number() const { return plan_number_; }
+  uint64_t get_id() const { return header_.id; }
 
   // The highest epoch in which the roster's daemons were contacted.
-  uint64_t get_epoch() const { return epoch_; }
+  uint64_t get_epoch() const { return header_.epoch; }
   void set_epoch(uint64_t epoch);
-  // Returns whether the result of `encode_daemons` has changed since the previous call.
-  bool take_change_flag() { return std::exchange(has_changed_, false); }
+  // While a lost roster has unknown nodes, returns its summary, so that it survives a second loss.
+  RosterSummary get_summary() const;
 
   std::span<const RosterEntry> get_entries() const { return entries_; }
   // Returns kNoNode for an unknown or removed daemon.
   NodeId find_daemon(const std::string& name) const;
   const RangeSet& get_nodes() const { return nodes_; }
   const RangeSet& get_failed_daemons() const { return failed_daemons_; }
+  // Returns the entry kUnknownNodesName, or an empty set if the roster lacks no node.
+  const RangeSet& get_unknown_nodes() const { return unknown_nodes_; }
+  // A daemon on which no parent has reported yet counts as suspect.
+  uint64_t count_daemons(Role role, Health health) const;
   std::string format_names(const RangeSet& daemons) const;
 
  private:
-  NodeId add_daemon(const std::string& name, Role role);
-  void set_health(NodeId id, std::optional<Health> health, std::string reason);
+  struct Header {
+    uint64_t id = 0;
+    uint64_t epoch = 0;
+    PlanSummary lost_plan;  // The newest plan of another roster that a joining daemon had seen.
 
+    TGFS_FIELDS(id, epoch, lost_plan)
+  };
+
+  NodeId add_daemon(const std::string& name, Role role);
+  void set_listed(NodeId id, bool is_listed);
+  void set_health(NodeId id, std::optional<Health> health, std::string reason);
+  Admission readmit_daemon(RosterEntry& entry);
+  void record_lost_plan(const PlanSummary& plan);
+  void resolve_unknown_nodes();
+
+  Header header_;
   std::vector<RosterEntry> entries_;
   std::unordered_map<std::string, NodeId> ids_by_name_;
   RangeSet nodes_;
+  RangeSet relays_;
+  RangeSet unknown_nodes_;
   RangeSet up_daemons_;
   RangeSet failed_daemons_;
+  RangeSet down_daemons_;
   RangeSet unreachable_nodes_;
-  RangeSet unplanned_daemons_;  // Joined since the last plan, so reports describe an earlier incarnation.
-  uint64_t epoch_ = 0;
-  bool has_changed_ = false;
+  RangeSet unsaved_daemons_;
+  uint64_t name_checksum_ = 0;
+  uint64_t recovered_node_count_ = 0;  // Those with `is_from_lost_roster`.
+  uint64_t saved_record_count_ = 0;    // In the last snapshot and its updates.
+  uint32_t plan_number_ = 0;
+  bool has_unsaved_header_ = false;
 };
 
 }  // namespace tgfs

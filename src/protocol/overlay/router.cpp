@@ -8,9 +8,9 @@ namespace {
 
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kBudgetMarginDivisor = 256;
-// A new link costs a TLS handshake on the event loop. When many relays are late at once, hedging them all
-// would take seconds, and delay their replies and every deadline. See journal/hedge-rate.md.
-constexpr uint64_t kHedgeLinksPerTick = 32;
+// The front end has no parent to leave targets to. Without a proxy it bypasses every relay that has crashed
+// or hangs. Behind silent hosts it opens this many links at most, because it may be the one that is cut off.
+constexpr size_t kMaxFrontEndBypassLinkCount = 1024;
 
 NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& targets) {
   NodeArguments selected;
@@ -24,117 +24,201 @@ NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& t
 
 }  // namespace
 
-Router::Router(Environment& environment, const Timing& timing, const SessionState& session,
+Router::Router(Environment& environment, Role role, const Timing& timing, const SessionState& session,
                ResultHandler on_result)
     : environment_(environment),
+      role_(role),
       timing_(timing),
       on_result_(std::move(on_result)),
-      peers_(environment, timing, session) {}
+      peers_(environment, timing, session),
+      hedge_policy_(timing) {}
 
 void Router::start_gather(GatherId id, GatherRequest request) {
-  if (gathers_.empty()) next_tick_ = environment_.get_time() + get_tick_interval();
+  const TimePoint now = environment_.get_time();
+  if (gathers_.empty()) {
+    last_tick_ = now;
+    next_tick_ = now + std::min(timing_.hedge_delay, timing_.heartbeat_interval / 4);
+  }
+  hedge_policy_.record_operation();
   Gather& gather = gathers_[id];
   gather.id = id;
   gather.pending = request.targets;
-  gather.probe_timeout =
-      std::max((request.node_deadline - environment_.get_time()) / 4, timing_.suspect_timeout / 2);
+  gather.probe_timeout = std::max((request.node_deadline - now) / 4, timing_.get_min_probe_timeout());
   gather.request = std::move(request);
   gather.attempts.reserve(gather.request.route->children.size());
-  dispatch_to_children(gather, *gather.request.route, gather.request.targets);
+  if (gather.request.proxy_depth == 0) {
+    dispatch_to_children(gather, *gather.request.route, gather.request.targets);
+  } else {
+    bypass_relay(gather, gather.request.route, gather.request.targets);
+  }
   deliver_result(gather, {}, gather.request.targets);
   if (gather.pending.empty()) gathers_.erase(id);
+}
+
+bool Router::is_usable(const Gather& gather, const Peer& peer) {
+  return peer.health == Health::kUp && peer.link_fault != LinkFault::kNoResources &&
+         peer.probe_age <= gather.probe_timeout;
 }
 
 void Router::dispatch_to_children(Gather& gather, const Route& route, const RangeSet& targets) {
   for (const RoutePointer& child : route.children) dispatch_to_peer(gather, child, child->nodes & targets);
 }
 
-// `route` is a copy because the caller's may be in `gather.attempts`, which this call reallocates.
-// NOLINTNEXTLINE(performance-unnecessary-value-param)
-void Router::dispatch_to_peer(Gather& gather, RoutePointer route, const RangeSet& targets) {
+void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets) {
   if (targets.empty()) return;
   Peer& peer = peers_.use_peer(route);
-  if (peer.health == Health::kUp) send_request(gather, route, peer, targets);
-  if (peer.health != Health::kUp || peer.is_slow) dispatch_to_children(gather, *route, targets);
+  if (route->role == Role::kNode) peers_.drop_stale_suspicion(peer);
+  if (is_usable(gather, peer)) {
+    const size_t index = gather.attempts.size();
+    send_request(gather, route, peer, targets);
+    if (peer.is_slow && bypass_relay(gather, route, targets)) gather.attempts[index].is_hedged = true;
+  } else if (route->role == Role::kRelay) {
+    bypass_relay(gather, route, targets);
+  } else if (peer.link_fault != LinkFault::kNoResources) {
+    gather.failed |= targets;
+  }
+}
+
+bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets) {
+  if (targets.empty()) return true;
+  if (!peers_.reserve_peers(*route, targets, timing_.max_bypass_link_count)) {
+    // Relays with different plans can form a cycle.
+    Peer* proxy = gather.request.proxy_depth < kMaxTreeDepth ? peers_.choose_proxy(*route) : nullptr;
+    if (proxy != nullptr) {
+      send_request(gather, route, *proxy, targets);
+      return true;
+    }
+    if (role_ != Role::kFrontEnd) return false;
+    const Peer& relay = peers_.use_peer(route);
+    if (relay.health != Health::kDown && peers_.is_host_silent(relay) &&
+        !peers_.reserve_peers(*route, targets, kMaxFrontEndBypassLinkCount)) {
+      return false;
+    }
+  }
+  dispatch_to_children(gather, *route, targets);
+  return true;
 }
 
 void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer, const RangeSet& targets) {
   const LinkId link = peers_.connect_peer(peer);
-  const Duration remaining = std::max(gather.request.node_deadline - environment_.get_time(), Duration{});
+  const TimePoint now = environment_.get_time();
+  const Duration remaining = std::max(gather.request.node_deadline - now, Duration{});
+  const bool is_proxy = peer.daemon->incarnation != route->incarnation;
   send_message(environment_, link,
-               Request{.incarnation = route->incarnation,
+               Request{.incarnation = peer.daemon->incarnation,
                        .attempt = {gather.id, static_cast<uint32_t>(gather.attempts.size())},
                        .budget = remaining - remaining / kBudgetMarginDivisor,
-                       .route = PeerTable::reference_route(peer, *route),
+                       .route = is_proxy ? RouteReference{route->digest, encode_route(*route)}
+                                         : PeerTable::reference_route(peer, *route),
                        .targets = targets,
                        .arguments = select_arguments(gather.request.arguments, targets),
-                       .operation = gather.request.operation});
-  gather.attempts.push_back({.route = route, .link = link, .awaited = targets, .is_hedged = peer.is_slow});
+                       .operation = gather.request.operation,
+                       .proxy_depth = is_proxy ? gather.request.proxy_depth + 1 : 0});
+  gather.attempts.push_back({.route = route,
+                             .proxy = is_proxy ? peer.daemon : nullptr,
+                             .link = link,
+                             .awaited = targets,
+                             .last_reply_time = get_running_time(now)});
+  // A relay whose nodes answer in time needs no tick.
+  if (route->role == Role::kRelay || !peer.has_answered || peer.probe_age)
+    next_tick_ = std::min(next_tick_, now + get_tick_interval());
+}
+
+void Router::repeat_attempt(Gather& gather, size_t index, const RangeSet& targets) {
+  const RoutePointer route = gather.attempts[index].route;
+  if (gather.attempts[index].proxy) {
+    bypass_relay(gather, route, targets);
+  } else {
+    dispatch_to_peer(gather, route, targets);
+  }
+}
+
+RangeSet Router::find_unhedged_targets(const Gather& gather, size_t index, const RangeSet& targets) {
+  RangeSet unhedged = targets & gather.pending;
+  if (!gather.attempts[index].is_hedged) return unhedged;
+  while (++index < gather.attempts.size()) unhedged -= gather.attempts[index].awaited;
+  return unhedged - gather.failed;
 }
 
 bool Router::handle_message(LinkId link, Message& message) {
-  if (!peers_.record_message(link)) return false;
+  Peer* peer = peers_.record_message(link);
+  if (peer == nullptr) return false;
   if (auto* reply = std::get_if<Reply>(&message)) {
-    handle_reply(link, *reply);
+    handle_reply(*peer, *reply);
   } else if (auto* report = std::get_if<HealthReport>(&message)) {
-    peers_.handle_report(link, std::move(*report));
+    peers_.handle_report(*peer, std::move(*report));
   }
   return true;
 }
 
-void Router::handle_reply(LinkId link, Reply& reply) {
+void Router::handle_reply(Peer& peer, Reply& reply) {
   const auto position = gathers_.find(reply.attempt.gather);
-  if (position == gathers_.end() || reply.attempt.index >= position->second.attempts.size()) return;
+  const size_t index = reply.attempt.index;
+  if (position == gathers_.end() || index >= position->second.attempts.size()) return;
   Gather& gather = position->second;
-  Attempt& attempt = gather.attempts[reply.attempt.index];
+  Attempt& attempt = gather.attempts[index];
   // A reply counts only on the link of its attempt: attempt IDs restart with each incarnation of a parent.
-  if (attempt.link != link) return;
+  if (attempt.link != peer.link) return;
+  if (attempt.route->role == Role::kRelay) {
+    const Duration time = get_running_time(environment_.get_time());
+    hedge_policy_.record_silence(time - std::exchange(attempt.last_reply_time, time));
+  }
   const RangeSet unreachable = std::exchange(reply.result.unreachable, {});
-  attempt.silence = {};
+  // Invariant: a relay that may have been cut off is no witness of a node's failure.
+  (peer.is_recovering() ? reply.declined : gather.failed) |= unreachable;
+  RangeSet given_up = unreachable | reply.declined;
   attempt.awaited -= reply.result.covered;
-  attempt.awaited -= unreachable;
+  attempt.awaited -= given_up;
+  if (!reply.declined.empty()) {
+    if (attempt.proxy) peer.overload_time_left = timing_.heartbeat_interval;
+    const RoutePointer route = attempt.route;
+    bypass_relay(gather, route, find_unhedged_targets(gather, index, reply.declined));
+  }
 
   // Invariant: each target is delivered once. A hedged or retried attempt and the original can both cover a
   // node. A merged state cannot be split, so one that overlaps an accepted state is discarded whole.
   const bool has_overlap = !gather.pending.includes(reply.result.covered);
   if (has_overlap) {
     ++counters_.discarded_reply_count;
-    dispatch_to_peer(gather, attempt.route, reply.result.covered & gather.pending);
-    reply.result = {};
+    repeat_attempt(gather, index, reply.result.covered & gather.pending);
+    given_up |= std::exchange(reply.result, {}).covered;
   }
-  deliver_result(gather, std::move(reply.result), unreachable);
+  deliver_result(gather, std::move(reply.result), given_up);
   if (gather.pending.empty()) gathers_.erase(position);
 }
 
 void Router::deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates) {
   gather.pending -= result.covered;
-  // Invariant: a node is unreachable only once every attempt has given it up. A relay that is itself cut off
+  // Invariant: a node is given up only once every attempt has given it up. A relay that is itself cut off
   // gives up healthy children, whose replies to a hedged attempt may still arrive.
-  result.unreachable = candidates & gather.pending;
+  RangeSet given_up = candidates & gather.pending;
   for (const Attempt& attempt : gather.attempts) {
-    if (result.unreachable.empty()) break;
-    result.unreachable -= attempt.awaited;
+    if (given_up.empty()) break;
+    given_up -= attempt.awaited;
   }
-  if (result.covered.empty() && result.unreachable.empty()) return;
-  gather.pending -= result.unreachable;
-  on_result_(gather.id, std::move(result), gather.pending.empty());
+  if (result.covered.empty() && given_up.empty()) return;
+  if (!given_up.empty()) {
+    gather.pending -= given_up;
+    result.unreachable = given_up & gather.failed;
+    given_up -= result.unreachable;
+  }
+  on_result_(gather.id, std::move(result), given_up, gather.pending.empty());
 }
 
 void Router::retry_failed_attempts() {
-  if (!peers_.take_failure_flag()) return;
   for (auto& [id, gather] : gathers_) {
     RangeSet retried;
     for (size_t index = 0, count = gather.attempts.size(); index < count; ++index) {
       Attempt& attempt = gather.attempts[index];
       if (attempt.awaited.empty()) continue;
-      const Peer& peer = peers_.use_peer(attempt.route);
-      if (peer.link == attempt.link && peer.health == Health::kUp) continue;
+      const Peer& peer = peers_.use_peer(attempt.get_receiver());
+      if (peer.link == attempt.link && is_usable(gather, peer)) continue;
       ++counters_.retry_count;
       if (attempt.route->role == Role::kRelay && peer.health != Health::kUp)
-        log_event("bypassing the relay at {}, which is {}", attempt.route->address,
+        log_event("bypassing the relay at {}, which is {}", peer.daemon->address,
                   get_health_name(peer.health));
-      const RangeSet targets = std::exchange(attempt.awaited, {}) & gather.pending;
-      dispatch_to_peer(gather, attempt.route, targets);
+      const RangeSet targets = std::exchange(attempt.awaited, {});
+      repeat_attempt(gather, index, find_unhedged_targets(gather, index, targets));
       retried |= targets;
     }
     deliver_result(gather, {}, retried);
@@ -142,55 +226,65 @@ void Router::retry_failed_attempts() {
   std::erase_if(gathers_, [](const auto& entry) { return entry.second.pending.empty(); });
 }
 
-void Router::hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_count) {
-  for (size_t index = 0, count = gather.attempts.size(); index < count; ++index) {
-    Attempt& attempt = gather.attempts[index];
-    if (attempt.awaited.empty()) continue;
-    Peer& peer = peers_.use_peer(attempt.route);
-    attempt.silence += get_tick_interval();
-    if (attempt.route->role != Role::kRelay || attempt.is_hedged || attempt.silence < timing_.hedge_delay)
+// A host answers a new connection within a round trip, so each level of a silent subtree costs only that.
+Duration Router::get_silence_limit(const Peer& peer) const {
+  if (!peer.has_answered && peers_.is_host_silent(peer)) return hedge_policy_.get_connect_delay();
+  return peer.daemon->role == Role::kRelay ? hedge_policy_.get_delay() : timing_.hedge_delay;
+}
+
+// A peer that is slow but alive answers the probe, and gets the next one after the shortest probe timeout.
+void Router::probe_silent_peers(Gather& gather) {
+  for (Attempt& attempt : gather.attempts) {
+    if (attempt.awaited.empty() || running_time_ < attempt.next_probe_time) continue;
+    Peer& peer = peers_.use_peer(attempt.get_receiver());
+    if (peer.probe_age ||
+        (peer.has_answered && running_time_ - attempt.last_reply_time < get_silence_limit(peer)))
       continue;
-    if (peers_.get_opened_link_count() >= max_opened_link_count) continue;
-    ++counters_.hedge_count;
-    log_event("bypassing the relay at {}, which is silent for {}", attempt.route->address,
-              format_duration(attempt.silence));
-    attempt.is_hedged = true;
-    peer.is_slow = true;
-    dispatch_to_children(gather, *attempt.route, attempt.awaited & gather.pending);
+    attempt.next_probe_time = running_time_ + timing_.get_min_probe_timeout();
+    peers_.probe_peer(peer);
   }
 }
 
-// A peer that is slow but alive answers the probe, and gets the next one after `probe_timeout`.
-void Router::probe_silent_peers(Gather& gather) {
-  for (Attempt& attempt : gather.attempts) {
-    if (attempt.awaited.empty() || attempt.silence < timing_.hedge_delay) continue;
-    Peer& peer = peers_.use_peer(attempt.route);
-    if (peer.probe_age) {
-      if (*peer.probe_age > gather.probe_timeout) peers_.expire_probe(peer);
-    } else if (environment_.get_time() >= attempt.next_probe_time) {
-      attempt.next_probe_time = environment_.get_time() + gather.probe_timeout;
-      peers_.probe_peer(peer);
-    }
+void Router::hedge_silent_attempts(Gather& gather) {
+  for (size_t index = 0, count = gather.attempts.size(); index < count; ++index) {
+    Attempt& attempt = gather.attempts[index];
+    if (attempt.awaited.empty() || attempt.route->role != Role::kRelay || attempt.is_hedged ||
+        running_time_ < attempt.next_hedge_time)
+      continue;
+    Peer& peer = peers_.use_peer(attempt.get_receiver());
+    const Duration silence = running_time_ - attempt.last_reply_time;
+    if (silence < get_silence_limit(peer)) continue;
+    // Load does not silence a host, and another operation's hedge has already opened the links.
+    const bool is_rate_limited = !peer.is_slow && !peers_.is_host_silent(peer);
+    if (is_rate_limited && !hedge_policy_.can_hedge(last_tick_)) continue;
+    const RoutePointer route = attempt.route;
+    attempt.next_hedge_time = running_time_ + timing_.hedge_delay;
+    if (!bypass_relay(gather, route, attempt.awaited & gather.pending)) continue;
+    if (is_rate_limited) hedge_policy_.record_hedge(last_tick_, route->children.size());
+    ++counters_.hedge_count;
+    log_event("bypassing the relay at {}, which is silent for {}", peer.daemon->address,
+              format_duration(std::chrono::floor<std::chrono::milliseconds>(silence)));
+    gather.attempts[index].is_hedged = true;
+    peer.is_slow = true;
   }
 }
 
 void Router::handle_link_closed(LinkId link, const Error& error) {
   peers_.handle_link_closed(link, error);
-  retry_failed_attempts();
+  if (peers_.take_failure_flag()) retry_failed_attempts();
 }
 
 void Router::advance_time() {
   peers_.advance_time();
-  retry_failed_attempts();
+  if (peers_.take_failure_flag()) retry_failed_attempts();
   const TimePoint now = environment_.get_time();
-  if (now < next_tick_) return;
+  if (gathers_.empty() || now < next_tick_) return;
+  running_time_ = get_running_time(now);
+  last_tick_ = now;
   next_tick_ = now + get_tick_interval();
-  if (!gathers_.empty()) peers_.advance_probes(get_tick_interval());
-  const uint64_t max_opened_link_count = peers_.get_opened_link_count() + kHedgeLinksPerTick;
-  for (auto& [id, gather] : gathers_) {
-    hedge_silent_attempts(gather, max_opened_link_count);
-    probe_silent_peers(gather);
-  }
+  for (auto& [id, gather] : gathers_) probe_silent_peers(gather);
+  peers_.advance_probes(get_tick_interval());
+  for (auto& [id, gather] : gathers_) hedge_silent_attempts(gather);
   retry_failed_attempts();
 }
 

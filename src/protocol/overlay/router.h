@@ -1,5 +1,9 @@
 // Sends an operation down a route and gathers the replies, so that each node is counted exactly once. The
 // front end and the relays share it.
+//
+// To bypass a relay, a daemon connects to that relay's children. Its links for this are bounded. Beyond the
+// bound, one of its child relays does so as its proxy, and without a proxy it declines the targets, which
+// leaves them to its parent. See journal/bounded-bypass.md.
 #pragma once
 
 #include <functional>
@@ -7,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/overlay/hedge_policy.h"
 #include "protocol/overlay/messages.h"
 #include "protocol/overlay/peer_table.h"
 
@@ -20,6 +25,7 @@ struct GatherRequest {
   RangeSet targets;
   NodeArguments arguments;
   TimePoint node_deadline;
+  uint32_t proxy_depth = 0;  // As in Request.
 };
 
 struct RouterCounters {
@@ -30,11 +36,12 @@ struct RouterCounters {
 
 class Router {
  public:
-  // Receives each target of a gather once, as covered or as unreachable. `is_last` ends the gather. It must
-  // not call the router.
-  using ResultHandler = std::function<void(GatherId gather, PartialResult result, bool is_last)>;
+  // Receives each target of a gather once: as covered, as unreachable, or in `declined`, as in Reply.
+  // `is_last` ends the gather. It must not call the router.
+  using ResultHandler =
+      std::function<void(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last)>;
 
-  Router(Environment& environment, const Timing& timing, const SessionState& session,
+  Router(Environment& environment, Role role, const Timing& timing, const SessionState& session,
          ResultHandler on_result);
 
   // The caller chooses `id` and never reuses it. `request.targets` is not empty.
@@ -54,11 +61,15 @@ class Router {
   // One request to one peer.
   struct Attempt {
     RoutePointer route;
+    RoutePointer proxy;  // The peer, if it is not the root of `route`.
     LinkId link = kNoLink;
-    RangeSet awaited;  // Targets on which the peer has not reported.
-    Duration silence{};
-    TimePoint next_probe_time;
+    RangeSet awaited;            // Targets on which the peer has not reported.
+    Duration last_reply_time{};  // These three are values of `get_running_time`.
+    Duration next_probe_time{};
+    Duration next_hedge_time{};
     bool is_hedged = false;
+
+    const RoutePointer& get_receiver() const { return proxy ? proxy : route; }
   };
 
   struct Gather {
@@ -66,26 +77,44 @@ class Router {
     GatherRequest request;
     Duration probe_timeout{};
     RangeSet pending;  // Targets that the handler has not received.
+    RangeSet failed;   // Targets whose own failure an attempt has established.
     std::vector<Attempt> attempts;
   };
 
+  static bool is_usable(const Gather& gather, const Peer& peer);
   void dispatch_to_children(Gather& gather, const Route& route, const RangeSet& targets);
-  void dispatch_to_peer(Gather& gather, RoutePointer route, const RangeSet& targets);
+  // No `route` argument may refer into `gather.attempts`, which these calls reallocate.
+  void dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets);
+  // Returns false if this daemon has neither the links nor a proxy for it.
+  bool bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets);
   void send_request(Gather& gather, const RoutePointer& route, Peer& peer, const RangeSet& targets);
-  void handle_reply(LinkId link, Reply& reply);
-  // Passes `result` to the handler, with those of `candidates` as unreachable that no attempt awaits.
+  void repeat_attempt(Gather& gather, size_t index, const RangeSet& targets);
+  // Returns those of `targets` that are pending, and that no hedge of the attempt has or had.
+  static RangeSet find_unhedged_targets(const Gather& gather, size_t index, const RangeSet& targets);
+  void handle_reply(Peer& peer, Reply& reply);
+  // Passes `result` to the handler, and gives up those of `candidates` that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);
   void retry_failed_attempts();
-  // Starts no hedge once the count of opened links has reached `max_opened_link_count`.
-  void hedge_silent_attempts(Gather& gather, uint64_t max_opened_link_count);
+  Duration get_silence_limit(const Peer& peer) const;
   void probe_silent_peers(Gather& gather);
-  Duration get_tick_interval() const { return timing_.hedge_delay / 5; }
+  void hedge_silent_attempts(Gather& gather);
+  // Returns a clock that stops while this daemon's tick is overdue, so its own delays are no peer's silence.
+  Duration get_running_time(TimePoint now) const {
+    return running_time_ + (std::min(now, next_tick_) - last_tick_);
+  }
+  Duration get_tick_interval() const {
+    return std::min(timing_.hedge_delay, timing_.heartbeat_interval) / 10;
+  }
 
   Environment& environment_;
+  Role role_;
   Timing timing_;
   ResultHandler on_result_;
   PeerTable peers_;
+  HedgePolicy hedge_policy_;
   std::map<GatherId, Gather> gathers_;
+  Duration running_time_{};  // At `last_tick_`.
+  TimePoint last_tick_;
   TimePoint next_tick_ = kNever;
   RouterCounters counters_;
 };

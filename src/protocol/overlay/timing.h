@@ -1,14 +1,16 @@
 // The intervals and timeouts of the overlay protocol.
 #pragma once
 
+#include <cstddef>
+
 #include "base/common/time.h"
 
 namespace tgfs {
 
 struct Timing {
-  // A relay with an operation pending sends what it has, or an empty reply, at this interval.
+  // A relay with an operation pending sends what it has at this interval.
   Duration progress_interval = std::chrono::milliseconds(100);
-  // A relay that is silent for this long during an operation is bypassed.
+  // A relay that is silent for this long during an operation is bypassed; see HedgePolicy for when earlier.
   Duration hedge_delay = std::chrono::milliseconds(250);
   // A parent sends a heartbeat to a child that has been silent for this long.
   Duration heartbeat_interval = std::chrono::seconds(1);
@@ -18,7 +20,13 @@ struct Timing {
   Duration rejoin_timeout = std::chrono::seconds(8);
   // A daemon that has reached neither a parent nor the front end for this long exits.
   Duration orphan_timeout = std::chrono::minutes(10);
+  // The most links that a daemon opens to bypass relays, besides those to its own children.
+  size_t max_bypass_link_count = 128;
 
+  // A relay with an operation pending sends a reply, if only an empty one, at least this often.
+  Duration get_keepalive_interval() const { return hedge_delay / 5; }
+  // No peer is given up before it has left a probe unanswered for this long.
+  Duration get_min_probe_timeout() const { return suspect_timeout / 2; }
   // A longer silence between a relay and its parent shows a lost heartbeat. It ends before a child is
   // suspect.
   Duration get_max_regular_silence() const { return heartbeat_interval * 3 / 2; }

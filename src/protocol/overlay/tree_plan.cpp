@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kAdoptionBatchSize = 8;
 // A relay adopts orphans up to this multiple of the fan-out.
 constexpr size_t kMaxLoadFactor = 4;
+// The same for the front end and the orphans of silent relays, because it may be the one that is cut off.
+constexpr size_t kMaxFrontEndLoadFactor = 32;
 
 class TreePlanner {
  public:
@@ -65,8 +67,10 @@ class TreePlanner {
   }
 
   void attach_to_preferred_parents() {
+    NodeId parent = kNoNode;
     for (const NodeId id : daemons_) {
-      const NodeId parent = roster_.find_daemon(entries_[id].identity.preferred_parent);
+      const std::string& name = entries_[id].identity.preferred_parent;
+      if (parent == kNoNode || entries_[parent].identity.name != name) parent = roster_.find_daemon(name);
       if (parent != kNoNode && is_relay(parent) && can_attach(id, parent)) attach_child(id, parent);
     }
   }
@@ -149,13 +153,19 @@ class TreePlanner {
         if (index % batch_size == 0) {
           adopter = choose_adopter(parent, batch_size, candidates_by_height[subtrees_[parent].height]);
         }
-        parents_[orphans[index]] = adopter;
+        if (adopter != kNoNode || can_move_to_front_end(orphans[index], parent))
+          parents_[orphans[index]] = adopter;
       }
     }
   }
 
+  bool can_move_to_front_end(NodeId orphan, NodeId parent) {
+    return entries_[parent].health != Health::kSuspect || entries_[orphan].needs_live_parent ||
+           ++front_end_orphan_count_ <= kMaxFrontEndLoadFactor * fan_out_;
+  }
+
   // The adopter is at least as high as `parent`, so no cycle can form.
-  NodeId choose_adopter(NodeId parent, size_t orphan_count, Candidates& candidates) const {
+  NodeId choose_adopter(NodeId parent, size_t orphan_count, Candidates& candidates) {
     auto position = candidates.begin();
     if (position != candidates.end() && position->second == parent) ++position;
     if (position != candidates.end() && position->first < kMaxLoadFactor * fan_out_) {
@@ -164,9 +174,13 @@ class TreePlanner {
       candidates.emplace(child_count + orphan_count, adopter);
       return adopter;
     }
-    NodeId ancestor = parents_[parent];
-    while (ancestor != kNoNode && entries_[ancestor].has_failed()) ancestor = parents_[ancestor];
-    return ancestor;
+    for (NodeId ancestor = parents_[parent]; ancestor != kNoNode; ancestor = parents_[ancestor]) {
+      size_t& child_count = subtrees_[ancestor].child_count;
+      if (entries_[ancestor].has_failed() || child_count >= kMaxLoadFactor * fan_out_) continue;
+      child_count += orphan_count;
+      return ancestor;
+    }
+    return kNoNode;
   }
 
   const Roster& roster_;
@@ -176,20 +190,8 @@ class TreePlanner {
   std::vector<NodeId> spare_relays_;
   std::vector<NodeId> parents_;
   std::vector<Subtree> subtrees_;
+  size_t front_end_orphan_count_ = 0;
 };
-
-using ChildLists = std::map<NodeId, std::vector<NodeId>>;
-
-RoutePointer build_subtree(const Roster& roster, const ChildLists& children, Route route) {
-  if (const auto position = children.find(route.id); position != children.end()) {
-    for (const NodeId id : position->second) {
-      const DaemonIdentity& identity = roster.get_entries()[id].identity;
-      route.children.push_back(
-          build_subtree(roster, children, {id, identity.role, identity.incarnation, identity.address}));
-    }
-  }
-  return seal_route(std::move(route));
-}
 
 }  // namespace
 
@@ -197,13 +199,32 @@ std::vector<NodeId> plan_parents(const Roster& roster, uint32_t fan_out) {
   return TreePlanner(roster, fan_out).plan_tree();
 }
 
-RoutePointer build_route(const Roster& roster) {
-  ChildLists children;
+RoutePointer RouteBuilder::build_route(const Roster& roster) {
+  ChildLists child_lists;
   const auto entries = roster.get_entries();
   for (NodeId id = 0; id < entries.size(); ++id) {
-    if (entries[id].has_joined()) children[entries[id].parent].push_back(id);
+    if (entries[id].has_joined()) child_lists[entries[id].parent].push_back(id);
   }
-  return build_subtree(roster, children, {});
+  routes_.resize(entries.size());
+  return seal_route({.children = build_children(roster, child_lists, kNoNode)});
+}
+
+std::vector<RoutePointer> RouteBuilder::build_children(const Roster& roster, const ChildLists& child_lists,
+                                                       NodeId parent) {
+  const auto position = child_lists.find(parent);
+  if (position == child_lists.end()) return {};
+  std::vector<RoutePointer> routes;
+  routes.reserve(position->second.size());
+  for (const NodeId id : position->second) {
+    const DaemonIdentity& identity = roster.get_entries()[id].identity;
+    std::vector<RoutePointer> children;
+    if (identity.role == Role::kRelay) children = build_children(roster, child_lists, id);
+    RoutePointer& route = routes_[id];
+    if (!route || route->incarnation != identity.incarnation || route->children != children)
+      route = seal_route({id, identity.role, identity.incarnation, identity.address, std::move(children)});
+    routes.push_back(route);
+  }
+  return routes;
 }
 
 }  // namespace tgfs

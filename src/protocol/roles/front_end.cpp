@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(4);
 
-Health get_reported_health(const RosterEntry& entry) { return entry.health.value_or(Health::kSuspect); }
-
 class FrontEndMachine final : public FrontEnd {
  public:
   FrontEndMachine(Environment& environment, DaemonConfig config, FrontEndConfig front_end_config,
@@ -40,25 +38,22 @@ class FrontEndMachine final : public FrontEnd {
   std::vector<DaemonStatus> get_topology() override {
     std::vector<DaemonStatus> daemons{{.identity = identity_, .health = Health::kUp}};
     const auto entries = coordinator_.get_roster().get_entries();
+    daemons.reserve(1 + entries.size());
     for (const RosterEntry& entry : entries) {
       if (entry.is_removed) continue;
       const DaemonIdentity& parent = entry.parent == kNoNode ? identity_ : entries[entry.parent].identity;
-      daemons.push_back({entry.identity, parent.name, get_reported_health(entry), entry.reason});
+      daemons.push_back({entry.identity, parent.name, entry.health.value_or(Health::kSuspect),
+                         entry.health ? entry.reason : "has not answered its parent yet"});
     }
     return daemons;
   }
 
   Counters get_counters() override {
-    constexpr size_t kHealthCount = 3;
     Counters counters;
     for (const Role role : {Role::kNode, Role::kRelay}) {
-      for (size_t index = 0; index < kHealthCount; ++index) {
-        counters.emplace_back(get_health_counter_name(role, static_cast<Health>(index)), 0);
-      }
-    }
-    for (const RosterEntry& entry : coordinator_.get_roster().get_entries()) {
-      const size_t first_index = entry.identity.role == Role::kNode ? 0 : kHealthCount;
-      if (!entry.is_removed) ++counters[first_index + static_cast<size_t>(get_reported_health(entry))].second;
+      for (const Health health : {Health::kUp, Health::kSuspect, Health::kDown})
+        counters.emplace_back(get_health_counter_name(role, health),
+                              coordinator_.get_roster().count_daemons(role, health));
     }
     std::ranges::move(coordinator_.get_counters(), std::back_inserter(counters));
     std::ranges::move(queries_.get_counters(), std::back_inserter(counters));
@@ -92,7 +87,9 @@ Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, Dae
   if (front_end_config.fan_out < 2) {
     return make_error(EINVAL, "fan_out must be at least 2, got {}", front_end_config.fan_out);
   }
-  Roster roster;
+  Roster roster(config.identity.incarnation);
+  const size_t node_count = front_end_config.expected_nodes.size();
+  roster.reserve_daemons(node_count + 2 * node_count / front_end_config.fan_out);
   if (!front_end_config.saved_roster.empty()) {
     if (const Status status = roster.restore_daemons(front_end_config.saved_roster); !status)
       return forward_error(status);

@@ -1,8 +1,8 @@
 // The state machines of the three daemon roles.
 //
-// Every daemon listens. A relay or node server connects to the front end only to join; the front end plans
-// the tree, and each parent connects to its children. When a relay fails, its parent connects to that relay's
-// children.
+// Every daemon listens. A relay or node server opens a link only to join, directly or through a relay; the
+// front end plans the tree, and each parent connects to its children. When a relay fails, its parent connects
+// to that relay's children.
 #pragma once
 
 #include <functional>
@@ -14,6 +14,7 @@
 #include "base/common/environment.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/overlay/daemon_config.h"
+#include "protocol/overlay/roster.h"
 #include "provider/entry/entry.h"
 
 namespace tgfs {
@@ -28,10 +29,10 @@ struct FrontEndConfig {
   uint64_t epoch = 1;  // Greater at each start of the session's front end.
   uint32_t fan_out = 32;
   std::vector<std::string> expected_nodes;  // In the roster before they join. Neighbors should share a relay.
-  // The last value passed to `save_roster` by the previous front end, whose daemons this one takes back.
+  // What the previous front end passed to `save_roster`. This one takes its daemons back.
   std::string saved_roster;
-  std::function<void(std::string_view roster)> save_roster;  // Optional.
-  std::function<Status(const DaemonIdentity&)> check_join;   // Optional. An error refuses the daemon.
+  std::function<Status(const RosterUpdate& update)> save_roster;  // Optional.
+  std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.
 };
 
 class FrontEnd : public StateMachine, public SessionService {

@@ -137,6 +137,13 @@ Status SessionDirectory::save_state(SavedState state, std::string_view content) 
   return write_private_file(get_state_path(path_, state), content, IfExists::kReplace);
 }
 
+Status SessionDirectory::append_state(SavedState state, std::string_view content) const {
+  const std::string path = get_state_path(path_, state);
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (!file || !write_all(file.get(), content)) return make_system_error("cannot append to " + path);
+  return {};
+}
+
 Result<uint64_t> SessionDirectory::increment_epoch() const {
   const auto text = load_state(SavedState::kEpoch);
   if (!text) return forward_error(text);

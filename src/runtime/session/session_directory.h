@@ -58,6 +58,7 @@ class SessionDirectory {
   Result<std::string> load_state(SavedState state) const;
   // Replaces the file atomically.
   Status save_state(SavedState state, std::string_view content) const;
+  Status append_state(SavedState state, std::string_view content) const;
   // Saves and returns the next epoch, starting at 1.
   Result<uint64_t> increment_epoch() const;
   // Removes the key and all state but the epoch, so that the next front end starts a new session. The front

@@ -18,6 +18,8 @@ class Handshake {
   Handshake(const Handshake&) = delete;
   Handshake& operator=(const Handshake&) = delete;
 
+  int get_descriptor() const { return negotiation_.get_descriptor(); }
+
  private:
   void continue_handshake();
   void finish_handshake(const Status& status);

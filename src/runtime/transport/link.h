@@ -38,6 +38,8 @@ class Link : public std::enable_shared_from_this<Link> {
   void schedule_failure(Error error);
   // Ends the calls to the observer.
   void close();
+  // Returns -1 before `attach_stream`.
+  int get_descriptor() const { return stream_ ? stream_->get_descriptor() : -1; }
 
  private:
   void handle_readiness(bool is_readable, bool is_writable);

@@ -75,6 +75,13 @@ Result<FileDescriptor> start_connection(const SocketAddress& destination, const 
   return socket;
 }
 
+bool is_awaiting_host(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0;
+}
+
 SocketAddress get_local_address(int socket) {
   sockaddr_storage storage{};
   socklen_t size = sizeof storage;

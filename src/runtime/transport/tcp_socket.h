@@ -21,4 +21,7 @@ Result<FileDescriptor> start_connection(const SocketAddress& destination, const 
 
 SocketAddress get_local_address(int socket);
 
+// Returns whether `socket` awaits the answer to its SYN, or is retransmitting after a timeout.
+bool is_awaiting_host(int socket);
+
 }  // namespace tgfs

@@ -71,6 +71,13 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     if (exit_status_ && links_.empty()) exit_timer_->set_expiry(get_time());
   }
 
+  bool is_host_silent(LinkId id) override {
+    if (const auto handshake = handshakes_.find(id); handshake != handshakes_.end())
+      return is_awaiting_host(handshake->second.get_descriptor());
+    const auto link = links_.find(id);
+    return link != links_.end() && is_awaiting_host(link->second->get_descriptor());
+  }
+
   Status reserve_thread() override {
     if (!workers_) workers_.emplace(loop_, config_.worker_limits);
     return workers_->reserve_thread();

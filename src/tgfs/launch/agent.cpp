@@ -18,6 +18,9 @@
 namespace tgfs {
 namespace {
 
+// If this host's relay has not joined by then, the hosts below it start without it.
+constexpr Duration kRelayStartTimeout = std::chrono::milliseconds(500);
+
 // The front end's host can also be one of the hosts, so the agents' daemons have their own tags.
 std::string get_host_tag(const AgentRequest& request) { return request.session_tag + "@" + request.host; }
 
@@ -47,11 +50,23 @@ std::string get_host_id(const std::string& node_address) {
                      node_address.substr(0, node_address.rfind(':')));
 }
 
-Status start_daemons(const AgentRequest& request) {
+// Replaces the relay that the agent above has chosen.
+void set_join_relay(std::vector<std::string>& arguments, const std::string& address) {
+  constexpr std::string_view kOption = "--join-relay=";
+  if (arguments.empty()) return;
+  std::erase_if(arguments, [&](const std::string& argument) { return argument.starts_with(kOption); });
+  arguments.push_back(fmt::format("{}{}", kOption, address));
+}
+
+Status start_daemons(AgentRequest request) {
   const TimePoint deadline = Clock::now() + request.timeout;
   std::optional<StartingDaemon> relay;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
     relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));
+    if (const auto address = relay->wait_until_ready(std::min(deadline, Clock::now() + kRelayStartTimeout))) {
+      set_join_relay(request.node_arguments, *address);
+      set_join_relay(request.relay_arguments, *address);
+    }
   }
   std::optional<StartingDaemon> node;
   if (!request.node_arguments.empty())

@@ -25,18 +25,17 @@ StartingDaemon::StartingDaemon(const std::string& tag, std::vector<std::string> 
 Result<std::string> StartingDaemon::wait_until_ready(TimePoint deadline) {
   if (!process_) return forward_error(process_);
   Subprocess& process = **process_;
-  std::vector<std::string> messages;
-  std::string address;
+  if (!address_.empty()) return address_;
   const Status status = process.read_lines_until(deadline, [&](const std::string& line) {
-    if (line.starts_with(kReadyPrefix)) address = line.substr(kReadyPrefix.size());
-    messages.emplace_back(absl::StripPrefix(absl::StripPrefix(line, "tgfsd: "), "tgfs: "));
-    return !address.empty();
+    if (line.starts_with(kReadyPrefix)) address_ = line.substr(kReadyPrefix.size());
+    messages_.emplace_back(absl::StripPrefix(absl::StripPrefix(line, "tgfsd: "), "tgfs: "));
+    return !address_.empty();
   });
   if (!status) return forward_error(status);
-  if (!address.empty()) return address;
+  if (!address_.empty()) return address_;
   if (!process.is_finished()) return make_error(ETIMEDOUT, "tgfsd was not ready before the timeout");
-  if (messages.empty()) return make_error(ECHILD, "tgfsd exited before it was ready, without a message");
-  return make_error(ECHILD, "{}", fmt::join(messages, "\n"));
+  if (messages_.empty()) return make_error(ECHILD, "tgfsd exited before it was ready, without a message");
+  return make_error(ECHILD, "{}", fmt::join(messages_, "\n"));
 }
 
 Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& options) {

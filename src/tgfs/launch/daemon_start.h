@@ -17,11 +17,13 @@ class StartingDaemon {
   // Runs the `tgfsd` beside this program, as a process of the session `tag`, with `input` on standard input.
   StartingDaemon(const std::string& tag, std::vector<std::string> arguments, std::string_view input = {});
 
-  // Returns the address that the daemon reported, or its error message.
+  // Returns the address that the daemon reported, or its error message. It can be called again.
   Result<std::string> wait_until_ready(TimePoint deadline);
 
  private:
   Result<std::unique_ptr<Subprocess>> process_;
+  std::string address_;
+  std::vector<std::string> messages_;
 };
 
 // Starts one daemon, or a simulation, and returns the address that it reported.

@@ -114,7 +114,8 @@ def test_remote_daemons_have_logs(network):
 def test_interrupted_up_leaves_no_daemon_on_any_host(network):
     with (
         network.drop_packets(["cn6"]),
-        network.drop_packets(["login"], "ip saddr 192.0.2.12 tcp sport != 22"),
+        # The second host reaches neither the front end nor the relay through which it joins.
+        network.drop_packets(["login", HOSTS[0]], "ip saddr 192.0.2.12 tcp sport != 22"),
     ):
         process = network.start_command(*UP_COMMAND, "--timeout", "2m")
         wait_until(

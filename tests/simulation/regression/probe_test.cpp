@@ -36,5 +36,17 @@ TEST_F(ProbeTest, LongTimeoutWaitsLongerForAPausedNode) {
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }
 
+TEST_F(ProbeTest, ShortTimeoutDoesNotGiveUpANodeForAnotherClient) {
+  Group& group = open_group({.timeout = 30s});
+  Group& later_group = open_group({.timeout = 30s});
+  Group& short_timeout_group = open_group({.timeout = 2s});
+  pause_daemon(kNode0);
+  scheduler_.schedule_after(1900ms, [this] { resume_daemon(kNode0); });
+  const Operation& read = recorder_.read_group(group);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(short_timeout_group)), "ok=2-15 timed_out=0-1");
+  EXPECT_EQ(get_outcomes(recorder_.read_group(later_group)), "ok=0-15");
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+}
+
 }  // namespace
 }  // namespace tgfs::simulation

@@ -47,6 +47,17 @@ TEST_F(RaceTest, MembersOfARestartedNodeFail) {
   EXPECT_EQ(get_outcomes(recorder_.write_group(open_group())), "ok=0-15");
 }
 
+TEST_F(RaceTest, FailureOfAReplacedNodeServerIsNoEvidenceAboutItsSuccessor) {
+  Group& group = open_group();
+  pause_daemon(kNode0);
+  pause_daemon(kLeafRelay);
+  const Operation& read = recorder_.read_group(group);
+  scheduler_.run_for(500ms);
+  cluster_.replace_daemon(kNode0);
+  EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+  EXPECT_EQ(get_outcomes(recorder_.read_group(open_group())), "ok=0-15");
+}
+
 TEST_F(RaceTest, PausedNodeKeepsOpenGroupsAndReleasesClosedOnes) {
   Group& kept_group = open_group();
   Group& closed_group = open_group();
@@ -104,6 +115,22 @@ TEST_F(RaceTest, PausedRelayCostsOneHedgeDelay) {
   EXPECT_EQ(get_outcomes(read), "ok=0-15");
   EXPECT_LT(get_latency(read), 300ms);
   EXPECT_LT(get_latency(recorder_.read_group(group)), 10ms);
+}
+
+TEST_F(RaceTest, HedgeDelayFollowsTheMeasuredLateness) {
+  Group& group = open_group();
+  const auto read_with_pause = [&](Duration duration) {
+    pause_daemon(kLeafRelay);
+    scheduler_.schedule_after(duration, [this] { resume_daemon(kLeafRelay); });
+    const Duration latency = get_latency(recorder_.read_group(group));
+    scheduler_.run_for(duration);
+    return latency;
+  };
+  for (int count = 0; count < 10; ++count) read_with_pause(1ms);
+  EXPECT_LT(read_with_pause(300ms), 110ms);
+  // Relays that become slower are awaited, up to the hedge delay.
+  for (const Duration duration : {90ms, 120ms, 160ms, 220ms}) EXPECT_GE(read_with_pause(duration), duration);
+  EXPECT_LT(read_with_pause(400ms), 260ms);
 }
 
 TEST_F(RaceTest, RestartedRelayIsUsedAgain) {
@@ -395,9 +422,13 @@ TEST(HedgeRateTest, ManySilentRelaysAreBypassedAFewAtATime) {
   ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1s));
   for (HostIndex relay = 1; relay <= kRelayCount; ++relay) cluster.get_daemon(relay).pause();
   const Operation& read = recorder.read_group(*open.group);
-  scheduler.run_for(Timing{}.hedge_delay + 10ms);
-  const Counters counters = cluster.get_front_end().get_counters();
-  EXPECT_EQ(std::map(counters.begin(), counters.end()).at("front_end_hedges"), 1);
+  const auto count_hedges = [&] {
+    const Counters counters = cluster.get_front_end().get_counters();
+    return std::map(counters.begin(), counters.end()).at("front_end_hedges");
+  };
+  ASSERT_TRUE(scheduler.run_until([&] { return count_hedges() > 0; }, Timing{}.hedge_delay));
+  scheduler.run_for(40ms);
+  EXPECT_EQ(count_hedges(), 1);
   ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1s));
   EXPECT_EQ(std::ranges::count_if(read.outcomes, [](const auto& entry) { return entry.second == "ok"; }),
             256);

@@ -292,7 +292,10 @@ TEST_P(SymbolDeadlineTest, AnswerNearTheDeadlineSplitsNoClass) {
   change_executables([&](NodeExecutable& executable) {
     executable = {.stuck_until = scheduler_.get_time() + GetParam() * 1ms, .has_progress = true};
   });
-  EXPECT_THAT(read_frames(":timeout=1s"), testing::AnyOf(repeat_frame("quality_3"), repeat_frame("unnamed")));
+  // Each class has its own question, and two batches of answers can fall on both sides of the cutoff.
+  const std::vector<std::string> frames = read_frames(":timeout=1s");
+  EXPECT_EQ(frames.size(), kClassCount);
+  EXPECT_THAT(frames, testing::Each(testing::AnyOf("quality_3", "unnamed")));
   EXPECT_EQ(member_count_, kRankCount);
   scheduler_.run_for(200ms);
   EXPECT_EQ(read_frames(), repeat_frame("quality_3"));

@@ -53,7 +53,10 @@ void Cluster::replace_daemon(HostIndex host) {
                                 .address = record.address,
                                 .incarnation = uint64_t{scheduler_.draw_below(UINT32_MAX)} << 32 | pid,
                                 .preferred_parent = record.preferred_parent};
-  record.process->start(create_state_machine(host, {.identity = identity, .join_address = kFrontEndAddress}));
+  record.process->start(create_state_machine(host, {.identity = identity,
+                                                    .join_address = kFrontEndAddress,
+                                                    .join_relay_address = choose_join_relay(host),
+                                                    .timing = options_.timing}));
 }
 
 void Cluster::delete_session_directory() {
@@ -104,6 +107,14 @@ void Cluster::assign_preferred_parents() {
   }
 }
 
+std::string Cluster::choose_join_relay(HostIndex host) {
+  if (!options_.has_relayed_joins || options_.relay_count == 0) return {};
+  const std::string& parent = hosts_[host].preferred_parent;
+  const HostIndex relay =
+      parent.empty() ? 1 + scheduler_.draw_below(options_.relay_count) : hosts_by_name_.at(parent);
+  return relay == host ? "" : hosts_[relay].address;
+}
+
 std::string Cluster::allocate_address(HostIndex host) {
   if (host == kFrontEndHost) return kFrontEndAddress;
   if (free_addresses_.empty() || scheduler_.draw_percent(50))
@@ -125,11 +136,13 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
   FrontEndConfig front_end_config{.epoch = ++saved_epoch_,
                                   .fan_out = options_.fan_out,
                                   .saved_roster = saved_roster_,
-                                  .save_roster = [this](std::string_view roster) {
-                                    saved_roster_ = roster;
+                                  .save_roster = [this](const RosterUpdate& update) {
+                                    if (update.is_snapshot) saved_roster_.clear();
+                                    saved_roster_ += update.bytes;
                                     ++roster_save_count_;
+                                    return Status();
                                   }};
-  for (uint32_t node = 0; node < options_.model.node_count; ++node)
+  for (uint32_t node = 0; options_.has_expected_nodes && node < options_.model.node_count; ++node)
     front_end_config.expected_nodes.push_back(get_node_name(node));
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();
   front_end_ = front_end.get();
@@ -139,6 +152,7 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
 std::string Cluster::describe_wrong_health() {
   std::vector<DaemonStatus> statuses(hosts_.size());
   for (DaemonStatus& status : front_end_->get_topology()) {
+    if (status.identity.name == kUnknownNodesName) return status.reason;
     const HostIndex host = hosts_by_name_.at(status.identity.name);
     statuses[host] = std::move(status);
   }

@@ -18,6 +18,10 @@ struct ClusterOptions {
   Duration max_latency = 500us;
   // As a launcher does: each `fan_out` consecutive nodes, and then relays, ask for the next relay.
   bool has_preferred_parents = false;
+  // Each daemon joins through its preferred parent, or else a random relay, if that has been started.
+  bool has_relayed_joins = false;
+  bool has_expected_nodes = true;
+  Timing timing;
 };
 
 // Host 0 has the front end. The relays follow, and then the node servers.
@@ -66,6 +70,7 @@ class Cluster {
   };
 
   void assign_preferred_parents();
+  std::string choose_join_relay(HostIndex host);
   std::string allocate_address(HostIndex host);
   std::unique_ptr<StateMachine> create_state_machine(HostIndex host, DaemonConfig config);
   // Returns an empty string if the topology is right.

@@ -13,6 +13,13 @@ Duration get_thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+Error get_link_error(Packet::Kind kind) {
+  if (kind == Packet::Kind::kRefusal) return {ECONNREFUSED, "connection refused"};
+  if (kind == Packet::Kind::kNoRoute) return {ENETUNREACH, "network is unreachable"};
+  if (kind == Packet::Kind::kNoDescriptor) return {EMFILE, "too many open files"};
+  return {ECONNRESET, "connection reset"};
+}
+
 }  // namespace
 
 void DaemonProcess::start(std::unique_ptr<StateMachine> state_machine) {
@@ -56,6 +63,8 @@ void DaemonProcess::run_task(const std::function<void()>& task) {
 LinkId DaemonProcess::add_socket(const Socket& socket, bool is_announced) {
   socket->link = ++last_link_;
   links_.emplace(last_link_, Link{socket, is_announced});
+  ++usage_.new_link_count;
+  usage_.max_link_count = std::max<uint64_t>(usage_.max_link_count, links_.size());
   return last_link_;
 }
 
@@ -72,8 +81,7 @@ void DaemonProcess::receive_packet(const Socket& socket, const Packet& packet) {
   }
   socket->process = nullptr;
   if (links_.extract(socket->link).mapped().is_announced) {
-    const Error error = packet.kind == Packet::Kind::kRefusal ? Error{ECONNREFUSED, "connection refused"}
-                                                              : Error{ECONNRESET, "connection reset"};
+    const Error error = get_link_error(packet.kind);
     scheduler_.print_trace("  {} -> {}: {}", sender, host_, error.message);
     run_task([&] { state_machine_->handle_link_closed(socket->link, error); });
   }
@@ -91,7 +99,7 @@ void DaemonProcess::set_wakeup(TimePoint time) {
 }
 
 LinkId DaemonProcess::open_link(const std::string& address) {
-  return add_socket(network_.open_connection(*this, address), /*is_announced=*/true);
+  return add_socket(network_.open_connection(*this, address, local_failure_), /*is_announced=*/true);
 }
 
 void DaemonProcess::send_message(LinkId link, std::string_view message) {
@@ -108,6 +116,11 @@ void DaemonProcess::close_link(LinkId link) {
   if (const auto closed = links_.extract(link)) {
     network_.close_socket(closed.mapped().socket, /*should_flush=*/false, /*should_notify_peer=*/true);
   }
+}
+
+bool DaemonProcess::is_host_silent(LinkId link) {
+  const auto found = links_.find(link);
+  return found != links_.end() && network_.is_host_silent(found->second.socket);
 }
 
 void DaemonProcess::run_blocking(std::function<void()> work, std::function<void()> on_done) {

@@ -14,6 +14,8 @@ struct Usage {
   uint64_t sent_bytes = 0;
   uint64_t received_message_count = 0;
   uint64_t received_bytes = 0;
+  uint64_t new_link_count = 0;
+  uint64_t max_link_count = 0;
   Duration cpu_time{};  // Real time; only with `measure_cpu_time`.
 };
 
@@ -29,6 +31,8 @@ class DaemonProcess final : public Environment {
   void pause();
   void resume();
   void reset_random_link();
+  // Makes each `open_link` fail with `kind`, until a call without one.
+  void set_local_failure(std::optional<Packet::Kind> kind) { local_failure_ = kind; }
 
   HostIndex get_host() const { return host_; }
   bool is_alive() const { return state_machine_ != nullptr; }
@@ -49,6 +53,7 @@ class DaemonProcess final : public Environment {
   LinkId open_link(const std::string& address) override;
   void send_message(LinkId link, std::string_view message) override;
   void close_link(LinkId link) override;
+  bool is_host_silent(LinkId link) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
   void request_exit(Status status) override;
 
@@ -67,6 +72,7 @@ class DaemonProcess final : public Environment {
   std::map<LinkId, Link> links_;
   LinkId last_link_ = kNoLink;
   TimePoint wakeup_time_ = kNever;
+  std::optional<Packet::Kind> local_failure_;
   uint32_t pause_count_ = 0;
   bool is_paused_ = false;
   bool is_measuring_cpu_time_ = false;

@@ -15,16 +15,19 @@ FaultInjector::FaultInjector(Scheduler& scheduler, Cluster& cluster, History& hi
   };
   if (cluster.get_options().relay_count > 0) {
     offer_daemon_faults(60, Role::kRelay);
+    offer_fault(40, [this] { fail_new_links(draw_host(Role::kRelay)); });
     offer_fault(15, [this] { crash_half_of_relays(); });
     if (scheduler.draw_percent(33)) return;
   }
   offer_daemon_faults(40, Role::kNode);
   if (cluster.get_options().relay_count > 0) offer_fault(50, [this] { delay_requests(); });
+  offer_fault(30, [this] { isolate_machine(); });
   offer_fault(20, [this] { hang_machine(); });
   offer_fault(50, [this] { slow_down_process(); });
   offer_fault(50, [this] { replace_process(); });
   if (scheduler.draw_percent(40)) return;
   offer_daemon_faults(30, Role::kFrontEnd);
+  offer_fault(20, [this] { fail_new_links(kFrontEndHost); });
   offer_fault(20, [this] { reboot_front_end_host(); });
   offer_fault(50, [this] { partition_network(); });
   offer_fault(50, [this] { enable_message_faults(); });
@@ -64,6 +67,36 @@ void FaultInjector::isolate_host(HostIndex host) {
   if ((directions & 1) != 0) block_route(host, kAnyHost, duration);
   if ((directions & 2) != 0) block_route(kAnyHost, host, duration);
   record_impairment(host, duration);
+}
+
+// The daemon runs out of descriptors, or loses its route, and one of its links breaks.
+void FaultInjector::fail_new_links(HostIndex host) {
+  DaemonProcess& daemon = cluster_.get_daemon(host);
+  const Duration duration = draw_fault_duration();
+  const bool has_route = scheduler_.draw_percent(50);
+  scheduler_.print_trace("host {} has no {} for {} s", host, has_route ? "descriptors" : "route",
+                         to_seconds(duration));
+  daemon.set_local_failure(has_route ? Packet::Kind::kNoDescriptor : Packet::Kind::kNoRoute);
+  daemon.reset_random_link();
+  if (!has_route) {
+    block_route(host, kAnyHost, duration);
+    block_route(kAnyHost, host, duration);
+  }
+  scheduler_.schedule_after(duration, [&daemon] { daemon.set_local_failure({}); });
+  record_impairment(host, duration);
+}
+
+// Cuts off a node server together with every relay above it. They still reach one another.
+void FaultInjector::isolate_machine() {
+  if (!cluster_.get_daemon(kFrontEndHost).is_alive()) return;
+  const Duration duration = draw_fault_duration();
+  std::set<HostIndex> machine;
+  for (HostIndex host = draw_host(Role::kNode); host != kFrontEndHost && host != kAnyHost;
+       host = cluster_.get_parent_host(host)) {
+    machine.insert(host);
+    record_impairment(host, duration);
+  }
+  cluster_.get_network().isolate_hosts(std::move(machine), duration);
 }
 
 void FaultInjector::crash_half_of_relays() {

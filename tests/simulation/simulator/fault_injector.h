@@ -23,6 +23,8 @@ class FaultInjector {
   void crash_daemon(HostIndex host);
   void pause_daemon(HostIndex host);
   void isolate_host(HostIndex host);
+  void fail_new_links(HostIndex host);
+  void isolate_machine();
   void crash_half_of_relays();
   void hang_machine();
   void reboot_front_end_host();

@@ -17,14 +17,14 @@ std::string get_alternative_name(const Variant& value) {
 std::string describe_fields(const Message& message) {
   if (const auto* request = std::get_if<Request>(&message)) {
     const auto operation = decode_value<tgfs::Operation>(request->operation).value();
-    return fmt::format("{}.{} {} {} targets={}", request->attempt.gather, request->attempt.index,
-                       get_alternative_name(operation.body), operation.number,
-                       format_range_list(request->targets));
+    return fmt::format("{}.{} {} {} targets={} proxy_depth={}", request->attempt.gather,
+                       request->attempt.index, get_alternative_name(operation.body), operation.number,
+                       format_range_list(request->targets), request->proxy_depth);
   }
   if (const auto* reply = std::get_if<Reply>(&message)) {
-    return fmt::format("{}.{} covered={} unreachable={}", reply->attempt.gather, reply->attempt.index,
-                       format_range_list(reply->result.covered),
-                       format_range_list(reply->result.unreachable));
+    return fmt::format("{}.{} covered={} unreachable={} declined={}", reply->attempt.gather,
+                       reply->attempt.index, format_range_list(reply->result.covered),
+                       format_range_list(reply->result.unreachable), format_range_list(reply->declined));
   }
   if (const auto* report = std::get_if<HealthReport>(&message)) {
     RangeSet faulty;

@@ -4,22 +4,29 @@
 
 namespace tgfs::simulation {
 
-Socket Network::open_connection(DaemonProcess& process, const std::string& address) {
+Socket Network::open_connection(DaemonProcess& process, const std::string& address,
+                                std::optional<Packet::Kind> local_failure) {
   Socket socket{std::make_shared<Connection>()};
   socket.connection->address = address;
   socket->process = &process;
   socket->host = process.get_host();
   const auto listener = listeners_.find(address);
-  if (listener == listeners_.end()) {
+  if (local_failure) {
+    socket.get_peer()->host = socket->host;
+    send_packet(socket, *local_failure);
+  } else if (listener == listeners_.end()) {
     send_packet(socket, Packet::Kind::kRefusal);
   } else {
     socket.get_peer()->host = listener->second->get_host();
+    if (is_cut(socket)) socket->retransmission_time = scheduler_.get_time();
     send_packet(socket.get_peer(), Packet::Kind::kConnect);
   }
   return socket;
 }
 
 void Network::send_message(const Socket& sender, std::string_view message) {
+  sender->retransmission_time =
+      is_cut(sender) ? std::min(sender->retransmission_time, scheduler_.get_time() + 200ms) : kNever;
   const bool is_lost = scheduler_.draw_percent(message_faults_.loss_percent);
   const bool is_duplicated = scheduler_.draw_percent(message_faults_.duplication_percent);
   const bool is_reordered = scheduler_.draw_percent(message_faults_.reordering_percent);
@@ -57,7 +64,20 @@ void Network::block_route(HostIndex source, HostIndex destination) {
 void Network::unblock_route(HostIndex source, HostIndex destination) {
   scheduler_.print_trace("unblock route {} -> {}", static_cast<int>(source), static_cast<int>(destination));
   blocked_routes_.extract({source, destination});
-  // Each connection resumes at its own retransmission time.
+  resume_connections();
+}
+
+void Network::isolate_hosts(std::set<HostIndex> hosts, Duration duration) {
+  scheduler_.print_trace("isolate hosts {} for {} s", fmt::join(hosts, ","), to_seconds(duration));
+  const auto position = isolated_hosts_.insert(isolated_hosts_.end(), std::move(hosts));
+  scheduler_.schedule_after(duration, [this, position] {
+    isolated_hosts_.erase(position);
+    resume_connections();
+  });
+}
+
+// Each connection resumes at its own retransmission time.
+void Network::resume_connections() {
   for (const Socket& socket : std::exchange(blocked_sockets_, {})) {
     scheduler_.schedule_after(scheduler_.draw_duration(1ms, 200ms),
                               [this, socket] { deliver_packets(socket); });
@@ -116,7 +136,22 @@ void Network::deliver_packet(const Socket& receiver, const Packet& packet) {
   }
 }
 
+bool Network::is_host_silent(const Socket& socket) const {
+  const bool has_backlog = !socket->incoming.empty() || !socket.get_peer()->incoming.empty();
+  return socket->retransmission_time <= scheduler_.get_time() && (is_cut(socket) || has_backlog);
+}
+
+bool Network::is_cut(const Socket& socket) const {
+  return is_blocked(socket->host, socket.get_peer()->host) ||
+         is_blocked(socket.get_peer()->host, socket->host);
+}
+
 bool Network::is_blocked(HostIndex source, HostIndex destination) const {
+  if (source == destination) return false;
+  const auto is_separating = [&](const auto& hosts) {
+    return hosts.contains(source) != hosts.contains(destination);
+  };
+  if (std::ranges::any_of(isolated_hosts_, is_separating)) return true;
   return blocked_routes_.contains({source, destination}) || blocked_routes_.contains({source, kAnyHost}) ||
          blocked_routes_.contains({kAnyHost, destination});
 }

@@ -3,6 +3,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -19,7 +20,7 @@ inline constexpr HostIndex kAnyHost = UINT32_MAX;
 class DaemonProcess;
 
 struct Packet {
-  enum class Kind : uint8_t { kConnect, kMessage, kReset, kRefusal };
+  enum class Kind : uint8_t { kConnect, kMessage, kReset, kRefusal, kNoRoute, kNoDescriptor };
 
   Kind kind = Kind::kMessage;
   std::string message;
@@ -33,7 +34,8 @@ struct Connection {
         nullptr;  // Null before the connection is accepted, and after this end is closed.
     HostIndex host = 0;
     LinkId link = kNoLink;
-    std::list<Packet> incoming;  // In flight or unread, in delivery order.
+    TimePoint retransmission_time = kNever;  // Of the first packet that this end sent on a blocked route.
+    std::list<Packet> incoming;              // In flight or unread, in delivery order.
   };
 
   std::string address;
@@ -64,7 +66,9 @@ class Network {
   void register_listener(const std::string& address, DaemonProcess& process) {
     listeners_[address] = &process;
   }
-  Socket open_connection(DaemonProcess& process, const std::string& address);
+  // With `local_failure`, the connection fails at once with that packet.
+  Socket open_connection(DaemonProcess& process, const std::string& address,
+                         std::optional<Packet::Kind> local_failure);
   void send_message(const Socket& sender, std::string_view message);
   // May discard the latest messages, as a full send buffer would.
   void close_socket(const Socket& socket, bool should_flush, bool should_notify_peer);
@@ -74,8 +78,13 @@ class Network {
   // Holds the packets from `source` to `destination` until the matching `unblock_route`. Takes kAnyHost.
   void block_route(HostIndex source, HostIndex destination);
   void unblock_route(HostIndex source, HostIndex destination);
+  // Blocks the routes between `hosts` and all other hosts for `duration`.
+  void isolate_hosts(std::set<HostIndex> hosts, Duration duration);
   // Also resets each connection that has had a message fault, as TCP would report data that it lost.
   void set_message_faults(const MessageFaults& faults);
+
+  // As Environment::is_host_silent. Acknowledgments need the route in both directions.
+  bool is_host_silent(const Socket& socket) const;
 
   // Delivers the packets that have arrived for `process` while it was paused.
   void deliver_unread(const DaemonProcess& process);
@@ -85,12 +94,15 @@ class Network {
   void deliver_packets(const Socket& receiver);
   void deliver_packet(const Socket& receiver, const Packet& packet);
   bool is_blocked(HostIndex source, HostIndex destination) const;
+  void resume_connections();
+  bool is_cut(const Socket& socket) const;
 
   Scheduler& scheduler_;
   Duration max_latency_;
   MessageFaults message_faults_;
   std::unordered_map<std::string, DaemonProcess*> listeners_;
   std::multiset<std::pair<HostIndex, HostIndex>> blocked_routes_;
+  std::list<std::set<HostIndex>> isolated_hosts_;
   std::vector<Socket> blocked_sockets_;
   std::vector<Socket> unread_sockets_;
   std::vector<Socket> damaged_sockets_;

@@ -18,6 +18,8 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.max_latency = scheduler.draw_one<Duration>({100us, 2ms, 20ms});
   options.has_preferred_parents = scheduler.draw_percent(50);
   options.model.has_symbols = scheduler.draw_percent(50);
+  options.has_relayed_joins = scheduler.draw_percent(50);
+  options.timing.max_bypass_link_count = scheduler.draw_one<size_t>({0, 4, Timing{}.max_bypass_link_count});
   return options;
 }
 

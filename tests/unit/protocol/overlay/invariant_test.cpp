@@ -17,7 +17,7 @@ const RangeSet kNode = RangeSet::from_value(0);
 // Returns the coverage of a write to node 0, which replies with `result`.
 Coverage run_exchange(const PartialResult& result) {
   FakeEnvironment environment;
-  Coordinator coordinator(environment, {}, /*epoch=*/1, /*fan_out=*/2, {}, nullptr, nullptr);
+  Coordinator coordinator(environment, {}, /*epoch=*/1, /*fan_out=*/2, Roster(), nullptr, nullptr);
   coordinator.handle_message(
       1, encode_value(Message(Join{{.name = "cn0", .address = "127.0.0.1:1", .incarnation = 1}})));
   environment.now += 10ms;

@@ -1,0 +1,141 @@
+// Joins through relays, and joins of a front end that has lost its roster.
+#include <gmock/gmock.h>
+
+#include "simulator/cluster.h"
+
+namespace tgfs::simulation {
+namespace {
+
+class JoinTest : public testing::Test {
+ protected:
+  static constexpr HostIndex kLeafRelay = 1;
+  static constexpr HostIndex kUpperRelay = 5;
+  static constexpr HostIndex kNode0 = 7;
+
+  void SetUp() override {
+    cluster_.start_daemon(kFrontEndHost);
+    for (HostIndex relay = kNode0 - 1; relay > 0; --relay) cluster_.start_daemon(relay);
+    scheduler_.run_for(1s);
+  }
+  void TearDown() override { EXPECT_EQ(scheduler_.get_violation().value_or(""), ""); }
+
+  void start_nodes() {
+    for (HostIndex host = kNode0; host < cluster_.get_host_count(); ++host) cluster_.start_daemon(host);
+  }
+  void restart_front_end(bool has_directory) {
+    cluster_.crash_daemon(kFrontEndHost);
+    if (!has_directory) cluster_.delete_session_directory();
+    cluster_.start_daemon(kFrontEndHost);
+  }
+  void lose_roster() {
+    start_nodes();
+    cluster_.wait_until_healthy(1s);
+    restart_front_end(/*has_directory=*/false);
+  }
+  uint64_t count_up_nodes() {
+    const Counters counters = cluster_.get_front_end().get_counters();
+    return std::map(counters.begin(), counters.end()).at("nodes_up");
+  }
+  // Returns "N entries", followed by the missing nodes, or the name of the error.
+  std::string list_directory(const std::string& path) {
+    std::optional<Result<Listing>> result;
+    cluster_.get_front_end().get_group_service().list_directory(
+        parse_path(path).value(), [&](Result<Listing> value) { result = std::move(value); });
+    EXPECT_TRUE(scheduler_.run_until([&] { return result.has_value(); }, 1min));
+    const Result<Listing>& listing = result.value();
+    if (!listing) return std::string(get_error_name(listing.error().code));
+    const std::string& missing = listing->undecided.missing_nodes.names;
+    return fmt::format("{} entries{}{}", listing->size(), missing.empty() ? "" : " without ", missing);
+  }
+
+  Scheduler scheduler_{/*seed=*/1, /*is_tracing=*/false};
+  Cluster cluster_{scheduler_,
+                   {.model = {.node_count = 8, .rank_count = 16},
+                    .relay_count = 6,
+                    .has_preferred_parents = true,
+                    .has_relayed_joins = true,
+                    .has_expected_nodes = false}};
+};
+
+TEST_F(JoinTest, JoinsThroughRelaysOpenNoLinkToTheFrontEnd) {
+  cluster_.get_daemon(kFrontEndHost).take_usage();
+  start_nodes();
+  cluster_.wait_until_healthy(1s);
+  cluster_.crash_daemon(kNode0);
+  cluster_.start_daemon(kNode0);  // A replacement takes two trips.
+  cluster_.wait_until_healthy(1s);
+  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().new_link_count, 0);
+}
+
+TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {
+  cluster_.get_daemon(kUpperRelay).pause();
+  cluster_.crash_daemon(kLeafRelay + 2);
+  start_nodes();
+  scheduler_.run_for(5s);
+  EXPECT_EQ(count_up_nodes(), 8);
+}
+
+TEST_F(JoinTest, AcknowledgedJoinSurvivesTheFrontEnd) {
+  cluster_.start_daemon(kNode0);
+  ASSERT_TRUE(scheduler_.run_until([&] { return cluster_.get_front_end().get_topology().size() == 8; }, 1s));
+  restart_front_end(/*has_directory=*/true);
+  EXPECT_EQ(list_directory("nodes"), "1 entries");
+}
+
+TEST_F(JoinTest, NothingIsCompleteUntilTheNodesOfALostRosterHaveJoined) {
+  lose_roster();
+  cluster_.get_daemon(kNode0).pause();
+  for (const bool has_directory : {true, false, true}) {
+    scheduler_.run_for(1min);
+    EXPECT_EQ(list_directory("nodes"), "7 entries without unknown_nodes");
+    EXPECT_EQ(list_directory("jobs/sim"), "14 entries without unknown_nodes");
+    EXPECT_EQ(list_directory("nodes/sim0/jobs"), "EHOSTUNREACH");
+    EXPECT_EQ(list_directory("nodes/@sim[0-1]/jobs"), "1 entries without unknown_nodes");
+    EXPECT_EQ(list_directory("nodes/sim1/jobs"), "1 entries");
+    restart_front_end(has_directory);
+  }
+  cluster_.get_daemon(kNode0).resume();
+  cluster_.wait_until_healthy(1min);
+  EXPECT_EQ(list_directory("jobs/sim"), "16 entries");
+}
+
+TEST_F(JoinTest, DelayedHeartbeatOfALostFrontEndDoesNotSilenceANode) {
+  for (int count = 0; count < 3; ++count) {
+    restart_front_end(/*has_directory=*/true);
+    scheduler_.run_for(1s);
+  }
+  cluster_.get_network().block_route(kLeafRelay, kNode0);
+  cluster_.start_daemon(kNode0);
+  scheduler_.run_for(100ms);
+  for (HostIndex relay = 1; relay < kNode0; ++relay) cluster_.crash_daemon(relay);
+  restart_front_end(/*has_directory=*/false);
+  scheduler_.run_for(1min);
+  ASSERT_EQ(count_up_nodes(), 1);
+  cluster_.get_network().unblock_route(kLeafRelay, kNode0);
+  scheduler_.run_for(10s);
+  EXPECT_EQ(list_directory("jobs/sim"), "2 entries");
+}
+
+TEST_F(JoinTest, RestartedNodeServerCompletesALostRoster) {
+  lose_roster();
+  cluster_.crash_daemon(kNode0);
+  cluster_.start_daemon(kNode0);
+  cluster_.wait_until_healthy(1min);
+  EXPECT_EQ(list_directory("nodes"), "8 entries");
+}
+
+TEST_F(JoinTest, RemovedUnknownNodesDoNotReturn) {
+  lose_roster();
+  cluster_.crash_daemon(kNode0);
+  cluster_.get_daemon(kNode0 + 1).pause();
+  scheduler_.run_for(1min);
+  ASSERT_TRUE(cluster_.get_front_end().remove_daemons(NameSet::parse(kUnknownNodesName).value()));
+  EXPECT_EQ(list_directory("nodes"), "6 entries");
+  restart_front_end(/*has_directory=*/true);
+  cluster_.get_daemon(kNode0 + 1).resume();
+  cluster_.wait_until_healthy(1min);
+  EXPECT_EQ(list_directory("nodes"), "7 entries");
+}
+
+}  // namespace
+}  // namespace tgfs::simulation

@@ -1,0 +1,41 @@
+#include "protocol/overlay/roster.h"
+
+#include <gtest/gtest.h>
+
+namespace tgfs {
+namespace {
+
+Result<std::string> restore_names(std::string_view saved) {
+  Roster roster;
+  return roster.restore_daemons(saved).map([&] { return roster.format_names(roster.get_nodes()); });
+}
+
+TEST(RosterTest, TruncatedUpdateIsDroppedAndTruncatedSnapshotIsRefused) {
+  Roster roster;
+  roster.expect_node("cn0");
+  const RosterUpdate snapshot = roster.take_update().value();
+  ASSERT_TRUE(roster.join_daemon({{.name = "cn1", .incarnation = 1}}));
+  const RosterUpdate update = roster.take_update().value();
+  ASSERT_FALSE(update.is_snapshot);
+  EXPECT_EQ(restore_names(snapshot.bytes + update.bytes).value(), "cn[0-1]");
+  for (size_t size = 0; size < update.bytes.size(); ++size)
+    EXPECT_EQ(restore_names(snapshot.bytes + update.bytes.substr(0, size)).value(), "cn0") << size;
+  EXPECT_FALSE(restore_names(snapshot.bytes.substr(0, snapshot.bytes.size() - 1)));
+}
+
+TEST(RosterTest, SavedRosterStaysSmallWhileADaemonIsReplaced) {
+  Roster roster;
+  std::string saved;
+  for (uint64_t generation = 1; generation <= 1000; ++generation) {
+    ASSERT_TRUE(roster.join_daemon({{.name = "cn0", .incarnation = generation}, generation}));
+    const RosterUpdate update = roster.take_update().value();
+    saved = (update.is_snapshot ? "" : saved) + update.bytes;
+  }
+  EXPECT_LT(saved.size(), 256U);
+  Roster restored;
+  ASSERT_TRUE(restored.restore_daemons(saved));
+  EXPECT_EQ(restored.get_entries().front().generation, 1000U);
+}
+
+}  // namespace
+}  // namespace tgfs
