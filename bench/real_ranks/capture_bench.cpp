@@ -18,8 +18,10 @@ constexpr auto kSettlingTime = std::chrono::milliseconds(150);
 
 double time_capture_ms(std::span<const EntryPointer> files, AnswerCache& answers) {
   const TimePoint start_time = Clock::now();
-  const auto samples = files.front()->get_batch_sampler()(files, answers, std::atomic<bool>(false));
-  if (std::ranges::count(samples, nullptr) > 0) throw std::runtime_error("a stack could not be captured");
+  for (const EntryPointer& file : files) {
+    QueryContext queries(answers, {start_time});
+    file->read_with_queries({}, Blocking::kAllowed, queries).value();
+  }
   return std::chrono::duration<double, std::milli>(Clock::now() - start_time).count();
 }
 
@@ -37,10 +39,7 @@ void measure_captures(std::span<char*> pids) {
     files.push_back(
         find_descendant(provider->get_root(), TreePath{"proc", pid, "stack"}, Blocking::kAllowed).value());
   AnswerCache answers;
-  for (const EntryPointer& file : files) {  // A file has no batch sampler before its first read.
-    QueryContext queries(answers);
-    file->read_with_queries({}, Blocking::kAllowed, queries).value();
-  }
+  time_capture_ms(files, answers);
   const double unchanged_ms =
       measure_median(kUnchangedRoundCount, [&] { return time_capture_ms(files, answers); });
   const double resumed_ms = measure_median(kResumedRoundCount, [&] {

@@ -42,7 +42,7 @@ void measure_process(pid_t pid) {
     print_median(fmt::format("cold{}", suffix), 51,
                  [&] { unwind_afresh(*std::make_unique<ModuleCache>(), has_query); });
     print_median(fmt::format("next_process{}", suffix), 201, [&] {
-      modules.code.layouts.store_value({process->get_key(), pid}, nullptr);
+      verified.get_target().layout = nullptr;
       unwind_afresh(modules, has_query);
     });
     print_median(fmt::format("next_read{}", suffix), 2001, [&] { unwind_afresh(modules, has_query); });

@@ -3,7 +3,6 @@
 
 #include <csignal>
 
-#include "provider/process/capture/user_mode_timer.h"
 #include "provider/process/provider.h"
 #include "provider/process/stop_record.h"
 #include "tgfsd/anchored_start.h"
@@ -54,7 +53,6 @@ Status run_daemon(const DaemonOptions& options) {
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
     if (address) {
       const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);
-      process::prepare_user_mode_timers();
       name_lock = acquire_node_name(server_id);
       // A launched server's record outlives the front end's address, and `tgfs down` finds it.
       const char* session_tag = std::getenv(process::kSessionTagVariable);

@@ -126,14 +126,15 @@ def test_refused_trace_names_cause(session):
     with contextlib.closing(start_unprivileged_session(session.directory)) as unprivileged:
         processes = get_process_list_path(unprivileged)
 
-        def read_stack(process):
-            return unprivileged.run("read", f"{processes}/@{process.pid}/stack").stdout
+        def read_stack(process, name="stack"):
+            return unprivileged.run("read", f"{processes}/@{process.pid}/{name}").stdout
 
         with run_target(*AS_NOBODY, program, "spin") as process:
             assert "spin_forever" in read_stack(process)
             seize = f"import ctypes; print(ctypes.CDLL(None).ptrace(0x4206, {process.pid}, 0, 0)); input()"
             with run_target(sys.executable, "-uc", seize) as tracer:
-                assert f"already has a tracer: {tracer.name()} (PID {tracer.pid})" in read_stack(process)
+                cause = f"already has a tracer: {tracer.name()} (PID {tracer.pid})"
+                assert cause in read_stack(process, "registers")
 
         with run_target(*AS_NOBODY, program, "undumpable") as process:
             assert "not dumpable" in read_stack(process)

@@ -23,14 +23,14 @@ struct PendingCall {
   }
 };
 
-// Runs at most one call for each key, on at most `limits.max_thread_count` threads. Thread-safe.
+// Runs at most one call for each key. Thread-safe.
 //
 // A call outlives a caller that timed out, and may outlive this object: `function` must own everything that
 // it uses. To keep a late result, it stores that itself.
 template <typename Key, typename Value>
 class BlockingCalls {
  public:
-  explicit BlockingCalls(ThreadPoolLimits limits = {}) : threads_(limits) {}
+  explicit BlockingCalls(ThreadPool& threads = get_background_threads()) : threads_(threads) {}
 
   // If a call with `key` has not returned yet, returns that one and drops `function`.
   PendingCall<Value> start_call(const Key& key, std::function<Value()> function) {
@@ -62,7 +62,7 @@ class BlockingCalls {
   };
 
   std::shared_ptr<Table> table_ = std::make_shared<Table>();
-  ThreadPool threads_;
+  ThreadPool& threads_;
 };
 
 }  // namespace tgfs

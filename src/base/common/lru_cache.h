@@ -43,6 +43,18 @@ class LruCache {
     return value;
   }
 
+  // Calls `is_selected` and destroys the values without holding a lock.
+  template <typename Predicate>
+  void erase_values(Predicate is_selected) {
+    std::unique_lock lock(mutex_);
+    auto selected = slots_;
+    lock.unlock();
+    std::erase_if(selected, [&](const auto& slot) { return !is_selected(*slot.second.value); });
+    lock.lock();
+    for (const auto& [key, slot] : selected) slots_.erase(key);
+    lock.unlock();
+  }
+
  private:
   struct Slot {
     ValuePointer value;

@@ -1,5 +1,7 @@
 #include "base/common/thread_pool.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <deque>
@@ -130,5 +132,14 @@ Status ThreadPool::reserve_thread() {
 }
 
 void ThreadPool::retire_current_thread() { is_retired = true; }
+
+ThreadPool& get_background_threads() {
+  static constexpr ThreadPoolLimits kLimits{.burst_thread_count = 8};
+  static auto* threads = new ThreadPool(kLimits);
+  // A forked child has none of the threads.
+  [[maybe_unused]] static const int result =
+      pthread_atfork(nullptr, nullptr, [] { threads = new ThreadPool(kLimits); });
+  return *threads;
+}
 
 }  // namespace tgfs

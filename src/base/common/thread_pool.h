@@ -43,4 +43,7 @@ class ThreadPool {
   std::shared_ptr<SharedState> state_;
 };
 
+// For all jobs of a process that need no limits of their own. Never destroyed.
+ThreadPool& get_background_threads();
+
 }  // namespace tgfs

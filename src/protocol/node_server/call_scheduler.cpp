@@ -1,7 +1,6 @@
 #include "protocol/node_server/call_scheduler.h"
 
 #include <algorithm>
-#include <atomic>
 
 namespace tgfs {
 namespace {
@@ -11,13 +10,8 @@ constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
 // An operation with a shorter timeout loses little time by waiting for a call that may still return.
 constexpr Duration kMinStuckTime = std::chrono::seconds(1);
 
-// Calls that are prepared together start alone after this time, so that one that blocks costs the others no
-// more. That repeats their work, so it exceeds the time that a job takes on an oversubscribed core.
-constexpr Duration kJointJobTimeout = std::chrono::milliseconds(500);
-// On a saturated host, a thread that outlasts its time slice waits several milliseconds for the next. So
-// small jobs on several threads finish sooner than one large job, although they use more CPU time
-// (journal/busy-node.md).
-constexpr size_t kMaxJointCallCount = 4;
+// A pass that takes longer gets more threads, and is checked again after each further quarter of its age.
+constexpr Duration kPassCheckDelay = std::chrono::milliseconds(2);
 
 tl::unexpected<Error> make_not_started_error() {
   return make_error(kNotStartedCode, "still blocked in an earlier operation");
@@ -25,31 +19,10 @@ tl::unexpected<Error> make_not_started_error() {
 
 }  // namespace
 
-// Calls that one worker thread prepares and completes. Each is the first of its queue. Exactly one of
-// `commit` and `cancel` succeeds, so each call runs either in the job or alone.
-struct CallScheduler::JointJob {
-  enum class State : uint8_t { kPreparing, kCommitted, kCanceled };
-
-  bool commit() { return leave_preparation(State::kCommitted); }
-  bool cancel() {
-    is_canceled = true;
-    return leave_preparation(State::kCanceled);
-  }
-  bool leave_preparation(State new_state) {
-    State previous = State::kPreparing;
-    return state.compare_exchange_strong(previous, new_state) || previous == new_state;
-  }
-
-  std::vector<size_t> indexes;
-  std::vector<std::optional<Result<Bytes>>> results;  // Empty for a call that must run alone.
-  std::atomic<State> state = State::kPreparing;
-  std::atomic<bool> is_canceled = false;
-};
-
 void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
                               std::function<void(Results)> on_done) {
   Results results(calls->get_count());
-  std::vector<size_t> deferred_indexes;
+  std::vector<std::pair<size_t, StepFunction>> deferred_calls;
   for (size_t index = 0; index < results.size(); ++index) {
     // Invariant: calls with one key run one at a time, in the order of their batches. A call that could run
     // on the event loop would otherwise overtake an earlier one on a worker thread, such as a `resume` its
@@ -57,31 +30,20 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
     const bool must_wait = calls->get_delay(index) > Duration{} ||
                            (!queues_.empty() && queues_.contains(calls->get_ordering_key(index)));
     if (!must_wait) results[index] = calls->run_call(index, Blocking::kForbidden);
-    if (must_wait || would_block(results[index])) deferred_indexes.push_back(index);
+    if (must_wait || would_block(results[index]))
+      deferred_calls.emplace_back(index, must_wait ? nullptr : calls->take_steps());
   }
-  if (deferred_indexes.empty()) return on_done(std::move(results));
+  if (deferred_calls.empty()) return on_done(std::move(results));
 
   const auto batch = std::make_shared<PendingBatch>(PendingBatch{
       calls, deadline, deadline - environment_.get_time(), std::move(results), 0, std::move(on_done)});
-  std::vector<std::shared_ptr<JointJob>> jobs;
-  for (const size_t index : deferred_indexes) {
-    if (deferred_indexes.size() == 1 || queues_.contains(calls->get_ordering_key(index)) ||
-        !calls->can_prepare_call(index)) {
-      enqueue_call(batch, index);
-      continue;
-    }
-    if (jobs.empty() || jobs.back()->indexes.size() == kMaxJointCallCount)
-      jobs.push_back(std::make_shared<JointJob>());
-    jobs.back()->indexes.push_back(index);
-    enqueue_call(batch, index, jobs.back());
-  }
-  for (const auto& job : jobs) start_joint_job(batch, job);
+  for (auto& [index, steps] : deferred_calls) enqueue_call(batch, index, std::move(steps));
   batches_.push_back(batch);
   finish_batches();
 }
 
 void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index,
-                                 const std::shared_ptr<JointJob>& joint_job) {
+                                 StepFunction steps) {
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);
   auto& queue = queues_[key];
@@ -92,15 +54,14 @@ void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, siz
     return;
   }
   ++batch->pending_count;
-  const Duration delay =
-      joint_job ? std::min(kJointJobTimeout, (batch->deadline - now) / 4) : batch->calls->get_delay(index);
-  queue.push_back({batch, index, now + delay, joint_job});
+  queue.push_back({batch, index, now + batch->calls->get_delay(index)});
   if (queue.size() == 1) {
     queue.front().become_first(now);
+    if (steps) return start_call(key, queue.front(), std::move(steps));
   } else {
     batch->results[index] = make_error(kNotStartedCode, "blocked in an earlier operation until the deadline");
   }
-  if (!joint_job) run_queue(key);
+  run_queue(key);
 }
 
 void CallScheduler::QueuedCall::become_first(TimePoint now) {
@@ -115,65 +76,53 @@ TimePoint CallScheduler::QueuedCall::get_stuck_time(Duration timeout) const {
   return std::max(overdue_time, first_time + std::max(timeout, kMinStuckTime));
 }
 
-void CallScheduler::start_joint_job(const std::shared_ptr<PendingBatch>& batch,
-                                    const std::shared_ptr<JointJob>& job) {
-  environment_.run_blocking(
-      [calls = batch->calls, job] {
-        const auto prepared_calls = calls->prepare_calls(job->indexes, job->is_canceled);
-        // After a cancellation the calls run alone, and completing them here too would run each twice.
-        if (!job->commit()) return;
-        for (const CallBatch::PreparedCall& call : prepared_calls)
-          job->results.push_back(call ? std::optional(call()) : std::nullopt);
-      },
-      [this, batch, job] {
-        // The calls of a canceled job may have left their queues, whose first calls then belong to other
-        // batches.
-        if (job->state != JointJob::State::kCommitted) return;
-        finish_joint_job(*batch, *job);
-        finish_batches();
-        on_worker_done_();
-      });
-}
-
-void CallScheduler::finish_joint_job(const PendingBatch& batch, JointJob& job) {
-  for (size_t position = 0; position < job.indexes.size(); ++position) {
-    const uint64_t key = batch.calls->get_ordering_key(job.indexes[position]);
-    QueuedCall& call = queues_.at(key).front();
-    call.start_time = environment_.get_time();
-    call.joint_job.reset();
-    if (auto& result = job.results[position]) finish_first_call(key, std::move(*result));
-    run_queue(key);
-  }
-}
-
 void CallScheduler::run_queue(uint64_t key) {
   while (queues_.contains(key)) {
     QueuedCall& call = queues_.at(key).front();
-    if (call.start_time > environment_.get_time()) return;
-    // A job that has committed on its thread owns the call, although its completion has not arrived yet.
-    if (call.joint_job && !call.joint_job->cancel()) {
-      call.start_time = kNever;
-      return;
-    }
+    if (call.start_time == kNever || call.start_time > environment_.get_time()) return;
     Result<Bytes> result = call.batch->calls->run_call(call.index, Blocking::kForbidden);
-    if (would_block(result)) {
-      call.start_time = kNever;
-      return start_worker(key, call);
-    }
+    if (would_block(result)) return start_call(key, call, call.batch->calls->take_steps());
     finish_first_call(key, std::move(result));
   }
 }
 
-void CallScheduler::start_worker(uint64_t key, const QueuedCall& call) {
-  auto result = std::make_shared<Result<Bytes>>();
-  environment_.run_blocking([result, calls = call.batch->calls,
-                             index = call.index] { *result = calls->run_call(index, Blocking::kAllowed); },
-                            [this, result, key] {
-                              finish_first_call(key, std::move(*result));
-                              run_queue(key);
-                              finish_batches();
-                              on_worker_done_();
-                            });
+void CallScheduler::start_call(uint64_t key, QueuedCall& call, StepFunction steps) {
+  call.start_time = kNever;
+  const std::shared_ptr<CallBatch>& calls = call.batch->calls;
+  if (steps) return stepwise_calls_.push_back({key, [calls, steps = std::move(steps)] { return steps(); }});
+  const auto run_call = [calls, index = call.index] { return calls->run_call(index, Blocking::kAllowed); };
+  start_workers(std::make_shared<CallPass>(std::list{CallPass::Call{key, run_call}}));
+}
+
+void CallScheduler::start_workers(const std::shared_ptr<CallPass>& pass) {
+  for (size_t count = pass->add_workers(); count > 0; --count) {
+    environment_.run_blocking(
+        [pass] { pass->run_worker(); },
+        [this, pass] {
+          if (!pass->has_workers())
+            passes_.remove_if([&](const RunningPass& running) { return running.pass == pass; });
+          collect_results(*pass);
+          finish_batches();
+          on_worker_done_();
+        });
+  }
+}
+
+void CallScheduler::collect_results(CallPass& pass) {
+  for (CallPass::Call& call : pass.take_finished_calls()) {
+    finish_first_call(call.key, std::move(call.result));
+    run_queue(call.key);
+  }
+}
+
+void CallScheduler::check_passes() {
+  for (RunningPass& running : passes_) {
+    const TimePoint now = environment_.get_time();
+    if (running.check_time > now) continue;
+    running.check_time = now + std::max(kPassCheckDelay, (now - running.start_time) / 4);
+    start_workers(running.pass);
+    collect_results(*running.pass);
+  }
 }
 
 void CallScheduler::finish_first_call(uint64_t key, Result<Bytes> result) {
@@ -204,6 +153,12 @@ void CallScheduler::record_expiry(const std::shared_ptr<PendingBatch>& batch) {
 
 void CallScheduler::finish_batches() {
   const TimePoint now = environment_.get_time();
+  if (!stepwise_calls_.empty()) {
+    const bool is_shared = stepwise_calls_.size() > 1;
+    const auto pass = std::make_shared<CallPass>(std::exchange(stepwise_calls_, {}));
+    if (is_shared) passes_.push_back({pass, now, now + kPassCheckDelay});
+    start_workers(pass);
+  }
   const auto is_finished = [now](const auto& batch) {
     return batch->pending_count == 0 || batch->deadline <= now;
   };
@@ -232,6 +187,7 @@ void CallScheduler::fail_blocked_calls() {
 }
 
 void CallScheduler::advance_time() {
+  check_passes();
   for (auto position = queues_.begin(); position != queues_.end();) run_queue((position++)->first);
   fail_blocked_calls();
   finish_batches();
@@ -245,6 +201,7 @@ TimePoint CallScheduler::get_wakeup() const {
       wakeup = std::min(wakeup, queue.front().get_stuck_time(call->batch->timeout));
   }
   for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->deadline);
+  for (const RunningPass& running : passes_) wakeup = std::min(wakeup, running.check_time);
   return wakeup;
 }
 

@@ -2,15 +2,14 @@
 // in order for each ordering key, and with a deadline for each batch.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/common/environment.h"
+#include "protocol/node_server/call_pass.h"
 #include "provider/entry/entry.h"
 
 namespace tgfs {
@@ -30,16 +29,9 @@ class CallBatch {
   virtual uint64_t get_ordering_key(size_t index) const = 0;
   virtual Duration get_delay(size_t /*index*/) const { return {}; }
   virtual Result<Bytes> run_call(size_t index, Blocking blocking) = 0;
-
-  // Completes a call without blocking.
-  using PreparedCall = std::function<Result<Bytes>()>;
-  virtual bool can_prepare_call(size_t /*index*/) const { return false; }
-  // Does the blocking part of several calls together, with no effect that `run_call` could notice. Returns an
-  // empty function for a call that must run alone.
-  virtual std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
-                                                  const std::atomic<bool>& /*is_canceled*/) {
-    return std::vector<PreparedCall>(indexes.size());
-  }
+  // May follow a `run_call` that has returned EWOULDBLOCK. Returns steps that replace the blocking call, and
+  // let it share a thread with others, or null. They need this object.
+  virtual StepFunction take_steps() { return nullptr; }
 };
 
 class CallScheduler {
@@ -66,8 +58,6 @@ class CallScheduler {
     std::function<void(Results)> on_done;  // Empty once called.
   };
 
-  struct JointJob;
-
   struct QueuedCall {
     void become_first(TimePoint now);
     // From this time on, a batch with `timeout` does not wait behind this call.
@@ -76,8 +66,6 @@ class CallScheduler {
     std::shared_ptr<PendingBatch> batch;
     size_t index = 0;
     TimePoint start_time;  // kNever once the call is on a worker thread.
-    std::shared_ptr<JointJob>
-        joint_job;  // If set, the call starts alone only if that job is still preparing.
     // The remaining members apply to the first call of a queue.
     TimePoint first_time = kNever;
     TimePoint overdue_time = kNever;
@@ -85,12 +73,18 @@ class CallScheduler {
         expired_timeout{};  // The longest timeout of a batch that has expired while it awaited this call.
   };
 
-  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index,
-                    const std::shared_ptr<JointJob>& joint_job = nullptr);
-  void start_joint_job(const std::shared_ptr<PendingBatch>& batch, const std::shared_ptr<JointJob>& job);
-  void finish_joint_job(const PendingBatch& batch, JointJob& job);
+  struct RunningPass {
+    std::shared_ptr<CallPass> pass;
+    TimePoint start_time;
+    TimePoint check_time;
+  };
+
+  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, StepFunction steps);
   void run_queue(uint64_t key);
-  void start_worker(uint64_t key, const QueuedCall& call);
+  void start_call(uint64_t key, QueuedCall& call, StepFunction steps);
+  void start_workers(const std::shared_ptr<CallPass>& pass);
+  void collect_results(CallPass& pass);
+  void check_passes();
   void finish_first_call(uint64_t key, Result<Bytes> result);
   void record_expiry(const std::shared_ptr<PendingBatch>& batch);
   void fail_blocked_calls();
@@ -100,6 +94,8 @@ class CallScheduler {
   std::function<void()> on_worker_done_;
   std::map<uint64_t, std::list<QueuedCall>> queues_;  // By ordering key. No queue is empty.
   std::list<std::shared_ptr<PendingBatch>> batches_;
+  std::list<CallPass::Call> stepwise_calls_;  // Those that one event starts form a pass.
+  std::list<RunningPass> passes_;             // Only those of several calls.
 };
 
 }  // namespace tgfs

@@ -15,34 +15,6 @@ Result<Bytes> MemberCalls::run_call(size_t index, Blocking blocking) {
   });
 }
 
-bool MemberCalls::can_prepare_call(size_t index) const {
-  if (!answers_) return false;
-  const auto file = find_file(index, Blocking::kForbidden);
-  return file && (*file)->get_batch_sampler() != nullptr;
-}
-
-std::vector<CallBatch::PreparedCall> MemberCalls::prepare_calls(std::span<const size_t> indexes,
-                                                                const std::atomic<bool>& is_canceled) {
-  std::vector<PreparedCall> calls(indexes.size());
-  Entries files;
-  BatchSampler sampler = nullptr;
-  for (const size_t index : indexes) {
-    auto file = find_file(index, Blocking::kForbidden);
-    const auto file_sampler = file ? (*file)->get_batch_sampler() : nullptr;
-    if (file_sampler == nullptr || (sampler != nullptr && file_sampler != sampler)) return calls;
-    sampler = file_sampler;
-    files.push_back(std::move(*file));
-  }
-  const Entries samples = sampler(files, *answers_, is_canceled);
-  for (size_t position = 0; position < samples.size(); ++position) {
-    if (!samples[position]) continue;
-    calls[position] = [this, index = indexes[position], sample = samples[position]] {
-      return access_file(index, *sample, Blocking::kAllowed);
-    };
-  }
-  return calls;
-}
-
 Result<EntryPointer> MemberCalls::find_file(size_t index, Blocking blocking) const {
   Result<EntryPointer> file = (*members_)[index];
   for (const std::string& name : relative_path_) {

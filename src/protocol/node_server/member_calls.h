@@ -20,7 +20,6 @@ class MemberCalls final : public CallBatch {
       : members_(std::move(members)),
         relative_path_(std::move(relative_path)),
         access_(std::move(access)),
-        answers_(answers),
         suspended_reads_(std::move(answers)) {}
 
   static std::shared_ptr<SuspendedReads> get_suspended_reads(const std::shared_ptr<MemberCalls>& calls) {
@@ -31,9 +30,7 @@ class MemberCalls final : public CallBatch {
   Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
   uint64_t get_ordering_key(size_t index) const override;
   Result<Bytes> run_call(size_t index, Blocking blocking) override;
-  bool can_prepare_call(size_t index) const override;
-  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
-                                          const std::atomic<bool>& is_canceled) override;
+  StepFunction take_steps() override { return suspended_reads_.take_steps(); }
 
  private:
   Result<EntryPointer> find_file(size_t index, Blocking blocking) const;
@@ -42,7 +39,6 @@ class MemberCalls final : public CallBatch {
   std::shared_ptr<const Entries> members_;
   std::vector<std::string> relative_path_;
   Access access_;
-  std::shared_ptr<AnswerCache> answers_;
   SuspendedReads suspended_reads_;
 };
 

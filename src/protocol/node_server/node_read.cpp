@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/common/charged_text.h"
 #include "filter/content_stream.h"
 #include "provider/entry/basic_entries.h"
 
@@ -179,7 +180,9 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   std::shared_ptr<MemoryReservation> reserve_generated_contents(CallScheduler::Results& contents) const {
     std::shared_ptr<MemoryReservation> memory;
     for (size_t index = 0; index < contents.size(); ++index) {
-      if (!contents[index] || !contents[index]->owner || is_transformed_[index] != 0) continue;
+      if (!contents[index] || !contents[index]->owner || is_transformed_[index] != 0 ||
+          is_charged_text(*contents[index]))
+        continue;
       if (!memory) memory = std::make_shared<MemoryReservation>(budget_);
       const Status status = memory->resize(memory->size() + contents[index]->view.size());
       if (!status) contents[index] = forward_error(status);

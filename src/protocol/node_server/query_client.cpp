@@ -43,14 +43,25 @@ std::optional<Error> explain_status(AnswerStatus status) {
 
 Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRange& range,
                                         Blocking blocking) {
-  QueryContext queries(*cache_);
+  QueryContext queries(*cache_, times_);
   Result<Bytes> content = file.read_with_queries(range, blocking, queries);
-  if (queries.has_used_answers()) has_used_answers_.store(true, std::memory_order_relaxed);
-  if (content && !queries.is_decided()) {
-    const std::lock_guard lock(mutex_);
-    reads_.push_back({index, std::move(queries)});
+  if (QueryContext::Steps steps = queries.take_steps()) {
+    offered_steps_ = [this, index, context = QueryContext(*cache_, times_),
+                      steps = std::move(steps)]() mutable {
+      StepResult step = steps(context);
+      if (const auto* result = std::get_if<Result<Bytes>>(&step)) finish_read(index, *result, context);
+      return step;
+    };
   }
+  finish_read(index, content, queries);
   return content;
+}
+
+void SuspendedReads::finish_read(size_t index, const Result<Bytes>& content, QueryContext& queries) {
+  if (queries.has_used_answers()) has_used_answers_.store(true, std::memory_order_relaxed);
+  if (!content || queries.is_decided()) return;
+  const std::lock_guard lock(mutex_);
+  reads_.push_back({index, std::move(queries)});
 }
 
 std::vector<SuspendedReads::Read> SuspendedReads::take_reads() {
@@ -59,6 +70,8 @@ std::vector<SuspendedReads::Read> SuspendedReads::take_reads() {
 }
 
 void QueryClient::run_batch(QueryingBatch batch) {
+  const TimePoint now = environment_.get_time();
+  batch.suspended_reads->set_times({now, batch.deadline - (batch.deadline - now) / 16});
   const auto pending = std::make_shared<PendingBatch>(PendingBatch{std::move(batch)});
   scheduler_.run_batch(pending->batch.calls, pending->batch.deadline,
                        [pending](CallScheduler::Results results) { pending->results = std::move(results); });

@@ -23,13 +23,21 @@ class SuspendedReads {
 
   explicit SuspendedReads(std::shared_ptr<AnswerCache> cache) : cache_(std::move(cache)) {}
 
+  // Precedes the reads.
+  void set_times(const ReadTimes& times) { times_ = times; }
   // Reads `file` as the call `index` of the batch.
   Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking);
+  // See CallBatch::take_steps.
+  StepFunction take_steps() { return std::exchange(offered_steps_, nullptr); }
   std::vector<Read> take_reads();
   bool has_used_answers() const { return has_used_answers_; }
 
  private:
+  void finish_read(size_t index, const Result<Bytes>& content, QueryContext& queries);
+
   std::shared_ptr<AnswerCache> cache_;
+  ReadTimes times_;
+  StepFunction offered_steps_;  // For the event loop only.
   std::mutex mutex_;
   std::vector<Read> reads_;
   std::atomic<bool> has_used_answers_ = false;

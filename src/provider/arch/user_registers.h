@@ -23,6 +23,10 @@ struct NamedRegister {
 
 Registers convert_registers(const UserRegisters& registers);
 
+// `sample_regs_user` of perf_event_open, and the values of a sample in the order of its bits.
+uint64_t get_sampled_register_mask();
+Registers convert_sampled_registers(const std::array<uint64_t, kRegisterCount>& values);
+
 // Both are in the order of the file `registers`. The second omits the unknown ones.
 std::vector<NamedRegister> name_registers(const UserRegisters& registers);
 std::vector<NamedRegister> name_registers(const Registers& registers, std::optional<uint64_t> system_call);

@@ -1,7 +1,6 @@
 // The interface between a node server and the providers of its files.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -42,16 +41,9 @@ struct JobRanks {
 using PartVisitor = std::function<Result<bool>(std::string_view part, uint64_t expected_size)>;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{128} << 10;
 
-class AnswerCache;
 class Entry;
 class QueryContext;
 using EntryPointer = std::shared_ptr<Entry>;
-
-// Samples `files` together, which is faster than one by one. Returns for each an entry whose read does not
-// block and has the sampled content, or null if the file must be read alone. May block, and has no effect on
-// the files, so it may overlap with their reads. Once `is_canceled` is set, its result is not used.
-using BatchSampler = std::vector<EntryPointer> (*)(std::span<const EntryPointer> files, AnswerCache& answers,
-                                                   const std::atomic<bool>& is_canceled);
 
 // A file or directory. Holding an entry pins it: it never comes to refer to another process or file.
 // Calls may come from several threads at once, except that reads and writes with one call key never
@@ -92,8 +84,6 @@ class Entry {
   virtual uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const {
     return get_ordering_key();
   }
-  // Null unless this file can be sampled together with others.
-  virtual BatchSampler get_batch_sampler() const { return nullptr; }
   // How long the node server delays each read and write: a simulated uninterruptible sleep.
   virtual Duration get_delay() const { return {}; }
 };

@@ -12,6 +12,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/common/codec.h"
@@ -124,6 +125,14 @@ class AnswerCache {
   std::atomic<uint64_t> version_ = 0;
 };
 
+// A step of a read returns the time by which it needs the next step, or the content.
+using StepResult = std::variant<TimePoint, Result<Bytes>>;
+
+struct ReadTimes {
+  TimePoint start_time = kNever;  // Of the operation. What was observed since then is current.
+  TimePoint deadline = kNever;    // A read that fails by then still reports its own cause.
+};
+
 // The questions of one read of one file. No call blocks.
 //
 // A read that lacks an answer returns the best content that it can produce without it, and sets a
@@ -135,7 +144,8 @@ class QueryContext {
   // Follows the rules of Entry::read, with the ordering key of the entry. But a call that must not block can
   // overlap with a later read of that key.
   using Continuation = std::function<Result<Bytes>(QueryContext& queries, Blocking blocking)>;
-
+  // Each step may block, but does not wait for a process. All steps get the same object.
+  using Steps = std::function<StepResult(QueryContext& queries)>;
   using FileOpener = absl::FunctionRef<std::shared_ptr<QueryableFile>()>;
 
   struct MissingQuestion {
@@ -145,7 +155,12 @@ class QueryContext {
     std::shared_ptr<QueryableFile> searched_file;
   };
 
-  explicit QueryContext(AnswerCache& cache) : cache_(&cache), cache_version_(cache.get_version()) {}
+  explicit QueryContext(AnswerCache& cache, const ReadTimes& times = {})
+      : cache_(&cache), cache_version_(cache.get_version()), times_(times) {}
+
+  const ReadTimes& get_times() const { return times_; }
+  // For a read that returns EWOULDBLOCK: the caller may run `steps` instead of repeating the read.
+  void offer_steps(Steps steps) { steps_ = std::move(steps); }
 
   // Returns nothing if the answer has not arrived, or if no node has one. `open_file` is called at most once
   // for each subject with a missing answer.
@@ -174,6 +189,7 @@ class QueryContext {
   void set_continuation(Continuation continuation) { continuation_ = std::move(continuation); }
 
   // The remaining methods are for the node server.
+  Steps take_steps() { return std::exchange(steps_, nullptr); }
   bool needs_continuation() const { return continuation_ && has_missing_answers(); }
   // Returns each missing question once, with its key.
   std::vector<std::pair<Digest, MissingQuestion>> take_new_questions();
@@ -192,6 +208,8 @@ class QueryContext {
  private:
   AnswerCache* cache_;
   uint64_t cache_version_;
+  ReadTimes times_;
+  Steps steps_;
   std::map<Digest, MissingQuestion> missing_questions_;
   std::map<QuerySubject, std::shared_ptr<QueryableFile>> files_;
   std::map<QuerySubject, std::string> paths_;

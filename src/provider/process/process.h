@@ -21,7 +21,7 @@ enum class ThreadFile : uint8_t { kStatus, kMemorySizes, kSystemCall, kScheduler
 
 // Holds a descriptor of /proc/PID, which is also a pidfd. Files read and signals sent through it never reach
 // a later process with the same PID: they fail with ESRCH.
-class Process {
+class Process : public std::enable_shared_from_this<Process> {
  public:
   // Returns ESRCH for a missing process or a kernel thread.
   static Result<ProcessPointer> open(pid_t pid);
@@ -45,6 +45,8 @@ class Process {
   // The main thread comes first.
   Result<std::vector<pid_t>> list_threads() const;
   bool has_thread(pid_t thread_id) const;
+  // False for a zombie.
+  bool has_exited() const { return !has_thread(pid_); }
   Status send_signal(int signal_number) const;
   // Whether this is the calling process, or a tgfs daemon of any session.
   bool is_tgfs_daemon() const;

@@ -2,8 +2,8 @@
 
 #include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
-#include "provider/process/capture/inspection.h"
 #include "provider/process/capture/loaded_files.h"
+#include "provider/process/capture/stack_read.h"
 #include "provider/process/variables.h"
 
 namespace tgfs::process {
@@ -60,7 +60,13 @@ constexpr auto kFileTypes =
              }},
         {"wait", [](ProviderState& state,
                     const Process& process) { return read_waits(process, state.get_evidence_sources()); }},
-        {"registers", [](ProviderState&, const Process& process) { return read_registers(process); }},
+        {.name = "registers",
+         .read_with_queries =
+             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
+                const ByteRange& range, QueryContext& queries) {
+               return read_registers(*state->modules.targets.get_target(*process), queries.get_times().deadline)
+                   .map([&](std::string&& text) { return select_range(make_bytes(std::move(text)), range); });
+             }},
         make_stack_type("stack", ThreadSelection::kMain, FrameStyle::kFunction),
         make_stack_type("stack_source", ThreadSelection::kMain, FrameStyle::kSource),
         {"status",
@@ -86,24 +92,16 @@ uint64_t make_call_key(const Process& process, std::string_view path) {
   return compute_digest(path).low + process.get_key();
 }
 
-// Stacks that were captured together with those of other processes.
-class CapturedStackFile : public Entry {
- public:
-  CapturedStackFile(StackRead read, ThreadsPointer threads)
-      : read_(std::move(read)), threads_(std::move(threads)) {}
-
-  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
-
-  Result<Bytes> read_with_queries(const ByteRange& range, Blocking /*blocking*/,
-                                  QueryContext& queries) override {
-    read_.range = range;
-    return format_captured_stacks(read_, threads_, queries);
-  }
-
- private:
-  StackRead read_;
-  ThreadsPointer threads_;
-};
+// A first read takes milliseconds to load the mappings, and so gets a worker thread of its own.
+void offer_stack_steps(const StackRead& read, QueryContext& queries) {
+  if (!read.target->is_prepared) return;
+  queries.offer_steps([read, steps = make_stack_read_steps(read)](QueryContext& context) -> StepResult {
+    StepResult step = steps(context);
+    const auto* content = std::get_if<Result<Bytes>>(&step);
+    if (content == nullptr || *content || content->error().code != ESRCH) return step;
+    return retry_after_exec(*read.target->process, [&] { return read_stacks(read, context); });
+  });
+}
 
 class ProcessFile : public Entry {
  public:
@@ -119,15 +117,6 @@ class ProcessFile : public Entry {
     return make_call_key(*process_, type_.name);
   }
 
-  // The threads of one process are already stopped together. A first capture takes milliseconds to load the
-  // mappings, and so gets a worker thread of its own.
-  BatchSampler get_batch_sampler() const override {
-    const bool is_batched =
-        type_.stack_format && type_.stack_format->selection == ThreadSelection::kMain &&
-        state_->modules.code.layouts.find_value({process_->get_key(), process_->get_pid()});
-    return is_batched ? sample_stacks : nullptr;
-  }
-
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     return read_with_local_answers(
@@ -135,10 +124,13 @@ class ProcessFile : public Entry {
   }
 
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
-    if (blocking == Blocking::kForbidden)
-      return type_.stack_format ? read_unchanged_stack(make_stack_read(range), queries)
-                                : make_would_block_error();
-    return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
+    if (blocking == Blocking::kAllowed)
+      return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
+    if (!type_.stack_format) return make_would_block_error();
+    const StackRead read = make_stack_read(range);
+    if (auto content = read_unchanged_stack(read, queries)) return std::move(*content);
+    offer_stack_steps(read, queries);
+    return make_would_block_error();
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
@@ -158,20 +150,10 @@ class ProcessFile : public Entry {
   }
 
   StackRead make_stack_read(const ByteRange& range) const {
-    return {type_.stack_format.value_or(StackFormat()), process_, {state_, &state_->modules}, range};
-  }
-
-  static std::vector<EntryPointer> sample_stacks(std::span<const EntryPointer> files, AnswerCache& answers,
-                                                 const std::atomic<bool>& is_canceled) {
-    std::vector<StackRead> reads;
-    for (const EntryPointer& file : files)
-      reads.push_back(static_cast<const ProcessFile&>(*file).make_stack_read({}));
-    const std::vector<ThreadsPointer> threads = capture_stacks_together(reads, answers, is_canceled);
-    std::vector<EntryPointer> samples(files.size());
-    for (size_t index = 0; index < files.size(); ++index) {
-      if (threads[index]) samples[index] = std::make_shared<CapturedStackFile>(reads[index], threads[index]);
-    }
-    return samples;
+    return {type_.stack_format.value_or(StackFormat()),
+            state_->modules.targets.get_target(*process_),
+            {state_, &state_->modules},
+            range};
   }
 
   std::shared_ptr<ProviderState> state_;

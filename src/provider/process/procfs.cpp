@@ -34,6 +34,7 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .has_reaped_child = get_number(11) != 0,  // The page faults of such children.
                      .page_fault_count = get_number(10) + get_number(12),
                      .cpu_ticks = get_number(14) + get_number(15),
+                     .user_ticks = get_number(14),
                      .thread_count = get_number(20),
                      .start_ticks = get_number(22),
                      .virtual_bytes = get_number(23),

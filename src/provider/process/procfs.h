@@ -25,6 +25,7 @@ struct ProcessStat {
   bool has_reaped_child = false;
   uint64_t page_fault_count = 0;
   uint64_t cpu_ticks = 0;
+  uint64_t user_ticks = 0;  // The part in user mode.
   uint64_t thread_count = 0;
   uint64_t start_ticks = 0;
   uint64_t virtual_bytes = 0;

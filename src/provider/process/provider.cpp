@@ -1,10 +1,36 @@
 #include "provider/process/provider.h"
 
+#include <thread>
+
+#include "base/common/thread_pool.h"
 #include "provider/entry/basic_entries.h"
+#include "provider/process/capture/stack_read.h"
 #include "provider/process/process_index.h"
 
 namespace tgfs {
 namespace {
+
+constexpr Duration kExitCheckInterval = std::chrono::seconds(2);
+
+void prepare_ranks(const std::shared_ptr<process::ProviderState>& state) {
+  const auto snapshot = state->scanner.scan_processes();
+  if (!snapshot) return;
+  for (const auto& [pid, rank] : (*snapshot)->ranks) {
+    if (rank)
+      get_background_threads().submit_job([state, rank = rank] { prepare_target(*rank, state->modules); });
+  }
+}
+
+// Closes the descriptors of a job that has ended, even if no request follows. Ends with the provider.
+void release_exited_processes(const std::weak_ptr<process::ProviderState>& weak_state) {
+  for (;;) {
+    std::this_thread::sleep_for(kExitCheckInterval);
+    const auto state = weak_state.lock();
+    if (!state) return;
+    state->modules.targets.remove_exited_targets();
+    if (state->scanner.has_exited_rank()) std::ignore = state->scanner.scan_processes();
+  }
+}
 
 class ProcfsProvider : public RealProcessProvider {
  public:
@@ -18,7 +44,9 @@ class ProcfsProvider : public RealProcessProvider {
 
   // Later scans read only the processes that have changed.
   void prepare_first_request() override {
-    threads_.submit_job([state = state_] { std::ignore = state->scanner.scan_processes(); });
+    get_background_threads().submit_job(process::prepare_user_mode_timers);
+    get_background_threads().submit_job([state = state_] { prepare_ranks(state); });
+    get_background_threads().submit_job([state = std::weak_ptr(state_)] { release_exited_processes(state); });
   }
 
   void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }
@@ -29,7 +57,6 @@ class ProcfsProvider : public RealProcessProvider {
 
  private:
   std::shared_ptr<process::ProviderState> state_;
-  ThreadPool threads_{{.idle_timeout = {}}};
 };
 
 }  // namespace

@@ -1,7 +1,8 @@
 // A bounded cache of facts about the instructions of one file.
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <mutex>
 #include <optional>
 #include <shared_mutex>
@@ -29,7 +30,7 @@ class AddressCache {
   static constexpr size_t kMaxValueCount = 4096;
 
   mutable std::shared_mutex mutex_;
-  std::map<Key, Value> values_;
+  absl::flat_hash_map<Key, Value> values_;
 };
 
 }  // namespace tgfs::unwind

@@ -1,7 +1,6 @@
 #include "provider/unwind/unwinder.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "base/common/stack_formats.h"
 #include "provider/unwind/caller_finder.h"
@@ -12,31 +11,33 @@ namespace {
 constexpr size_t kMaxStepCount = size_t{1} << 21;
 // A step to a lower address is a switch of stacks, or a cycle in a corrupt stack.
 constexpr size_t kMaxStackSwitchCount = 64;
+constexpr size_t kFramesPerReservation = 512;
 
 // Takes frames innermost first, and keeps kMaxFrameCount / 2 at each end.
 class FrameCollector {
  public:
-  void add_frame(Frame frame) {
-    if (inner_frames_.size() < kMaxFrameCount / 2) return inner_frames_.push_back(std::move(frame));
-    outer_frames_.push_back(std::move(frame));
-    if (outer_frames_.size() <= kMaxFrameCount / 2) return;
-    outer_frames_.pop_front();
-    has_omitted_frames_ = true;
+  FrameCollector() { frames_.reserve(64); }
+
+  void add_frame(Frame&& frame) {
+    if (frames_.size() < kMaxFrameCount) return frames_.push_back(std::move(frame));
+    frames_[kHalfCount + omitted_count_++ % kHalfCount] = std::move(frame);  // The outer half is a ring.
   }
 
   Stack build_stack(bool is_complete) && {
-    Stack stack{{std::move_iterator(outer_frames_.rbegin()), std::move_iterator(outer_frames_.rend())},
-                is_complete};
-    if (has_omitted_frames_) stack.frames.push_back({.text = "[omitted frames]"});
-    stack.frames.insert(stack.frames.end(), std::move_iterator(inner_frames_.rbegin()),
-                        std::move_iterator(inner_frames_.rend()));
-    return stack;
+    if (omitted_count_ > 0) {
+      const auto middle = frames_.begin() + kHalfCount;
+      std::rotate(middle, middle + static_cast<ptrdiff_t>(omitted_count_ % kHalfCount), frames_.end());
+      frames_.insert(middle, {.text = "[omitted frames]"});
+    }
+    std::ranges::reverse(frames_);
+    return {std::move(frames_), is_complete};
   }
 
  private:
-  std::vector<Frame> inner_frames_;
-  std::deque<Frame> outer_frames_;
-  bool has_omitted_frames_ = false;
+  static constexpr size_t kHalfCount = kMaxFrameCount / 2;
+
+  std::vector<Frame> frames_;
+  size_t omitted_count_ = 0;
 };
 
 class Unwinder {
@@ -47,6 +48,7 @@ class Unwinder {
   Stack unwind_stack(Cursor cursor) && {
     bool has_inferred_link_register = false;
     for (size_t index = 0; index < kMaxStepCount && cursor.registers[kProgramCounter]; ++index) {
+      if (!reserve_frames(index)) break;
       const auto step = add_frame(cursor);
       if (!step || !accept_stack_switch(cursor, step->caller)) break;
       if (step->is_inferred && !std::exchange(has_inferred_frames_, true)) {
@@ -63,8 +65,15 @@ class Unwinder {
   }
 
  private:
+  // A vector that grows holds its frames twice.
+  bool reserve_frames(size_t count) const {
+    return count == 0 || count % kFramesPerReservation != 0 || count > kMaxFrameCount ||
+           !options_.reserve_bytes ||
+           options_.reserve_bytes(2 * (count + kFramesPerReservation) * sizeof(Frame));
+  }
+
   // Returns the step to the frame's caller.
-  std::optional<Step> add_frame(Cursor cursor) {
+  std::optional<Step> add_frame(Cursor& cursor) {
     auto region = code_map_.find_region(cursor.get_address());
     if (!region) {
       if (cursor.is_return_address) return std::nullopt;

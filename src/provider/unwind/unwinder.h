@@ -11,6 +11,8 @@ inline constexpr size_t kMaxFrameCount = 16384;
 
 struct UnwindOptions {
   bool keeps_registers = false;
+  // Optional. Gets the total size before a deep stack takes more memory, and returns false to truncate it.
+  std::function<bool(size_t)> reserve_bytes;
 };
 
 // Needs only the program counter and the stack pointer. The frame `[inferred callers]` follows the frames

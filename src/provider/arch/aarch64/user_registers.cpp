@@ -31,6 +31,14 @@ Registers convert_registers(const UserRegisters& registers) {
   return converted;
 }
 
+uint64_t get_sampled_register_mask() { return (uint64_t{1} << kRegisterCount) - 1; }
+
+Registers convert_sampled_registers(const std::array<uint64_t, kRegisterCount>& values) {
+  Registers registers;
+  std::ranges::copy(values, registers.begin());
+  return registers;
+}
+
 std::vector<NamedRegister> name_registers(const UserRegisters& registers) {
   std::vector<NamedRegister> named = name_registers(convert_registers(registers), std::nullopt);
   named.insert(named.end(), {{"pstate", registers.general.pstate}, {"tpidr", registers.thread_pointer}});

@@ -47,6 +47,16 @@ Registers convert_registers(const UserRegisters& user_registers) {
           registers.r12, registers.r13, registers.r14, registers.r15, registers.rip};
 }
 
+uint64_t get_sampled_register_mask() { return 0xff01ff; }  // Without the flags and the segment registers.
+
+Registers convert_sampled_registers(const std::array<uint64_t, kRegisterCount>& values) {
+  constexpr std::array kOrder = {kRax, kRbx, kRcx, kRdx, kRsi, kRdi, kRbp, kRsp, kRip,
+                                 kR8,  kR9,  kR10, kR11, kR12, kR13, kR14, kR15};
+  Registers registers;
+  for (size_t index = 0; index < values.size(); ++index) registers[kOrder[index]] = values[index];
+  return registers;
+}
+
 std::vector<NamedRegister> name_registers(const UserRegisters& registers) {
   std::vector<NamedRegister> named = name_registers(convert_registers(registers), std::nullopt);
   named.insert(named.end(), {{"eflags", registers.general.eflags},

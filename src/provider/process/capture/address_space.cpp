@@ -44,28 +44,47 @@ AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache&
     : process_(process),
       thread_id_(thread_id),
       modules_(modules),
+      target_(modules.targets.get_target(process)),
       memory_(process, thread_id, RemoteMemory(std::move(memory_file)), modules.code.page_reads),
       maps_file_(std::move(maps_file)) {}
 
 CodeLayout& AddressSpace::get_layout() {
   if (layout_) return *layout_;
+  if (const std::lock_guard lock(target_->mutex); target_->layout && target_->layout->thread_id == thread_id_)
+    layout_ = target_->layout;
+  if (!layout_) refresh_layout();
+  return *layout_;
+}
+
+uint64_t AddressSpace::get_fixed_page_count() {
+  if (fixed_page_count_) return *fixed_page_count_;
   // `statm` has the pages in all mappings first, and those in data and stack sixth.
   const std::string sizes = process_.read_thread_file(thread_id_, ThreadFile::kMemorySizes).value_or("");
-  if (const auto fields = split_fields(sizes, ' '); fields.size() > 5) {
-    fixed_page_count_ = parse_leading_number(fields[0]) - parse_leading_number(fields[5]);
-  }
-  layout_ = modules_.code.layouts.find_value({process_.get_key(), thread_id_});
-  if (!layout_ || layout_->fixed_page_count != fixed_page_count_) refresh_layout();
+  const auto fields = split_fields(sizes, ' ');
+  return fixed_page_count_.emplace(
+      fields.size() > 5 ? parse_leading_number(fields[0]) - parse_leading_number(fields[5]) : 0);
+}
+
+CodeLayout& AddressSpace::get_complete_layout() {
+  if (get_layout().fixed_page_count != get_fixed_page_count()) refresh_layout();
   return *layout_;
+}
+
+bool AddressSpace::is_code(uint64_t address) {
+  get_complete_layout();
+  return find_mapping_index(address).has_value();
 }
 
 void AddressSpace::refresh_layout() {
   auto layout = std::make_shared<CodeLayout>();
-  layout->fixed_page_count = fixed_page_count_;
-  layout->page_fault_count = get_page_fault_count();
+  layout->fixed_page_count = get_fixed_page_count();
+  layout->thread_id = thread_id_;
+  layout->page_fault_count = process_.read_stat().value_or(ProcessStat()).page_fault_count;
+  page_fault_time_ = layout->page_fault_time = layout->read_time = Clock::now();
   all_mappings_.clear();
   if (auto queried = query_code_mappings(get_maps_file())) {
     layout->mappings = std::move(*queried);
+    layout->has_mapping_query = true;
   } else {
     std::ranges::copy_if(get_all_mappings(), std::back_inserter(layout->mappings), &Mapping::is_executable);
   }
@@ -74,12 +93,12 @@ void AddressSpace::refresh_layout() {
     const auto index = layout_ ? find_mapping_index(mapping.start) : std::nullopt;
     if (!index || layout_->mappings[*index] != mapping) continue;
     const std::lock_guard lock(layout_->mutex);
-    if (const FilePointer file = layout_->files[*index].value_or(nullptr); file && is_identity_valid(file))
-      slot = file;
+    if (layout_->files[*index].value_or(nullptr)) slot = layout_->files[*index];
   }
   layout_ = std::move(layout);
   is_layout_fresh_ = true;
-  modules_.code.layouts.store_value({process_.get_key(), thread_id_}, layout_);
+  const std::lock_guard lock(target_->mutex);
+  target_->layout = layout_;
 }
 
 const FileDescriptor& AddressSpace::get_maps_file() {
@@ -143,7 +162,7 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     const std::lock_guard lock(layout_->mutex);
     slot = layout_->files[*index];
   }
-  if (slot && (!is_identity_valid(*slot) || (*slot && !is_still_loaded(**slot)))) slot.reset();
+  if (slot && !is_current(layout_->mappings[*index], slot->get())) slot.reset();
   // A file is only ever loaded from mappings of this read.
   if (!slot && !is_layout_fresh_) {
     refresh_layout();
@@ -197,15 +216,40 @@ bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
          mapped_file.fingerprint;
 }
 
-std::optional<uint64_t> AddressSpace::get_page_fault_count() {
-  if (page_fault_count_) return page_fault_count_;
-  if (const auto stat = process_.read_stat()) page_fault_count_ = stat->page_fault_count;
-  return page_fault_count_;
+TimePoint AddressSpace::get_page_fault_time() {
+  if (page_fault_time_) return *page_fault_time_;
+  const uint64_t count = process_.read_stat().value_or(ProcessStat()).page_fault_count;
+  const std::lock_guard lock(layout_->mutex);
+  if (std::exchange(layout_->page_fault_count, count) != count || count == 0)
+    layout_->page_fault_time = Clock::now();
+  return page_fault_time_.emplace(layout_->page_fault_time);
 }
 
-bool AddressSpace::is_identity_valid(const FilePointer& file) {
-  if (file && !file->code->get_image().build_id.empty()) return true;
-  return layout_->page_fault_count && layout_->page_fault_count == get_page_fault_count();
+bool AddressSpace::has_mapping(const Mapping& mapping) {
+  if (is_layout_fresh_) return true;
+  if (layout_->has_mapping_query) return query_mapping(get_maps_file(), mapping.start) == mapping;
+  // Only a mapping of a file has a link, and only with exactly these bounds.
+  return process_.read_link(fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end)) ==
+         (mapping.inode != 0 ? mapping.path : "");
+}
+
+// `file` is null for generated code.
+bool AddressSpace::is_current(const Mapping& mapping, const MappedFile* file) {
+  if (!has_mapping(mapping)) return false;
+  if (file == nullptr)
+    return (layout_->has_mapping_query && mapping.inode == 0) || layout_->read_time >= get_page_fault_time();
+  FileCheckTimes& times = *file->check_times;
+  // Many files can have the path of a deleted one.
+  const bool is_shared = has_linked_file(mapping) && mapping.inode == file->get_mapping().inode;
+  if (!is_shared || times.fingerprint.load() < start_time_) {
+    const TimePoint check_time = Clock::now();
+    if (!is_still_loaded(*file)) return false;
+    if (is_shared) times.fingerprint = check_time;
+  }
+  // Nothing in memory identifies a file without a build ID.
+  return !file->code->get_image().build_id.empty() || (is_shared && times.attributes.load() >= start_time_) ||
+         times.attributes.load() >= get_page_fault_time() ||
+         modules_.code.files.has_same_attributes(*file, memory_.get_timeout());
 }
 
 // Returns the object whose ELF header starts `header`, if `mapping` holds some of its code.

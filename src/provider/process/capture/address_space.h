@@ -8,9 +8,9 @@
 
 namespace tgfs::process {
 
-// Starts from the layout that the previous read has left. dlclose and exec change the layout without notice,
-// so each file is compared with its fingerprint in memory before its first use. Nothing in memory identifies
-// a file without a build ID, so that is identified again if the process has had a page fault.
+// Starts from the layout that the previous read has left. dlclose, execve, mremap and a write to a file all
+// change the code without notice, so each mapping is checked before its first use: that the process still has
+// it, and that its file has the same content. The second check serves all processes of one operation.
 class AddressSpace : public unwind::CodeMap {
  public:
   // `thread_id` is any live thread of `process`.
@@ -21,13 +21,19 @@ class AddressSpace : public unwind::CodeMap {
   AddressSpace(const Process& process, pid_t thread_id, ModuleCache& modules, FileDescriptor memory_file,
                FileDescriptor maps_file = {});
 
+  CaptureTarget& get_target() const { return *target_; }
+  // May be stale. Valid until the next call of another method.
+  CodeLayout& get_layout();
+  // Lets this read rely on the checks that other reads have made since `time`.
+  void set_start_time(TimePoint time) { start_time_ = std::min(start_time_, time); }
+
   // A read of a file's page blocks if the file system hangs.
   unwind::Memory& get_memory() { return memory_.get_direct_memory(); }
   // Has a timeout, and caches pages.
   CodeMemory& get_code_memory() override { return memory_; }
 
   std::optional<unwind::CodeRegion> find_region(uint64_t address) override;
-  bool is_code(uint64_t address) override { return find_mapping_index(address).has_value(); }
+  bool is_code(uint64_t address) override;
   void visit_code_pointers(uint64_t start, uint64_t size,
                            const std::function<bool(uint64_t)>& visit) override;
 
@@ -35,7 +41,7 @@ class AddressSpace : public unwind::CodeMap {
   // addresses. Reads the first page of each selected file, and no page of the others.
   std::vector<unwind::LoadedFilePointer> list_files(const std::function<bool(std::string_view)>& is_selected);
   // Returns the executable mappings. The result is valid until the next call of another method.
-  const std::vector<Mapping>& get_code_mappings() { return get_layout().mappings; }
+  const std::vector<Mapping>& get_code_mappings() { return get_complete_layout().mappings; }
   // The same, but never from an earlier read.
   const std::vector<Mapping>& read_code_mappings();
 
@@ -46,15 +52,19 @@ class AddressSpace : public unwind::CodeMap {
  private:
   using FilePointer = std::shared_ptr<const MappedFile>;
 
-  CodeLayout& get_layout();
+  uint64_t get_fixed_page_count();
+  // Also has the code that was loaded since the previous read.
+  CodeLayout& get_complete_layout();
   void refresh_layout();
   const FileDescriptor& get_maps_file();
   const std::vector<Mapping>& get_all_mappings();
   std::optional<Mapping> find_mapping(uint64_t address);
   std::optional<size_t> find_mapping_index(uint64_t address);
-  std::optional<uint64_t> get_page_fault_count();
-  // Whether `file` of `layout_` is still mapped, provided that its fingerprint matches. `file` may be null.
-  bool is_identity_valid(const FilePointer& file);
+  // Returns a time after which the process has had no page fault. Newly mapped code must fault before it
+  // runs.
+  TimePoint get_page_fault_time();
+  bool has_mapping(const Mapping& mapping);
+  bool is_current(const Mapping& mapping, const MappedFile* file);
   FilePointer load_file(const Mapping& mapping);
   FilePointer load_remapped_file(const Mapping& mapping);
   std::optional<unwind::ElfImage> read_image(const Mapping& header, const Mapping& mapping);
@@ -63,12 +73,14 @@ class AddressSpace : public unwind::CodeMap {
   const Process& process_;
   pid_t thread_id_;
   ModuleCache& modules_;
+  std::shared_ptr<CaptureTarget> target_;
   CodeMemory memory_;
   FileDescriptor maps_file_;
   std::vector<Mapping> all_mappings_;
   std::shared_ptr<CodeLayout> layout_;
-  uint64_t fixed_page_count_ = 0;
-  std::optional<uint64_t> page_fault_count_;
+  TimePoint start_time_ = Clock::now();
+  std::optional<uint64_t> fixed_page_count_;
+  std::optional<TimePoint> page_fault_time_;
   std::string mount_namespace_;
   bool is_layout_fresh_ = false;
 

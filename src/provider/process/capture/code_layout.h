@@ -1,6 +1,8 @@
 // The executable mappings of processes and their files, which a node server keeps between reads.
 #pragma once
 
+#include <atomic>
+
 #include "provider/process/capture/code_memory.h"
 #include "provider/process/capture/mapped_file.h"
 
@@ -13,20 +15,24 @@ struct CodeLayout {
   // The process's pages that are not private and writable. Loading or unloading code changes their count, and
   // growth of the heap does not.
   uint64_t fixed_page_count = 0;
-  // Of the process, before the mappings were read. Newly mapped code must fault before it runs.
-  std::optional<uint64_t> page_fault_count;
-  std::vector<Mapping> mappings;  // Sorted. Immutable, as are the counts.
+  pid_t thread_id = 0;  // Through which the mappings and files were read.
+  bool has_mapping_query = false;
+  TimePoint read_time;            // Precedes the reading of the mappings.
+  std::vector<Mapping> mappings;  // Sorted. Immutable, as are the members above.
+  std::atomic<bool> lacks_interpreter = false;
 
-  std::mutex mutex;
-  std::vector<FileSlot> files;  // One for each mapping. Guarded by `mutex`.
+  std::mutex mutex;             // Guards the members below.
+  std::vector<FileSlot> files;  // One for each mapping.
+  uint64_t page_fault_count = 0;
+  TimePoint page_fault_time;  // The process had that count by this time.
 };
 
 // Thread-safe.
 struct CodeCache {
-  // By process key and thread ID. A process with 100 libraries takes about 20 KB.
-  LruCache<std::pair<uint64_t, pid_t>, CodeLayout> layouts{1024};
   CodeFileTable files;
-  PageReads page_reads{{.burst_thread_count = 16, .max_thread_count = 512}};
+  // A hung file system can block one thread for each file of each process.
+  ThreadPool page_readers{{.burst_thread_count = 16, .max_thread_count = 512}};
+  PageReads page_reads{page_readers};
 };
 
 }  // namespace tgfs::process

@@ -20,7 +20,17 @@ FileDescriptor open_for_reading(const std::string& path) {
   return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
+// A shared file system shows these attributes on every host, and every write changes the change time.
+std::string format_attributes(const struct statx& status) {
+  return fmt::format("{} {} {}.{}", status.stx_ino, status.stx_size, status.stx_ctime.tv_sec,
+                     status.stx_ctime.tv_nsec);
+}
+
 }  // namespace
+
+bool has_linked_file(const Mapping& mapping) {
+  return mapping.inode != 0 && !mapping.path.ends_with(kDeletedSuffix);
+}
 
 std::string get_file_path(const Mapping& mapping) {
   if (mapping.path == "[vdso]") return "vdso";
@@ -115,14 +125,12 @@ std::optional<struct statx> MappedFile::find_inode_status() const {
 std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(MappedFile& file, unwind::ElfImage image,
                                                                FileSystemTimeout& timeout) {
   std::string description = image.serialize_headers();
+  PendingCall<std::optional<struct statx>> lookup;
   if (image.build_id.empty()) {
-    const Mapping& mapping = file.get_mapping();
-    const std::string key = fmt::format("{} {} {}", mapping.device, mapping.inode, mapping.path);
-    const auto lookup = inode_lookups_.start_call(key, [file] { return file.find_inode_status(); });
+    lookup = start_inode_lookup(file);
     if (const auto status = timeout.wait_for_result(lookup).value_or(std::nullopt)) {
-      // A shared file system shows these attributes on every host, and every write changes the change time.
-      description += fmt::format("{} {} {}.{}", status->stx_ino, status->stx_size, status->stx_ctime.tv_sec,
-                                 status->stx_ctime.tv_nsec);
+      file.attributes_ = format_attributes(*status);
+      description += file.attributes_;
       file.modification_time_ = status->stx_mtime;
     } else {
       // Without the attributes, nothing shows that another process has the same file.
@@ -131,8 +139,26 @@ std::shared_ptr<unwind::CodeFile> CodeFileTable::identify_file(MappedFile& file,
     }
   }
   const Digest identity = compute_digest(description);
+  file.check_times =
+      check_times_.find_or_create({identity, file.location, file.mapping_.device, file.mapping_.inode},
+                                  [] { return std::make_shared<FileCheckTimes>(); });
+  file.check_times->attributes = lookup.start_time;
   return files_.find_or_create(
       identity, [&] { return std::make_shared<unwind::CodeFile>(identity, std::move(image)); });
+}
+
+bool CodeFileTable::has_same_attributes(const MappedFile& file, FileSystemTimeout& timeout) {
+  const auto lookup = start_inode_lookup(file);
+  const auto status = timeout.wait_for_result(lookup).value_or(std::nullopt);
+  if (!status || format_attributes(*status) != file.attributes_) return false;
+  file.check_times->attributes = lookup.start_time;
+  return true;
+}
+
+PendingCall<std::optional<struct statx>> CodeFileTable::start_inode_lookup(const MappedFile& file) {
+  const Mapping& mapping = file.get_mapping();
+  return inode_lookups_.start_call(fmt::format("{} {} {}", mapping.device, mapping.inode, mapping.path),
+                                   [file] { return file.find_inode_status(); });
 }
 
 }  // namespace tgfs::process

@@ -3,12 +3,20 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
+
 #include "base/common/lru_cache.h"
 #include "provider/process/capture/file_system_timeout.h"
 #include "provider/process/capture/memory_map.h"
 #include "provider/unwind/loaded_file.h"
 
 namespace tgfs::process {
+
+// When the checks began that last found an inode unchanged. They hold for all processes that map it.
+struct FileCheckTimes {
+  std::atomic<TimePoint> fingerprint;
+  std::atomic<TimePoint> attributes;
+};
 
 // The thread's ID may be reused after its exit, so every access compares what it finds with the headers.
 class MappedFile : public unwind::LoadedFile {
@@ -25,6 +33,7 @@ class MappedFile : public unwind::LoadedFile {
   // Memory at `fingerprint_address` has these bytes as long as the file is loaded.
   uint64_t fingerprint_address = 0;
   std::string fingerprint;
+  std::shared_ptr<FileCheckTimes> check_times;
 
  private:
   friend class CodeFileTable;
@@ -41,6 +50,7 @@ class MappedFile : public unwind::LoadedFile {
   Mapping mapping_;
   // Of a file without a build ID, when it was identified.
   std::optional<statx_timestamp> modification_time_;
+  std::string attributes_;
 };
 
 // The files that a node's processes share. Thread-safe.
@@ -49,11 +59,19 @@ class CodeFileTable {
   // Returns the entry for `file`, whose headers are `image`.
   std::shared_ptr<unwind::CodeFile> identify_file(MappedFile& file, unwind::ElfImage image,
                                                   FileSystemTimeout& timeout);
+  // For a file without a build ID.
+  bool has_same_attributes(const MappedFile& file, FileSystemTimeout& timeout);
 
  private:
+  PendingCall<std::optional<struct statx>> start_inode_lookup(const MappedFile& file);
+
   LruCache<Digest, unwind::CodeFile> files_{1024};
-  BlockingCalls<std::string, std::optional<struct statx>> inode_lookups_{{.max_thread_count = 128}};
+  LruCache<std::tuple<Digest, Digest, uint64_t, uint64_t>, FileCheckTimes> check_times_{1024};
+  BlockingCalls<std::string, std::optional<struct statx>> inode_lookups_;
 };
+
+// Whether the path of `mapping` leads to its file.
+bool has_linked_file(const Mapping& mapping);
 
 // Returns the path of a mapping without ` (deleted)`.
 std::string get_file_path(const Mapping& mapping);

@@ -45,7 +45,8 @@ Mapping parse_mapping(std::string_view line) {
 }
 
 Result<Mapping> run_query(const FileDescriptor& maps_file, uint64_t address, uint64_t flags) {
-  std::array<char, PATH_MAX> name{};
+  std::array<char, PATH_MAX> name;
+  name[0] = 0;
   MappingQuery query{.size = sizeof(MappingQuery),
                      .query_flags = flags,
                      .query_address = address,

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "provider/process/capture/code_layout.h"
-#include "provider/process/capture/sleeping_stacks.h"
+#include "provider/process/capture/target.h"
 #include "provider/python/discovery.h"
 
 namespace tgfs::process {
@@ -11,7 +11,7 @@ namespace tgfs::process {
 struct ModuleCache {
   CodeCache code;
   python::InstallationFinder python_installations;
-  SleepingStacks sleeping_stacks;
+  TargetTable targets;
 };
 
 }  // namespace tgfs::process

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "provider/process/polling.h"
 #include "provider/python/interleaving.h"
 
 namespace tgfs::process {
@@ -156,23 +155,22 @@ Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelecti
     record_frames(snapshot.thread_id, frames_hook);
     if (snapshot_hook) snapshot_hook(snapshot);
   };
-  Result<std::vector<CapturedThread>> threads;
-  size_t attempt_count = 0;
+  thread_states_.reset();
+  retry_deadlines_.clear();
+  // The list of files dates from the previous read. Unwinding refreshes it after an exec or a dlopen.
+  return process::capture_threads(
+      process_, address_space_, selection, hook, options,
+      [this](CapturedThread& thread) { return !discover_installation() && accept_thread(thread); });
+}
+
+bool PythonCapture::accept_thread(const CapturedThread& thread) {
+  if (!is_inconsistent(thread)) return true;
+  thread_states_.reset();
   // A running thread needs CPU time to leave an inconsistent state. For another one, only the list of thread
   // states can be at fault.
-  const auto needs_retry = [&](const CapturedThread& thread) {
-    return is_inconsistent(thread) && (attempt_count == 1 || !thread.snapshot.blocked_context);
-  };
-  wait_until(kRetryTimeout, [&] {
-    ++attempt_count;
-    thread_states_.reset();
-    threads = process::capture_threads(process_, address_space_, selection, hook, options);
-    // The list of files dates from the previous read. Unwinding refreshes it after an exec or a dlopen.
-    if (threads && discover_installation())
-      threads = process::capture_threads(process_, address_space_, selection, hook, options);
-    return !threads || std::ranges::none_of(*threads, needs_retry);
-  });
-  return threads;
+  const auto [entry, is_first] =
+      retry_deadlines_.try_emplace(thread.snapshot.thread_id, Clock::now() + kRetryTimeout);
+  return !is_first && (thread.snapshot.blocked_context || Clock::now() >= entry->second);
 }
 
 std::optional<python::Gil> PythonCapture::read_gil() {

@@ -29,6 +29,9 @@ class PythonCapture {
   const python::Stack* find_frames(pid_t thread_id) const;
   // Whether the snapshot of `thread` caught the interpreter in the middle of a change.
   bool is_inconsistent(const CapturedThread& thread) const;
+  // For a ThreadVisitor. Returns false if another snapshot may be consistent while this one is not.
+  bool accept_thread(const CapturedThread& thread);
+  void erase_frames(pid_t thread_id) { stacks_.erase(thread_id); }
   // Replaces the interpreter's frames in `thread.stack`, or adds a frame that says why that is not possible.
   void insert_frames(CapturedThread& thread) const;
 
@@ -40,8 +43,8 @@ class PythonCapture {
                                                       const CaptureOptions& options = {});
 
   std::optional<python::Gil> read_gil();
-  // Returns the ID that the thread has in the process's own PID namespace.
   bool is_waiting_for_gil(const ThreadSnapshot& snapshot) const;
+  // Returns the ID that the thread has in the process's own PID namespace.
   pid_t get_namespace_thread_id(pid_t thread_id);
 
  private:
@@ -51,6 +54,7 @@ class PythonCapture {
   std::optional<python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
   std::unordered_map<pid_t, std::optional<python::Stack>> stacks_;  // Empty for inconsistent frames.
+  std::unordered_map<pid_t, TimePoint> retry_deadlines_;
 };
 
 }  // namespace tgfs::process

@@ -15,6 +15,17 @@ constexpr size_t kMaxByteCount = size_t{16} << 20;
 
 }  // namespace
 
+StackCopy::Ranges StackCopy::take_ranges() {
+  byte_count_ = sample_address_ = read_end_ = 0;
+  has_missed_ = has_missed_red_zone_ = false;
+  return std::exchange(ranges_, {});
+}
+
+bool StackCopy::reserve_bytes(size_t size) {
+  if (status_) status_ = memory_.reserve(byte_count_ + size);
+  return status_.has_value();
+}
+
 std::span<const std::byte> StackCopy::find_bytes(uint64_t address) const {
   auto range = ranges_.upper_bound(address);
   if (range == ranges_.begin()) return {};
@@ -31,7 +42,7 @@ std::vector<std::byte> StackCopy::read_range(uint64_t address, size_t size) cons
 void StackCopy::add_range(uint64_t address, size_t size) {
   if (const auto next = ranges_.upper_bound(address); next != ranges_.end())
     size = std::min(size, next->first - address);
-  if (size == 0) return;
+  if (size == 0 || !reserve_bytes(size)) return;
   std::vector<std::byte> bytes = read_range(address, size);
   byte_count_ += bytes.size();
   if (!bytes.empty()) ranges_.emplace(address, std::move(bytes));
@@ -43,20 +54,32 @@ void StackCopy::add_resident_range(uint64_t address) {
   add_range(address, source_->count_resident_bytes(address, kRangeBytes));
 }
 
-void StackCopy::copy_stack(uint64_t stack_pointer) {
-  const auto previous_ranges = std::exchange(ranges_, {});
-  byte_count_ = 0;
-  has_missed_ = false;
-  add_resident_range(stack_pointer - kRedZoneBytes);
+void StackCopy::copy_stack(uint64_t stack_pointer, uint64_t expected_end) {
+  std::vector<std::pair<uint64_t, size_t>> previous_ranges;
+  for (const auto& [start, bytes] : take_ranges()) previous_ranges.emplace_back(start, bytes.size());
+  const uint64_t top = stack_pointer - kRedZoneBytes;
+  if (expected_end - stack_pointer <= kRangeBytes) add_range(top, expected_end - top);
+  if (ranges_.empty()) add_resident_range(top);
   if (ranges_.empty()) add_resident_range(stack_pointer);
-  for (const auto& [start, bytes] : previous_ranges) {
-    const size_t offset = std::min(find_bytes(start).size(), bytes.size());
-    add_range(start + offset, bytes.size() - offset);
+  for (const auto& [start, size] : previous_ranges) {
+    const size_t offset = std::min(find_bytes(start).size(), size);
+    add_range(start + offset, size - offset);
     // The top of the stack may lie inside this range.
     const uint64_t top_end = stack_pointer + find_bytes(stack_pointer).size();
-    if (start < top_end && top_end < start + bytes.size() && find_bytes(top_end).empty())
-      add_range(top_end, start + bytes.size() - top_end);
+    if (start < top_end && top_end < start + size && find_bytes(top_end).empty())
+      add_range(top_end, start + size - top_end);
   }
+}
+
+void StackCopy::copy_sample(const StackSample& sample) {
+  take_ranges();
+  sample_address_ = *sample.registers[unwind::kStackPointer];
+  const size_t size = sample.parts[0].size() + sample.parts[1].size();
+  if (size == 0 || !reserve_bytes(size)) return;
+  std::vector<std::byte>& bytes = ranges_[sample_address_];
+  bytes.reserve(size);
+  for (const auto& part : sample.parts) bytes.insert(bytes.end(), part.begin(), part.end());
+  byte_count_ = size;
 }
 
 bool StackCopy::is_unchanged() const {
@@ -65,22 +88,30 @@ bool StackCopy::is_unchanged() const {
   });
 }
 
+std::span<const std::byte> StackCopy::serve_miss(uint64_t address, size_t size) {
+  if (address < sample_address_ && sample_address_ - address <= kRedZoneBytes) {
+    has_missed_red_zone_ = true;
+    return {};
+  }
+  // The read brings in a page that is swapped out, with a timeout.
+  if (is_frozen_ || !status_ || byte_count_ >= kMaxByteCount || source_->read_uncached(address, 1).empty())
+    return {};
+  add_resident_range(address);
+  if (find_bytes(address).empty()) add_range(address, size);
+  has_missed_ = true;
+  return find_bytes(address);
+}
+
 size_t StackCopy::read_bytes(uint64_t address, std::span<std::byte> buffer) {
   size_t done = 0;
   while (done < buffer.size()) {
-    const uint64_t position = address + done;
-    if (find_bytes(position).empty() && !is_frozen_ && byte_count_ < kMaxByteCount) {
-      // Brings in a page that is swapped out, with a timeout.
-      if (source_->read_uncached(position, 1).empty()) break;
-      add_resident_range(position);
-      if (find_bytes(position).empty()) add_range(position, buffer.size() - done);
-      has_missed_ = true;
-    }
-    const auto bytes = find_bytes(position);
+    auto bytes = find_bytes(address + done);
+    if (bytes.empty()) bytes = serve_miss(address + done, buffer.size() - done);
     if (bytes.empty()) break;
     const size_t size = std::min(bytes.size(), buffer.size() - done);
     std::memcpy(&buffer[done], bytes.data(), size);
     done += size;
+    read_end_ = std::max(read_end_, address + done);
   }
   return done;
 }

@@ -3,7 +3,9 @@
 
 #include <map>
 
+#include "base/common/memory_budget.h"
 #include "provider/process/capture/code_memory.h"
+#include "provider/process/capture/user_mode_timer.h"
 
 namespace tgfs::process {
 
@@ -14,30 +16,49 @@ class StackCopy : public unwind::Memory {
   explicit StackCopy(CodeMemory& source) : source_(&source) {}
 
   // Copies the top of the stack, and again every range that it held before. The thread must not run
-  // meanwhile.
-  void copy_stack(uint64_t stack_pointer);
+  // meanwhile. A plausible `expected_end` saves the search for the end of the top.
+  void copy_stack(uint64_t stack_pointer, uint64_t expected_end = 0);
+  void copy_sample(const StackSample& sample);
   // Whether the process's memory still equals the copy.
   bool is_unchanged() const;
   bool is_empty() const { return ranges_.empty(); }
+  size_t count_bytes() const { return byte_count_; }
+  // ENOMEM if the process's budget has refused a part of the copy.
+  const Status& get_status() const { return status_; }
 
+  // These describe the reads since the copy was made.
   bool has_missed() const { return has_missed_; }
+  // A sample lacks the red zone below the stack pointer. A read there fails, and is no miss.
+  bool has_missed_red_zone() const { return has_missed_red_zone_; }
+  uint64_t get_read_end() const { return read_end_; }
+
   // Makes a miss fail.
   void freeze() { is_frozen_ = true; }
 
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
 
  private:
+  using Ranges = std::map<uint64_t, std::vector<std::byte>>;  // By start. Disjoint, and none is empty.
+
+  Ranges take_ranges();
+  bool reserve_bytes(size_t size);
   // Returns the bytes from `address` to the end of its range.
   std::span<const std::byte> find_bytes(uint64_t address) const;
   std::vector<std::byte> read_range(uint64_t address, size_t size) const;
   // Adds resident pages from `address` on, up to the next range.
   void add_resident_range(uint64_t address);
   void add_range(uint64_t address, size_t size);
+  std::span<const std::byte> serve_miss(uint64_t address, size_t size);
 
   CodeMemory* source_;
-  std::map<uint64_t, std::vector<std::byte>> ranges_;  // By start. Disjoint, and none is empty.
+  MemoryReservation memory_{get_process_budget()};
+  Status status_;
+  Ranges ranges_;
   size_t byte_count_ = 0;
+  uint64_t sample_address_ = 0;  // 0 unless the copy is a sample.
+  uint64_t read_end_ = 0;
   bool has_missed_ = false;
+  bool has_missed_red_zone_ = false;
   bool is_frozen_ = false;
 };
 

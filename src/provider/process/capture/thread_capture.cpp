@@ -9,74 +9,145 @@ namespace tgfs::process {
 namespace {
 
 // A stack that exceeds its first copy takes another snapshot, and more if it keeps changing its extent.
-constexpr int kMaxSnapshotCount = 6;
+constexpr int kMaxSnapshotCount = 7;
+constexpr int kMaxSampleCount = 3;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentTaskCount = 64;
 
-struct ThreadTask : SnapshotTask {
-  const CaptureRequest* request = nullptr;
-  size_t index = 0;
-  unwind::Stack unwound_stack;
-};
-
-// Returns whether the stack is final.
-bool unwind_snapshot(ThreadTask& task, StackCopy& copy, bool is_last_snapshot) {
-  AddressSpace& address_space = *task.request->address_space;
-  if (copy.is_empty() && address_space.get_code_memory().get_direct_memory().is_released()) {
-    task.status = make_error(ESRCH, "the process called execve or exited during the read");
-    return true;
-  }
-  if (is_last_snapshot) copy.freeze();
-  task.unwound_stack = unwind::unwind_stack(task.snapshot.registers, copy, address_space,
-                                            {.keeps_registers = task.request->options.keeps_registers});
-  if (is_last_snapshot) return true;
-  if (copy.has_missed()) return false;
-  // A stop of a thread that is already stopped costs it nothing, and proves the callers.
-  const bool lacks_registers =
-      !task.unwound_stack.is_complete || task.unwound_stack.has_inferred_link_register ||
-      (task.state == 'T' &&
-       std::ranges::count(task.unwound_stack.frames, kInferredCallersFrame, &unwind::Frame::text) > 0);
-  return !lacks_registers || !task.can_get_all_registers() || std::exchange(task.needs_all_registers, true);
-}
-
-void capture_stacks(std::span<ThreadTask> tasks) {
-  std::vector<SnapshotTask*> unfinished;
-  for (ThreadTask& task : tasks) unfinished.push_back(&task);
-  for (int count = 1; !unfinished.empty(); ++count) {
-    take_snapshots(unfinished);
-    std::erase_if(unfinished, [&](SnapshotTask* task) {
-      const bool is_finished =
-          !task->status || !task->stack ||
-          unwind_snapshot(static_cast<ThreadTask&>(*task), *task->stack, count == kMaxSnapshotCount);
-      if (is_finished) task->stack.reset();
-      return is_finished;
-    });
-  }
-}
-
-bool selects_all_threads(const CaptureRequest& request) {
-  return request.selection == ThreadSelection::kAll && !request.options.thread_id;
-}
-
-Status add_tasks(const CaptureRequest& request, std::vector<ThreadTask>& tasks) {
-  const auto thread_ids = selects_all_threads(request)
-                              ? request.process->list_threads()
-                              : std::vector{request.options.thread_id.value_or(request.process->get_pid())};
-  if (!thread_ids) return forward_error(thread_ids);
-  for (size_t index = 0; index < thread_ids->size(); ++index) {
-    tasks.push_back({{.process = request.process,
-                      .thread_id = (*thread_ids)[index],
-                      .stack = StackCopy(request.address_space->get_code_memory()),
-                      .hook = &request.hook,
-                      .needs_all_registers = request.options.thread_id.has_value(),
-                      .needs_vector_registers = request.options.keeps_registers},
-                     &request,
-                     index});
-  }
-  return {};
+bool has_inferred_callers(const unwind::Stack& stack) {
+  return std::ranges::count(stack.frames, kInferredCallersFrame, &unwind::Frame::text) > 0;
 }
 
 }  // namespace
+
+struct ProcessCapture::ThreadTask : SnapshotTask {
+  enum class Phase : uint8_t { kSnapshot, kUnwinding, kRelease };
+
+  ThreadTask(ProcessCapture& capture, size_t thread_index)
+      : SnapshotTask(capture.address_space_.get_target(), capture.thread_ids_[thread_index],
+                     {.stack = &copy,
+                      .hook = &capture.hook_,
+                      .needs_all_registers = capture.options_.thread_id.has_value(),
+                      .needs_vector_registers = capture.options_.keeps_registers,
+                      .forbids_stop = capture.options_.forbids_stop},
+                     capture.options_.deadline),
+        index(thread_index),
+        copy(capture.address_space_.get_code_memory()) {
+    options.needs_stop = get_record().exceeded_sample_size != 0;
+  }
+
+  // Returns whether another snapshot can give a better stack than `stack`, and sets its options.
+  bool plan_better_snapshot(const unwind::Stack& stack, size_t copied_size) {
+    if (is_sample()) {
+      if (copy.has_missed()) get_record().exceeded_sample_size = std::max<size_t>(copied_size, 1);
+      options.needs_stop = copy.has_missed() || snapshot_count >= kMaxSampleCount;
+      return copy.has_missed() ||
+             (copy.has_missed_red_zone() && (!stack.is_complete || has_inferred_callers(stack)));
+    }
+    if (copy.has_missed()) return true;
+    // A stop of a thread that is already stopped costs it nothing, and proves the callers.
+    const bool lacks_registers = !stack.is_complete || stack.has_inferred_link_register ||
+                                 (state == 'T' && has_inferred_callers(stack));
+    return lacks_registers && can_get_all_registers() && !std::exchange(options.needs_all_registers, true);
+  }
+
+  void record_extent() const {
+    ThreadRecord& record = get_record();
+    record.stack_end = copy.get_read_end();
+    if (record.stack_end - snapshot.registers[unwind::kStackPointer].value_or(0) <
+        record.exceeded_sample_size)
+      record.exceeded_sample_size = 0;
+  }
+
+  const size_t index;
+  StackCopy copy;
+  Phase phase = Phase::kSnapshot;
+  int snapshot_count = 0;
+};
+
+ProcessCapture::ProcessCapture(AddressSpace& address_space, ThreadSelection selection,
+                               const SnapshotHook& hook, CaptureOptions options, ThreadVisitor visit)
+    : address_space_(address_space),
+      hook_(hook),
+      options_(std::move(options)),
+      visit_(std::move(visit)),
+      has_all_threads_(selection == ThreadSelection::kAll && !options_.thread_id) {
+  CaptureTarget& target = address_space.get_target();
+  if (!has_all_threads_) {
+    thread_ids_ = {options_.thread_id.value_or(target.process->get_pid())};
+    return;
+  }
+  status_ = target.process->list_threads().map([&](const std::vector<pid_t>& thread_ids) {
+    thread_ids_ = thread_ids;
+    target.retain_threads(thread_ids);
+  });
+}
+
+ProcessCapture::~ProcessCapture() = default;
+
+Status ProcessCapture::get_status() const {
+  return status_ && visited_count_ == 0 ? make_exited_error() : status_;
+}
+
+NextStep ProcessCapture::advance() {
+  TimePoint next_time = kNever;
+  for (auto task = tasks_.begin();;) {
+    if (task == tasks_.end()) {
+      if (!status_ || started_count_ == thread_ids_.size() || tasks_.size() == kMaxConcurrentTaskCount) break;
+      task = tasks_.emplace(task, *this, started_count_++);
+    }
+    const NextStep next_step = advance_task(*task);
+    next_time = std::min(next_time, next_step.value_or(kNever));
+    task = next_step ? std::next(task) : tasks_.erase(task);
+  }
+  return tasks_.empty() ? NextStep() : next_time;
+}
+
+NextStep ProcessCapture::advance_task(ThreadTask& task) {
+  using Phase = ThreadTask::Phase;
+  if (task.phase == Phase::kSnapshot) {
+    if (const NextStep next_step = task.advance()) return next_step;
+    task.phase = Phase::kUnwinding;
+    // The threads that have stopped together with this one are copied first.
+    if (task.status && task.user_registers) return kImmediately;
+  }
+  if (task.phase == Phase::kUnwinding) {
+    task.phase = !status_ || !task.status || unwind_snapshot(task) ? Phase::kRelease : Phase::kSnapshot;
+    // A sleeping thread is finished at once, so that its large copy is freed.
+    if (task.phase == Phase::kSnapshot) return advance_task(task);
+    if (status_ && !task.status && (task.status.error().code != ESRCH || !has_all_threads_))
+      status_ = task.status;
+  }
+  return task.advance_release();
+}
+
+bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
+  const size_t copied_size = task.copy.count_bytes();
+  const bool is_last_snapshot = ++task.snapshot_count >= kMaxSnapshotCount;
+  if (is_last_snapshot) task.copy.freeze();
+  MemoryReservation frame_memory(get_process_budget());
+  const auto reserve_bytes = [&](size_t size) {
+    task.status = frame_memory.reserve(size);
+    return task.status.has_value();
+  };
+  unwind::Stack stack = unwind::unwind_stack(task.snapshot.registers, task.copy, address_space_,
+                                             {options_.keeps_registers, std::ref(reserve_bytes)});
+  if (task.status) task.status = task.copy.get_status();
+  // The check costs a system call, and a snapshot from another address space does not unwind to its end.
+  if (!stack.is_complete && address_space_.get_code_memory().get_direct_memory().is_released())
+    task.status = make_error(ESRCH, "the process called execve or exited during the read");
+  if (!task.status) return true;
+  if (!is_last_snapshot && task.plan_better_snapshot(stack, copied_size)) return false;
+  task.record_extent();
+  CapturedThread thread{task.index, task.snapshot, std::move(stack)};
+  const Result<bool> is_accepted = visit_(thread);
+  if (is_accepted == false) {
+    --task.snapshot_count;
+    return false;
+  }
+  task.status = is_accepted.map([this](bool /*is_true*/) { ++visited_count_; });
+  return true;
+}
 
 Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules) {
   const auto open_through_thread = [&](pid_t thread_id) {
@@ -94,42 +165,30 @@ Result<AddressSpace> open_address_space(const Process& process, ModuleCache& mod
   return open_through_thread((*thread_ids)[1]);
 }
 
-std::vector<CaptureResult> capture_processes(std::span<const CaptureRequest> requests) {
-  std::vector<ThreadTask> tasks;
-  std::vector<CaptureResult> results;
-  for (const CaptureRequest& request : requests)
-    results.push_back(add_tasks(request, tasks).map([] { return std::vector<CapturedThread>(); }));
-  for (size_t start = 0; start < tasks.size(); start += kMaxConcurrentTaskCount)
-    capture_stacks(std::span(tasks).subspan(start, std::min(kMaxConcurrentTaskCount, tasks.size() - start)));
-
-  for (ThreadTask& task : tasks) {
-    CaptureResult& result = results[task.request - requests.data()];
-    if (result && task.status) {
-      result->push_back({task.index, std::move(task.snapshot), std::move(task.unwound_stack)});
-    } else if (result && (task.status.error().code != ESRCH || !selects_all_threads(*task.request))) {
-      result = forward_error(task.status);
-    }
-  }
-  for (CaptureResult& result : results) {
-    if (result && result->empty()) result = make_exited_error();
-  }
-  return results;
+CaptureResult capture_threads(const Process& /*process*/, AddressSpace& address_space,
+                              ThreadSelection selection, const SnapshotHook& hook,
+                              const CaptureOptions& options, const ThreadVisitor& is_acceptable) {
+  std::vector<CapturedThread> threads;
+  ProcessCapture capture(address_space, selection, hook, options, [&](CapturedThread& thread) {
+    if (is_acceptable && !is_acceptable(thread)) return false;
+    threads.push_back(std::move(thread));
+    return true;
+  });
+  run_steps([&] { return capture.advance(); });
+  std::ranges::sort(threads, {}, &CapturedThread::index);
+  return capture.get_status().map([&] { return std::move(threads); });
 }
 
-CaptureResult capture_threads(const Process& process, AddressSpace& address_space, ThreadSelection selection,
-                              const SnapshotHook& hook, const CaptureOptions& options) {
-  const CaptureRequest request{&process, &address_space, selection, hook, options};
-  return std::move(capture_processes({&request, 1}).front());
-}
-
-Result<std::vector<arch::NamedRegister>> capture_registers(const Process& process, pid_t thread_id) {
-  SnapshotTask task{.process = &process, .thread_id = thread_id, .needs_all_registers = true};
-  take_snapshots(std::array{&task});
+Result<std::vector<arch::NamedRegister>> capture_registers(CaptureTarget& target, TimePoint deadline) {
+  const pid_t thread_id = target.process->get_pid();
+  SnapshotTask task(target, thread_id, {.needs_all_registers = true}, deadline);
+  run_steps([&] { return task.advance(); });
+  run_steps([&] { return task.advance_release(); });
   if (!task.status) return forward_error(task.status);
   if (task.user_registers) return arch::name_registers(*task.user_registers);
   if (task.state == 'D') {
     return make_error(EBUSY, "the thread cannot be stopped: it is in an uninterruptible sleep in {}",
-                      process.read_thread_file(thread_id, "wchan").value_or("the kernel"));
+                      target.process->read_thread_file(thread_id, "wchan").value_or("the kernel"));
   }
   return arch::name_registers(task.snapshot.registers,
                               task.snapshot.blocked_context.value_or(BlockedContext()).system_call);

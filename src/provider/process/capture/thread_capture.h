@@ -1,6 +1,8 @@
 // Capture of the stacks or registers of a process's threads, without changing what the process does.
 #pragma once
 
+#include <list>
+
 #include "provider/process/capture/address_space.h"
 #include "provider/process/capture/thread_snapshot.h"
 
@@ -15,34 +17,63 @@ struct CapturedThread {
 enum class ThreadSelection : uint8_t { kMain, kAll };
 
 struct CaptureOptions {
-  // Captures only this thread, whatever the selection. If it sleeps in a call that the kernel resumes
-  // exactly, it is stopped, so that all its registers are known.
+  // Captures only this thread, whatever the selection. It is stopped if it runs, or sleeps in a call that the
+  // kernel resumes exactly, so that all its registers are known.
   std::optional<pid_t> thread_id;
   bool keeps_registers = false;  // Those of each frame, and the vector registers.
+  bool forbids_stop = false;     // Fails with EPERM instead.
+  TimePoint deadline = kNever;
 };
 
 // Works as long as any thread of `process` is alive.
 Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules);
 
-// At least one thread. The threads that have exited are omitted. ESRCH can also mean that an execve has
-// replaced the address space.
-using CaptureResult = Result<std::vector<CapturedThread>>;
+// Returns false to have the thread captured again.
+using ThreadVisitor = std::function<Result<bool>(CapturedThread&)>;
 
-struct CaptureRequest {
-  const Process* process = nullptr;
-  AddressSpace* address_space = nullptr;
-  ThreadSelection selection = ThreadSelection::kMain;
-  SnapshotHook hook;
-  CaptureOptions options;
+// Advances in steps, so that one thread can capture many processes together.
+class ProcessCapture {
+ public:
+  // `address_space` and `hook` outlive this object. `visit` may change `hook`. It gets the threads in any
+  // order, except for those that have exited.
+  ProcessCapture(AddressSpace& address_space, ThreadSelection selection, const SnapshotHook& hook,
+                 CaptureOptions options, ThreadVisitor visit);
+  ProcessCapture(const ProcessCapture&) = delete;
+  ~ProcessCapture();
+
+  NextStep advance();
+  // After a success, `visit` has accepted at least one thread. ESRCH can also mean that an execve has
+  // replaced the address space.
+  Status get_status() const;
+
+ private:
+  struct ThreadTask;
+
+  NextStep advance_task(ThreadTask& task);
+  // Returns whether the task has its final result.
+  bool unwind_snapshot(ThreadTask& task);
+
+  AddressSpace& address_space_;
+  const SnapshotHook& hook_;
+  const CaptureOptions options_;
+  const ThreadVisitor visit_;
+  const bool has_all_threads_;
+  std::vector<pid_t> thread_ids_;
+  size_t started_count_ = 0;
+  size_t visited_count_ = 0;
+  std::list<ThreadTask> tasks_;
+  Status status_;
 };
 
-// Stops the running threads of all requests together, and unwinds after they run again.
-std::vector<CaptureResult> capture_processes(std::span<const CaptureRequest> requests);
+// At least one thread, in the order of their indexes.
+using CaptureResult = Result<std::vector<CapturedThread>>;
 
+// `is_acceptable` is an optional ThreadVisitor.
 CaptureResult capture_threads(const Process& process, AddressSpace& address_space, ThreadSelection selection,
-                              const SnapshotHook& hook = {}, const CaptureOptions& options = {});
+                              const SnapshotHook& hook = {}, const CaptureOptions& options = {},
+                              const ThreadVisitor& is_acceptable = {});
 
 // Returns only the registers that /proc shows if a stop would change the thread's system call.
-Result<std::vector<arch::NamedRegister>> capture_registers(const Process& process, pid_t thread_id);
+Result<std::vector<arch::NamedRegister>> capture_registers(CaptureTarget& target, TimePoint deadline);
 
 }  // namespace tgfs::process

@@ -1,20 +1,20 @@
-// Consistent snapshots of threads, taken without changing what the threads do.
+// Consistent snapshots of a thread, taken without changing what the thread does.
 #pragma once
 
 #include <functional>
-#include <span>
 
-#include "provider/arch/user_registers.h"
+#include "base/common/polling_round.h"
 #include "provider/process/capture/stack_copy.h"
-#include "provider/process/capture/thread_state.h"
+#include "provider/process/capture/target.h"
+#include "provider/process/capture/tracer.h"
 
 namespace tgfs::process {
 
 // A thread at one instant.
 struct ThreadSnapshot {
   pid_t thread_id = 0;
-  unwind::Registers registers;             // Only those of `blocked_context` if the thread was not stopped.
-  std::optional<uint64_t> thread_pointer;  // Known only if the thread was stopped.
+  unwind::Registers registers;  // Only those of `blocked_context` for a sleeping thread that was not stopped.
+  std::optional<uint64_t> thread_pointer;         // Known only if the thread was stopped.
   std::optional<BlockedContext> blocked_context;  // Empty if the thread was running.
   std::vector<uint64_t> vector_registers;         // Only with CaptureOptions::keeps_registers, if stopped.
 };
@@ -24,14 +24,35 @@ struct ThreadSnapshot {
 // times for one thread: the last run is the one that is consistent with the returned stack.
 using SnapshotHook = std::function<void(const ThreadSnapshot&)>;
 
-struct SnapshotTask {
-  const Process* process = nullptr;
-  pid_t thread_id = 0;
-  std::optional<StackCopy> stack;  // Empty if only the registers are needed.
+struct SnapshotOptions {
+  StackCopy* stack = nullptr;  // Null if only the registers are needed.
   const SnapshotHook* hook = nullptr;
+  // Stops a running thread, instead of taking a sample. Implied by a hook.
+  bool needs_stop = false;
   // Also stops a sleeping thread, if that does not change its system call.
   bool needs_all_registers = false;
   bool needs_vector_registers = false;
+  bool forbids_stop = false;
+};
+
+// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop.
+class SnapshotTask {
+ public:
+  SnapshotTask(CaptureTarget& target, pid_t thread_id, const SnapshotOptions& initial_options,
+               TimePoint deadline);
+
+  // Never waits for the thread, but can block on its process's memory. The step after a snapshot starts
+  // another.
+  NextStep advance();
+  // Finishes once the thread has no tracer from this task. Has no other effect.
+  NextStep advance_release();
+
+  // Whether `needs_all_registers` would give more registers than the last snapshot has.
+  bool can_get_all_registers() const;
+  bool is_sample() const { return !user_registers && !snapshot.blocked_context; }
+  ThreadRecord& get_record() const { return *record_; }
+
+  SnapshotOptions options;  // May change between snapshots.
 
   // The results.
   Status status;
@@ -39,16 +60,39 @@ struct SnapshotTask {
   std::optional<arch::UserRegisters> user_registers;  // Empty if the thread was not stopped.
   char state = 0;                                     // The thread's letter in `ps`.
 
+ private:
+  bool needs_stop() const;
+  NextStep start_attempt();
+  std::optional<TimePoint> request_sample();
+  NextStep poll_sample();
+  NextStep copy_sleeping_thread(const ThreadStatus& thread, const BlockedContext& context,
+                                Duration polling_time);
+  NextStep request_stop(const ThreadStatus& thread, const std::optional<BlockedContext>& context);
+  NextStep poll_stop();
+  void copy_thread_memory();
+  Result<std::unique_ptr<UserModeTimer>> take_timer();
+  void return_timer(std::unique_ptr<UserModeTimer> timer);
+  TimePoint get_attempt_deadline() const;
+  NextStep finish(Status result);
+  NextStep refuse(const Error& error);
+  NextStep retry();
+
+  const ProcessPointer& process_;
+  const pid_t thread_id_;
+  const std::shared_ptr<ThreadRecord> record_;
+  TimePoint deadline_;
+
+  TimePoint start_time_ = kNever;               // Of the first attempt at this snapshot.
+  TimePoint attempt_time_;                      // The start of the present attempt, or of the next.
+  TimePoint check_time_;                        // When to check that a thread with an armed timer still runs.
+  std::unique_ptr<UserModeTimer> armed_timer_;  // For a sample.
+  std::optional<ThreadStop> stop_;
+  bool was_inspected_ = false;  // In `stop_`.
+
   // Of the earlier attempts.
-  size_t refusal_count = 0;
-  bool was_running = false;
-  std::optional<uint64_t> sleep_count;
-
-  // Whether `needs_all_registers` would give more registers than the last snapshot has.
-  bool can_get_all_registers() const;
+  size_t refusal_count_ = 0;
+  bool was_running_ = false;
+  std::optional<uint64_t> sleep_count_;
 };
-
-// Takes the snapshots of all tasks. The running threads are stopped together.
-void take_snapshots(std::span<SnapshotTask* const> tasks);
 
 }  // namespace tgfs::process

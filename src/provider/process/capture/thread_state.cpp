@@ -79,6 +79,11 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
   return context;
 }
 
+bool is_in_context(const Process& process, pid_t thread_id, const std::optional<BlockedContext>& context) {
+  return context ? read_blocked_context(process, thread_id) == context
+                 : process.read_thread_file(thread_id, ThreadFile::kSystemCall).value_or("").starts_with('r');
+}
+
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context) {
   if (!context || !context->system_call) return {};
   for (const size_t index : arch::get_descriptor_arguments(*context->system_call)) {

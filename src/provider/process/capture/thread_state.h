@@ -38,6 +38,9 @@ struct BlockedContext {
 std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
                                                    Duration polling_time = {});
 
+// An empty `context` stands for a running thread. False if the thread has exited.
+bool is_in_context(const Process& process, pid_t thread_id, const std::optional<BlockedContext>& context);
+
 // Returns EDEADLK if the thread is blocked on a descriptor of a tgfs mount: it may be waiting for the
 // operation that is examining it, and handles no signal before that operation's reply.
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context);

@@ -5,278 +5,281 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <condition_variable>
+#include <atomic>
 #include <csignal>
 #include <deque>
+#include <mutex>
 
+#include "base/common/event_count.h"
+#include "base/common/polling_round.h"
 #include "base/common/thread_pool.h"
-#include "provider/process/polling.h"
 #include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 namespace {
 
 using namespace std::chrono_literals;
+using State = ThreadStop::State;
 
-// How long stopped threads wait for the others, and how often the state of those is checked.
-constexpr Duration kCollectionTime = 150us;
+// Each further thread lengthens the pause of the others by about 20 us.
+constexpr size_t kMaxTraceeCount = 32;
 // Reached only if an inspection blocks, for example on the mmap lock of a process whose file system hangs.
-// The second applies to the thread that is being inspected.
-constexpr Duration kMaxJointPause = 20ms;
 constexpr Duration kMaxPause = 500ms;
-// For a thread that gets no CPU, or stays in the kernel.
-constexpr Duration kStopTimeout = 5s;
-constexpr Duration kReapingInterval = 5ms;
+// When the state of a thread that has not stopped is first checked.
+constexpr Duration kFirstCheckDelay = 150us;
+// For an interrupted thread that gets no CPU.
+constexpr Duration kInterruptTimeout = 5s;
+constexpr Duration kPollInterval = 5ms;
 
-// One seized thread. All calls come from its tracer.
+ThreadPool& get_tracers() {
+  // There is one job for each round.
+  static ThreadPool tracers({.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX});
+  return tracers;
+}
+
+}  // namespace
+
+// One thread of a round. The methods are for its tracer.
 class Tracee {
  public:
-  enum class State : uint8_t { kWaiting, kStopped, kDetached, kAbandoned };
+  explicit Tracee(StopRequest request) : request_(std::move(request)) {}
 
-  explicit Tracee(TraceTarget& target) : target_(&target) {}
-
-  State get_state() const { return state_; }
-  bool has_pending_interrupt() const { return state_ == State::kWaiting && !is_armed_; }
+  bool is_waiting() const { return phase_ == Phase::kWaiting; }
+  bool is_stopped() const { return phase_ == Phase::kStopped; }
+  bool is_abandoned() const { return phase_ == Phase::kAbandoned; }
+  TimePoint get_pause_deadline() const {
+    return stop_time_ + (state == State::kStopped ? std::min(request_.max_idle_pause, kMaxPause) : kMaxPause);
+  }
 
   void seize() {
-    target_->error_code = seize_thread(target_->thread_id, target_->trigger.expected_context.has_value());
-    if (target_->error_code != 0) {
-      state_ = State::kDetached;
-    } else if (!target_->process->has_thread(target_->thread_id)) {
-      state_ = State::kAbandoned;  // ptrace takes no pidfd, and the ID is no longer the pinned process's.
+    if (state == State::kWaiting) {
+      error_code = seize_thread(request_.thread_id, request_.expected_context.has_value());
+      if (error_code == 0) return;
     }
+    phase_ = Phase::kDetached;
+    state = State::kEnded;
   }
 
+  // ptrace takes no pidfd, so both checks also show that the ID is still the pinned process's.
   void request_stop() {
-    if (state_ != State::kWaiting) return;
-    const StopTrigger& trigger = target_->trigger;
-    if (trigger.timer) {
-      is_armed_ = trigger.timer->arm(trigger.signal_number);
-      if (!is_armed_) state_ = State::kAbandoned;
-    } else if (read_blocked_context(*target_->process, target_->thread_id) == trigger.expected_context) {
-      interrupt();
+    if (!is_waiting()) return;
+    const Process& process = *request_.process;
+    if (request_.timer) {
+      if (!process.has_thread(request_.thread_id) || !request_.timer->arm(request_.signal_number)) abandon();
+    } else if (is_in_context(process, request_.thread_id, request_.expected_context)) {
+      ptrace(PTRACE_INTERRUPT, request_.thread_id, nullptr, nullptr);
     } else {
-      state_ = State::kAbandoned;
+      abandon();
     }
   }
 
-  void poll_stop() {
-    if (state_ != State::kWaiting) return;
+  void poll_stop(TimePoint now) {
+    if (!is_waiting()) return;
+    const pid_t thread_id = request_.thread_id;
     siginfo_t info{};
     // With WNOWAIT the kernel still delivers an intercepted signal if the tracer exits. The call fails if
     // execve has given the thread another ID.
     const bool has_failed =
-        waitid(P_PID, target_->thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0;
+        waitid(P_PID, thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0;
     if (!has_failed && info.si_pid == 0) return;
-    disarm();
-    const auto registers = !has_failed && info.si_code == CLD_TRAPPED
-                               ? arch::read_user_registers(target_->thread_id)
-                               : std::nullopt;
+    const auto registers =
+        !has_failed && info.si_code == CLD_TRAPPED ? arch::read_user_registers(thread_id) : std::nullopt;
     if (!registers) return abandon();
-    state_ = State::kStopped;
-    target_->registers = *registers;
-    if (target_->needs_vector_registers)
-      target_->vector_registers = arch::read_vector_registers(target_->thread_id);
+    phase_ = Phase::kStopped;
+    stop_time_ = now;
+    thread.registers = *registers;
+    if (request_.needs_vector_registers) thread.vector_registers = arch::read_vector_registers(thread_id);
     const int event = info.si_status / 256;
     const int signal_number = info.si_status % 256;
-    is_group_stop_ = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
-    record_trace_stop(target_->thread_id, is_group_stop_);
+    const bool is_group_stop = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
+    record_trace_stop(thread_id, is_group_stop);
     // The thread ignores the timer's signal, so it is passed on like any other.
     intercepted_signal_ = event == 0 ? signal_number : 0;
-    if (!is_group_stop_) arch::restart_system_call(target_->thread_id, *registers);
+    if (intercepted_signal_ == request_.signal_number) thread.timer = std::move(request_.timer);
+    request_.timer.reset();
+    if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
+    change_state(State::kWaiting, State::kStopped);
   }
 
   // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.
   void check_progress() {
-    if (state_ != State::kWaiting) return;
-    const auto status = read_thread_status(*target_->process, target_->thread_id);
-    if (status && status->state == 't') return;
-    if (!status || status->state != 'R') abandon();
+    if (!is_waiting()) return;
+    const auto status = read_thread_status(*request_.process, request_.thread_id);
+    if (!status || (status->state != 'R' && status->state != 't')) abandon();
   }
 
-  void detach(bool was_inspected) {
+  // A pending interrupt is awaited, because its effect on a system call must be repaired.
+  void abandon_if_unneeded(bool is_round_ending, Duration waiting_time) {
+    if (is_waiting() &&
+        (request_.timer ? is_round_ending || state == State::kEnding : waiting_time >= kInterruptTimeout))
+      abandon();
+  }
+
+  void detach_if_due(TimePoint now) {
+    if (!is_stopped() || (state != State::kEnding && now < get_pause_deadline())) return;
+    state = State::kEnding;
     // Fails if SIGKILL has ended the stop.
-    const bool is_detached =
-        ptrace(PTRACE_DETACH, target_->thread_id, nullptr, intptr_t{intercepted_signal_}) == 0;
-    state_ = is_detached ? State::kDetached : State::kAbandoned;
-    target_->was_inspected = was_inspected && is_detached;
+    if (ptrace(PTRACE_DETACH, request_.thread_id, nullptr, intptr_t{intercepted_signal_}) != 0)
+      return abandon();
+    phase_ = Phase::kDetached;
+    state = State::kEnded;
   }
 
-  // The thread has the state R until it has reentered its group stop.
-  void wait_for_group_stop() const {
-    if (!is_group_stop_) return;
-    wait_until(1s, [&] {
-      const auto status = read_thread_status(*target_->process, target_->thread_id);
-      return !status || status->state != 'R';
-    });
+  // For any thread. An execve waits until the tracer has collected the threads that it killed, and a seizure
+  // waits for the execve. Any thread of the tracer's process can collect them.
+  void reap_if_exited() const {
+    if (request_.thread_id == request_.process->get_pid()) return;
+    siginfo_t info{};
+    constexpr int kFlags = WEXITED | WNOHANG | __WALL;
+    // A tracer is told of stops even without WSTOPPED, and must not consume them.
+    if (waitid(P_PID, request_.thread_id, &info, kFlags | WNOWAIT) == 0 && info.si_pid != 0 &&
+        info.si_code != CLD_TRAPPED)
+      waitid(P_PID, request_.thread_id, &info, kFlags);
   }
+
+  // For any thread.
+  bool change_state(State previous, State next) { return state.compare_exchange_strong(previous, next); }
+
+  std::atomic<State> state = State::kWaiting;
+  StoppedThread thread;  // Written before kStopped.
+  int error_code = 0;    // Written before kEnded.
+
+ private:
+  enum class Phase : uint8_t { kWaiting, kStopped, kDetached, kAbandoned };
 
   // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
   // thread.
   void abandon() {
-    disarm();
-    state_ = State::kAbandoned;
+    request_.timer.reset();
+    phase_ = Phase::kAbandoned;
+    state = State::kEnding;
   }
 
- private:
-  void interrupt() { ptrace(PTRACE_INTERRUPT, target_->thread_id, nullptr, nullptr); }
-  void disarm() {
-    if (std::exchange(is_armed_, false)) target_->trigger.timer->disarm();
-  }
-
-  TraceTarget* target_;
-  State state_ = State::kWaiting;
-  bool is_armed_ = false;
-  bool is_group_stop_ = false;
+  StopRequest request_;
+  Phase phase_ = Phase::kWaiting;
+  TimePoint stop_time_;
   int intercepted_signal_ = 0;
 };
 
-// The state that the tracer and the inspecting thread share.
-class TraceRound {
+// The threads that one tracer stops together.
+class TraceRound : public std::enable_shared_from_this<TraceRound> {
  public:
-  explicit TraceRound(std::span<TraceTarget> targets) : targets_(targets) {}
-
-  void run_tracer() {
-    std::vector<Tracee> tracees(targets_.begin(), targets_.end());
-    // No thread is stopped yet while a seizure waits for an execve.
-    for (Tracee& tracee : tracees) tracee.seize();
-    for (Tracee& tracee : tracees) tracee.request_stop();
-    const TimePoint deadline = Clock::now() + kStopTimeout;
-    do {
-      collect_stops(tracees);
-    } while (inspect_and_detach(tracees) && should_keep_waiting(tracees) && Clock::now() < deadline);
-    bool must_exit = false;
-    for (Tracee& tracee : tracees) {
-      if (tracee.get_state() == Tracee::State::kDetached) continue;
-      tracee.abandon();
-      must_exit = true;
+  // Adds `request` to the calling thread's open round, which it stores in `round`.
+  static Tracee& add_request(StopRequest request, std::shared_ptr<TraceRound>& round) {
+    thread_local std::weak_ptr<TraceRound> open_round;
+    for (round = open_round.lock();; open_round = round = std::make_shared<TraceRound>()) {
+      if (!round) continue;
+      const std::lock_guard lock(round->mutex_);
+      if (round->start_time_ == kNever && round->tracees_.size() < kMaxTraceeCount)
+        return round->tracees_.emplace_back(std::move(request));
     }
-    if (must_exit) ThreadPool::retire_current_thread();
-    std::unique_lock lock(mutex_);
-    finished_tracees_ = std::move(tracees);
-    if (must_exit) exiting_thread_id_ = gettid();
-    notify_other_thread(lock);
   }
 
-  void run_inspector(ThreadPool& tracers, const std::function<void(size_t)>& inspect_thread) {
+  // Starts the tracer, or helps one that is overdue.
+  void advance() {
+    if (has_seized_all_) return;
+    const TimePoint now = Clock::now();
     std::unique_lock lock(mutex_);
-    while (!finished_tracees_) {
-      if (stopped_indexes_.empty()) {
-        if (changed_.wait_for(lock, kReapingInterval) == std::cv_status::timeout) {
-          tracers.retry_thread_creation();
-          reap_exited_threads();
-        }
-        continue;
-      }
-      const size_t index = stopped_indexes_.front();
-      lock.unlock();
-      inspect_thread(index);
-      lock.lock();
-      stopped_indexes_.pop_front();
-      if (stopped_indexes_.empty()) notify_other_thread(lock);
-    }
-    // The tracer takes the mutex once more, and its abandoned threads stay seized until it has exited. It
-    // writes no member after `finished_tracees_`.
+    const TimePoint start_time = start_time_;
+    if (start_time != kNever && now - start_time < kPollInterval) return;
+    start_time_ = now;
     lock.unlock();
-    if (exiting_thread_id_ != 0)
-      wait_until(1s, [this] { return tgkill(getpid(), exiting_thread_id_, 0) != 0; });
-    for (const Tracee& tracee : *finished_tracees_) tracee.wait_for_group_stop();
+    if (start_time == kNever)
+      return get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
+    get_tracers().retry_thread_creation();
+    for (const Tracee& tracee : tracees_) tracee.reap_if_exited();
   }
+
+  bool is_tracer_exiting() const { return exiting_thread_id_ != 0; }
+  bool has_tracer_exited() const {
+    return is_tracer_exiting() && tgkill(getpid(), exiting_thread_id_, 0) != 0;
+  }
+
+  EventCount releases;
 
  private:
-  // The woken thread often preempts this one, and must not find the mutex locked.
-  void notify_other_thread(std::unique_lock<std::mutex>& lock) {
-    lock.unlock();
-    changed_.notify_all();
-    lock.lock();
+  size_t count_tracees(bool (Tracee::*is_selected)() const) const {
+    return std::ranges::count_if(tracees_, is_selected);
   }
 
-  static bool has_state(const std::vector<Tracee>& tracees, Tracee::State state) {
-    return std::ranges::count(tracees, state, &Tracee::get_state) > 0;
-  }
-
-  // An abandoned thread stays seized until the tracer exits, and a signal would stop it meanwhile. So the
-  // round ends early, unless an interrupt is pending, whose effect on a system call must be repaired.
-  static bool should_keep_waiting(const std::vector<Tracee>& tracees) {
-    if (!has_state(tracees, Tracee::State::kAbandoned)) return has_state(tracees, Tracee::State::kWaiting);
-    return std::ranges::any_of(tracees, &Tracee::has_pending_interrupt);
-  }
-
-  void collect_stops(std::vector<Tracee>& tracees) {
-    // A target may be waiting for this thread's CPU, so the wait is a sleep.
-    const bool has_all = wait_until(collection_time_, [&] {
-      for (Tracee& tracee : tracees) tracee.poll_stop();
-      return !has_state(tracees, Tracee::State::kWaiting);
-    });
-    if (has_all || has_state(tracees, Tracee::State::kStopped)) return;
-    for (Tracee& tracee : tracees) tracee.check_progress();
-    collection_time_ = std::min<Duration>(collection_time_ * 3 / 2, 1ms);
-  }
-
-  // Returns false if the inspection is overdue.
-  bool inspect_and_detach(std::vector<Tracee>& tracees) {
-    std::vector<size_t> indexes;
-    for (size_t index = 0; index < tracees.size(); ++index) {
-      if (tracees[index].get_state() == Tracee::State::kStopped) indexes.push_back(index);
+  void run_tracer() {
+    [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
+    // No thread is stopped yet while a seizure waits for an execve.
+    for (Tracee& tracee : tracees_) tracee.seize();
+    has_seized_all_ = true;
+    for (Tracee& tracee : tracees_) tracee.request_stop();
+    serve_tracees();
+    if (count_tracees(&Tracee::is_abandoned) > 0) {
+      ThreadPool::retire_current_thread();
+      exiting_thread_id_ = gettid();
     }
-    if (indexes.empty()) return true;
-    std::unique_lock lock(mutex_);
-    stopped_indexes_.assign(indexes.begin(), indexes.end());
-    notify_other_thread(lock);
-    const auto is_finished = [this] { return stopped_indexes_.empty(); };
-    changed_.wait_for(lock, kMaxJointPause, is_finished);
-    const size_t inspected_count = indexes.size() - stopped_indexes_.size();
-    stopped_indexes_.resize(std::min<size_t>(stopped_indexes_.size(), 1));
-    lock.unlock();
-    for (size_t position = 0; position < indexes.size(); ++position) {
-      if (position != inspected_count) tracees[indexes[position]].detach(position < inspected_count);
-    }
-    if (inspected_count == indexes.size()) return true;
-    lock.lock();
-    const bool is_inspected = changed_.wait_for(lock, kMaxPause, is_finished);
-    lock.unlock();
-    tracees[indexes[inspected_count]].detach(is_inspected);
-    return is_inspected;
+    end_polling_rounds();
   }
 
-  // An execve waits until the tracer has collected the threads that it killed, and a seizure waits for the
-  // execve. Any thread of the tracer's process can collect them.
-  void reap_exited_threads() const {
-    for (const TraceTarget& target : targets_) {
-      if (target.thread_id == target.process->get_pid()) continue;
-      siginfo_t info{};
-      constexpr int kFlags = WEXITED | WNOHANG | __WALL;
-      // A tracer is told of stops even without WSTOPPED, and must not consume them.
-      if (waitid(P_PID, target.thread_id, &info, kFlags | WNOWAIT) == 0 && info.si_pid != 0 &&
-          info.si_code != CLD_TRAPPED)
-        waitid(P_PID, target.thread_id, &info, kFlags);
+  void serve_tracees() {
+    const TimePoint start_time = Clock::now();
+    TimePoint check_time = start_time + kFirstCheckDelay;
+    for (size_t reported_count = tracees_.size();;) {
+      const uint32_t release_count = releases.get_count();
+      const TimePoint now = Clock::now();
+      const Duration waiting_time = now - start_time;
+      const bool is_check_due = now >= check_time;
+      if (is_check_due) check_time = now + std::clamp<Duration>(waiting_time / 2, kFirstCheckDelay, 1ms);
+      for (Tracee& tracee : tracees_) {
+        tracee.poll_stop(now);
+        if (is_check_due) tracee.check_progress();
+        tracee.detach_if_due(now);
+      }
+      // An abandoned thread stays seized until the tracer exits, and a signal would stop it meanwhile.
+      const bool is_ending = count_tracees(&Tracee::is_abandoned) > 0;
+      TimePoint wakeup = kNever;
+      for (Tracee& tracee : tracees_) {
+        tracee.abandon_if_unneeded(is_ending && is_check_due, waiting_time);
+        if (tracee.is_stopped()) wakeup = std::min(wakeup, tracee.get_pause_deadline());
+      }
+      const size_t waiting_count = count_tracees(&Tracee::is_waiting);
+      if (waiting_count == 0 && wakeup == kNever) return;
+      if ((waiting_count == 0 || is_check_due) &&
+          std::exchange(reported_count, waiting_count) != waiting_count)
+        end_polling_rounds();
+      // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
+      if (waiting_count > 0)
+        wakeup = std::min(wakeup, Clock::now() + std::clamp<Duration>(waiting_time / 2, 20us, 500us));
+      releases.wait_for_event(release_count, wakeup);
     }
   }
 
-  const std::span<TraceTarget> targets_;
-  Duration collection_time_ = kCollectionTime;
-
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<size_t> stopped_indexes_;  // The first is being inspected, and the others wait for that.
-  std::optional<std::vector<Tracee>> finished_tracees_;
-  pid_t exiting_thread_id_ = 0;
+  std::mutex mutex_;  // Guards `start_time_`, and `tracees_` until then.
+  std::deque<Tracee> tracees_;
+  TimePoint start_time_ = kNever;  // Also set when an overdue tracer is helped.
+  std::atomic<bool> has_seized_all_ = false;
+  std::atomic<pid_t> exiting_thread_id_ = 0;
 };
 
-}  // namespace
+ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
 
-void run_with_threads_stopped(std::span<TraceTarget> targets,
-                              const std::function<void(size_t)>& inspect_thread) {
-  // There is one job for each calling thread at most.
-  static ThreadPool tracers({.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX});
-  const auto round = std::make_shared<TraceRound>(targets);
-  tracers.submit_job([round] {
-    thread_local const bool is_prepared =
-        prctl(PR_SET_NAME, kTracerThreadName) == 0 && prctl(PR_SET_TIMERSLACK, 1000) == 0;
-    std::ignore = is_prepared;
-    round->run_tracer();
-  });
-  round->run_inspector(tracers, inspect_thread);
+State ThreadStop::poll_state() {
+  round_->advance();
+  if (tracee_.state == State::kEnding && round_->has_tracer_exited()) tracee_.state = State::kEnded;
+  return tracee_.state;
 }
+
+TimePoint ThreadStop::get_next_poll_time() const {
+  return Clock::now() + (round_->is_tracer_exiting() ? 30us : kPollInterval);
+}
+
+StoppedThread* ThreadStop::begin_inspection() {
+  return tracee_.change_state(State::kStopped, State::kInspecting) ? &tracee_.thread : nullptr;
+}
+
+bool ThreadStop::release() {
+  State previous = tracee_.state;
+  while (previous < State::kEnding && !tracee_.state.compare_exchange_weak(previous, State::kEnding)) {
+  }
+  if (previous < State::kEnding) round_->releases.add_event();
+  return previous == State::kInspecting;
+}
+
+int ThreadStop::get_error_code() const { return tracee_.error_code; }
 
 }  // namespace tgfs::process

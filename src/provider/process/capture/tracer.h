@@ -1,37 +1,65 @@
-// A brief ptrace stop of several threads at once.
+// A brief ptrace stop of a thread.
 #pragma once
 
-#include <functional>
-#include <span>
+#include <memory>
 
 #include "provider/arch/user_registers.h"
-#include "provider/process/capture/stop_trigger.h"
+#include "provider/process/capture/thread_state.h"
+#include "provider/process/capture/user_mode_timer.h"
 
 namespace tgfs::process {
 
 // The name of the threads that trace. Their stops end within moments.
 inline constexpr const char* kTracerThreadName = "tgfs-tracer";
 
-struct TraceTarget {
-  const Process* process = nullptr;
+struct StopRequest {
+  ProcessPointer process;
   pid_t thread_id = 0;
-  StopTrigger trigger;
+  // With a timer, the stop is the delivery of `signal_number`. Without one, it is a PTRACE_INTERRUPT, which
+  // is sent only if the thread is still in `expected_context`.
+  std::unique_ptr<UserModeTimer> timer;
+  int signal_number = 0;
+  std::optional<BlockedContext> expected_context;  // Empty for a running thread.
   bool needs_vector_registers = false;
-
-  // Set before the thread is inspected.
-  arch::UserRegisters registers{};
-  std::vector<uint64_t> vector_registers;
-  // Whether the thread stayed stopped for a whole inspection. If not, it has slept, exited, or changed in
-  // another way, or the kernel has refused with `error_code`.
-  bool was_inspected = false;
-  int error_code = 0;
+  Duration max_idle_pause{};  // The thread resumes if its inspection has not begun after this time.
 };
 
-// Stops the threads, calls `inspect_thread` with the index of each one that has stopped, and resumes them.
+struct StoppedThread {
+  arch::UserRegisters registers{};
+  std::vector<uint64_t> vector_registers;
+  std::unique_ptr<UserModeTimer> timer;  // That of the request, if it has fired.
+};
+
+class Tracee;
+class TraceRound;
+
+// No call waits. Another thread is the tracer, so no thread stays stopped if its inspection blocks. The
+// kernel resumes it if this process is killed.
 //
-// Another thread is the tracer, so no target stays stopped if `inspect_thread` blocks. The kernel resumes the
-// targets if this process is killed.
-void run_with_threads_stopped(std::span<TraceTarget> targets,
-                              const std::function<void(size_t)>& inspect_thread);
+// The stops that one thread creates share a tracer, which starts at the first `poll_state` of any of them.
+class ThreadStop {
+ public:
+  // kEnded means that the thread has no tracer. It follows kWaiting if the thread has slept, exited or
+  // changed in another way, or if the kernel has refused.
+  enum class State : uint8_t { kWaiting, kStopped, kInspecting, kEnding, kEnded };
+
+  explicit ThreadStop(StopRequest request);
+  ThreadStop(const ThreadStop&) = delete;
+  ~ThreadStop() { release(); }
+
+  // A change to kStopped or kEnded ends the polling rounds, or happens by `get_next_poll_time`.
+  State poll_state();
+  TimePoint get_next_poll_time() const;
+  // Returns null unless the state is kStopped.
+  StoppedThread* begin_inspection();
+  // Lets the thread run. Returns whether it has been stopped since `begin_inspection`.
+  bool release();
+  // The error of PTRACE_SEIZE, or 0. Requires kEnded.
+  int get_error_code() const;
+
+ private:
+  std::shared_ptr<TraceRound> round_;
+  Tracee& tracee_;
+};
 
 }  // namespace tgfs::process

@@ -2,49 +2,104 @@
 
 #include <linux/perf_event.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <utility>
 
-#include "base/common/thread_pool.h"
+#include "provider/arch/user_registers.h"
 
 namespace tgfs::process {
 namespace {
 
 // Each period that ends in the kernel costs the thread an interrupt.
-constexpr std::chrono::nanoseconds kPeriod = std::chrono::microseconds(30);
+constexpr uint64_t kPeriodNanoseconds = 30'000;
+constexpr uint32_t kStackBytes = 60 << 10;
+constexpr size_t kRingBytes = 64 << 10;  // Holds one sample.
+
+std::atomic<size_t> timer_count = 0;
+
+size_t get_mapping_size() { return getpagesize() + kRingBytes; }
 
 }  // namespace
 
-std::optional<UserModeTimer> UserModeTimer::create(pid_t thread_id) {
+Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
   perf_event_attr attributes{};
-  attributes.size = PERF_ATTR_SIZE_VER0;
+  attributes.size = PERF_ATTR_SIZE_VER3;
   attributes.type = PERF_TYPE_SOFTWARE;
   attributes.config = PERF_COUNT_SW_CPU_CLOCK;
-  attributes.sample_period = kPeriod.count();
+  attributes.sample_period = kPeriodNanoseconds;
+  attributes.sample_type = PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
+  attributes.sample_regs_user = arch::get_sampled_register_mask();
+  attributes.sample_stack_user = kStackBytes;
   attributes.disabled = 1;
   attributes.exclude_kernel = 1;
   attributes.exclude_hv = 1;
   FileDescriptor event(
       static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id, -1, -1, PERF_FLAG_FD_CLOEXEC)));
   const f_owner_ex owner{F_OWNER_TID, thread_id};
-  if (!event || fcntl(event.get(), F_SETOWN_EX, &owner) != 0 || fcntl(event.get(), F_SETFL, O_ASYNC) != 0)
-    return std::nullopt;
-  return UserModeTimer(std::move(event));
+  if (event && fcntl(event.get(), F_SETOWN_EX, &owner) == 0)
+    return std::make_unique<UserModeTimer>(std::move(event));
+  if (errno == ESRCH || errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == EINTR)
+    return make_system_error("perf_event_open");
+  return nullptr;
 }
+
+UserModeTimer::UserModeTimer(FileDescriptor event) : event_(std::move(event)) {
+  void* mapping = mmap(nullptr, get_mapping_size(), PROT_READ | PROT_WRITE, MAP_SHARED, event_.get(), 0);
+  if (mapping != MAP_FAILED) ring_ = static_cast<perf_event_mmap_page*>(mapping);
+  ++timer_count;
+}
+
+UserModeTimer::~UserModeTimer() {
+  if (ring_ != nullptr) munmap(ring_, get_mapping_size());
+  --timer_count;
+}
+
+size_t UserModeTimer::count_timers() { return timer_count; }
 
 bool UserModeTimer::arm(int signal_number) {
-  // Without F_SETSIG the signal would be SIGIO, which ends a process.
-  return fcntl(event_.get(), F_SETSIG, signal_number) == 0 &&
-         ioctl(event_.get(), PERF_EVENT_IOC_ENABLE, 0) == 0;
+  // Without F_SETSIG the signal would be SIGIO, which ends a process. So the last one stays set.
+  if (std::exchange(signal_number_, signal_number) != signal_number &&
+      ((signal_number != 0 && fcntl(event_.get(), F_SETSIG, signal_number) != 0) ||
+       fcntl(event_.get(), F_SETFL, signal_number != 0 ? O_ASYNC : 0) != 0)) {
+    return false;
+  }
+  if (ring_ != nullptr) std::atomic_ref(ring_->data_tail) = std::atomic_ref(ring_->data_head).load();
+  return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, 1) == 0;
 }
 
-void UserModeTimer::disarm() { ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0); }
+std::optional<StackSample> UserModeTimer::find_sample() const {
+  const auto* data = reinterpret_cast<const std::byte*>(ring_) + ring_->data_offset;
+  // Records are aligned to words, so no word wraps around.
+  const auto read_word = [data](uint64_t position) {
+    return *reinterpret_cast<const uint64_t*>(data + position % kRingBytes);
+  };
+  const uint64_t head = std::atomic_ref(ring_->data_head);
+  for (uint64_t position = ring_->data_tail; position < head;) {
+    const auto* header = reinterpret_cast<const perf_event_header*>(data + position % kRingBytes);
+    const uint64_t end = position + header->size;
+    if (header->type != PERF_RECORD_SAMPLE) {
+      position = end;
+      continue;
+    }
+    // The header and the ABI precede the registers. Then follow the stack's capacity, its bytes and its size.
+    position += sizeof(*header);
+    std::array<uint64_t, arch::kRegisterCount> values{};
+    for (uint64_t& value : values) value = read_word(position += sizeof(uint64_t));
+    const size_t offset = (position + 2 * sizeof(uint64_t)) % kRingBytes;
+    const size_t size = std::min<uint64_t>(read_word(end - sizeof(uint64_t)), kStackBytes);
+    const size_t first_size = std::min(size, kRingBytes - offset);
+    return StackSample{arch::convert_sampled_registers(values),
+                       {std::span(data + offset, first_size), std::span(data, size - first_size)}};
+  }
+  return std::nullopt;
+}
 
 void prepare_user_mode_timers() {
-  static ThreadPool threads({.idle_timeout = {}});
   // The kernel keeps its scheduler hooks enabled as long as one event exists.
-  threads.submit_job([] { static const auto timer = UserModeTimer::create(getpid()); });
+  [[maybe_unused]] static const auto* const timer = new auto(UserModeTimer::create(getpid()));
 }
 
 }  // namespace tgfs::process

@@ -1,36 +1,60 @@
-// A timer that signals a thread only while it runs its own code.
+// A one-shot timer that fires only while a thread runs its own code.
 //
 // PTRACE_INTERRUPT ends a system call that is in progress, and /proc does not show whether a running thread
-// is in one. The kernel's CPU clock event with `exclude_kernel` fires only in user mode, and its signal is
-// delivered before the thread's next instruction.
+// is in one. The kernel's CPU clock event with `exclude_kernel` fires only in user mode. In that interrupt
+// the kernel copies the thread's registers and stack, and can send a signal that precedes the next
+// instruction.
 #pragma once
 
 #include <sys/types.h>
 
+#include <array>
+#include <memory>
 #include <optional>
+#include <span>
 
 #include "base/common/file_descriptor.h"
-#include "base/common/time.h"
+#include "provider/arch/abi.h"
+
+struct perf_event_mmap_page;
 
 namespace tgfs::process {
 
-class UserModeTimer {
- public:
-  // Returns nothing if the kernel refuses, as it does where `kernel.perf_event_paranoid` is above 2.
-  static std::optional<UserModeTimer> create(pid_t thread_id);
-
-  // Sends `signal_number` repeatedly until `disarm`.
-  bool arm(int signal_number);
-  void disarm();
-
- private:
-  explicit UserModeTimer(FileDescriptor event) : event_(std::move(event)) {}
-
-  FileDescriptor event_;
+struct StackSample {
+  arch::Registers registers;
+  // The stack from the stack pointer up to the first absent page, and at most 60 KiB, in consecutive parts.
+  // Valid until the timer is armed again.
+  std::array<std::span<const std::byte>, 2> parts;
 };
 
-// The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance,
-// on another thread.
+// Only its destruction cancels an armed timer.
+class UserModeTimer {
+ public:
+  // Returns null if the kernel refuses, as it does where `kernel.perf_event_paranoid` is above 2, and an
+  // error if a later call may succeed. Waits for an execve of the thread's process.
+  static Result<std::unique_ptr<UserModeTimer>> create(pid_t thread_id);
+
+  explicit UserModeTimer(FileDescriptor event);
+  UserModeTimer(const UserModeTimer&) = delete;
+  ~UserModeTimer();
+
+  // Of this process.
+  static size_t count_timers();
+
+  // False if the user has no lockable memory left for samples.
+  bool can_sample() const { return ring_ != nullptr; }
+  // Sends no signal if `signal_number` is 0. The timer must have fired since the previous call.
+  bool arm(int signal_number);
+  // Returns nothing until the timer has fired. Makes no system call.
+  std::optional<StackSample> find_sample() const;
+
+ private:
+  FileDescriptor event_;
+  perf_event_mmap_page* ring_ = nullptr;
+  int signal_number_ = 0;
+};
+
+// The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance.
 void prepare_user_mode_timers();
 
 }  // namespace tgfs::process

@@ -1,5 +1,7 @@
 #include "provider/process/identity/scanner.h"
 
+#include <algorithm>
+
 namespace tgfs::process {
 namespace {
 
@@ -78,6 +80,13 @@ Result<ProcessPointer> ProcessScanner::open_process(pid_t pid) {
   }
   return scan_processes().and_then(
       [&](const SnapshotPointer& snapshot) { return snapshot->open_process(pid); });
+}
+
+bool ProcessScanner::has_exited_rank() {
+  const SnapshotPointer snapshot = get_snapshot_since({});
+  return snapshot && std::ranges::any_of(snapshot->ranks, [](const auto& rank) {
+           return rank.second && rank.second->has_exited();
+         });
 }
 
 std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {

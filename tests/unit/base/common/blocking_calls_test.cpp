@@ -41,7 +41,8 @@ TEST_F(BlockingCallsTest, RunsOneCallForEachKey) {
 }
 
 TEST_F(BlockingCallsTest, BoundsBlockedThreads) {
-  BlockingCalls<int, int> calls({.max_thread_count = 3});
+  ThreadPool threads({.max_thread_count = 3});
+  BlockingCalls<int, int> calls(threads);
   for (int key = 0; key < 10; ++key) calls.start_call(key, make_blocked_function());
   const auto queued = calls.start_call(10, [] { return 7; });
   EXPECT_EQ(queued.wait_for_result(kShortTimeout), std::nullopt);

@@ -39,25 +39,26 @@ class ManualEnvironment : public Environment {
   std::deque<Job> jobs;
 };
 
-// The call with index 1 cannot be completed together with the others.
 class ThreeCalls : public CallBatch {
  public:
   size_t get_count() const override { return 3; }
   uint64_t get_ordering_key(size_t index) const override { return index; }
-  bool can_prepare_call(size_t /*index*/) const override { return true; }
 
   Result<Bytes> run_call(size_t /*index*/, Blocking blocking) override {
     return blocking == Blocking::kForbidden ? make_would_block_error() : complete_call("alone");
   }
 
-  std::vector<PreparedCall> prepare_calls(std::span<const size_t> indexes,
-                                          const std::atomic<bool>& /*is_canceled*/) override {
-    std::vector<PreparedCall> calls;
-    for (const size_t index : indexes)
-      calls.push_back(index == 1 ? PreparedCall() : [this] { return complete_call("joint"); });
-    return calls;
+  // Each call takes two steps.
+  StepFunction take_steps() override {
+    if (!on_step) return nullptr;
+    return [this, is_started = false]() mutable -> StepResult {
+      on_step();
+      if (!std::exchange(is_started, true)) return TimePoint();
+      return complete_call("steps");
+    };
   }
 
+  std::function<void()> on_step;  // Without it, the calls have no steps.
   int completion_count = 0;
 
  private:
@@ -69,8 +70,6 @@ class ThreeCalls : public CallBatch {
 
 class CallSchedulerTest : public testing::Test {
  protected:
-  void SetUp() override { start_batch(); }
-
   void start_batch(Duration timeout = 1s) {
     results_.clear();
     scheduler_.run_batch(calls_, environment_.time + timeout, [this](const CallScheduler::Results& results) {
@@ -91,31 +90,38 @@ class CallSchedulerTest : public testing::Test {
   std::vector<std::string> results_;
 };
 
-TEST_F(CallSchedulerTest, RunsPreparedCallsInOneJob) {
-  ASSERT_EQ(environment_.jobs.size(), 1);
+TEST_F(CallSchedulerTest, OneThreadStartsAllCallsBeforeItCompletesOne) {
+  std::vector<int> completion_counts;
+  calls_->on_step = [&] { completion_counts.push_back(calls_->completion_count); };
+  start_batch();
   environment_.run_job(0);
-  environment_.run_job(1);
-  EXPECT_THAT(results_, ElementsAre("joint", "alone", "joint"));
+  EXPECT_THAT(completion_counts, ElementsAre(0, 0, 0, 0, 1, 2));
+  EXPECT_THAT(results_, ElementsAre("steps", "steps", "steps"));
+  EXPECT_EQ(environment_.jobs.size(), 1);
+  EXPECT_EQ(scheduler_.get_wakeup(), kNever);
 }
 
-TEST_F(CallSchedulerTest, BlockedJobCostsOnlyTheCallThatBlocks) {
-  advance_to_wakeup();
-  ASSERT_EQ(environment_.jobs.size(), 4);
-  environment_.run_job(1);
-  environment_.run_job(2);
-  advance_to_wakeup();
-  EXPECT_THAT(results_, ElementsAre("alone", "alone", "ETIMEDOUT"));
+TEST_F(CallSchedulerTest, BlockedStepCostsOnlyItsOwnCall) {
+  int step_count = 0;
+  calls_->on_step = [&] {
+    // The second step of the second call blocks for as long as this function runs.
+    if (++step_count != 5) return;
+    advance_to_wakeup();
+    EXPECT_LE(environment_.time, TimePoint(5ms));
+    environment_.run_job(1);
+    while (results_.empty()) advance_to_wakeup();
+    EXPECT_THAT(results_, ElementsAre("steps", "ETIMEDOUT", "steps"));
 
-  // The blocked call gets no second thread, and does not join the next job.
-  environment_.time += 1s;
+    // The blocked call gets no second thread, and does not join the next pass.
+    environment_.time += 1s;
+    start_batch();
+    environment_.run_job(2);
+  };
   start_batch();
-  environment_.run_job(4);
-  environment_.run_job(5);
-  EXPECT_EQ(environment_.jobs.size(), 6);
-  EXPECT_THAT(results_, ElementsAre("joint", "alone", get_error_name(kNotStartedCode)));
-
   environment_.run_job(0);
-  EXPECT_EQ(calls_->completion_count, 4);
+  EXPECT_THAT(results_, ElementsAre("steps", get_error_name(kNotStartedCode), "steps"));
+  EXPECT_EQ(environment_.jobs.size(), 3);
+  EXPECT_EQ(calls_->completion_count, 5);
 }
 
 class BlockedCallTest : public CallSchedulerTest {
@@ -148,16 +154,6 @@ TEST_F(BlockedCallTest, CallsAreAwaitedOnceForEachTimeout) {
     EXPECT_THAT(results_, testing::Each(get_error_name(kNotStartedCode)));
   }
   for (size_t index = 0; index < environment_.jobs.size(); ++index) environment_.run_job(index);
-  EXPECT_EQ(calls_->completion_count, 3);
-}
-
-TEST_F(CallSchedulerTest, DoesNotRepeatCallsThatTheJobHasCompleted) {
-  environment_.jobs[0].work();
-  advance_to_wakeup();
-  ASSERT_EQ(environment_.jobs.size(), 1);
-  environment_.jobs[0].on_done();
-  environment_.run_job(1);
-  EXPECT_THAT(results_, ElementsAre("joint", "alone", "joint"));
   EXPECT_EQ(calls_->completion_count, 3);
 }
 

@@ -2,11 +2,11 @@
 add_library(stack_target_library SHARED targets/library.c)
 add_executable(stack_target targets/stack_target.cpp)
 target_link_libraries(stack_target PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
-foreach(target blocking_target transfer_target)
+foreach(target blocking_target reloading_target transfer_target)
   add_executable(${target} targets/${target}.cpp)
-  target_link_libraries(${target} PRIVATE Threads::Threads)
+  target_link_libraries(${target} PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
 endforeach()
-foreach(target blocking_target transfer_target stack_target stack_target_library)
+foreach(target blocking_target reloading_target transfer_target stack_target stack_target_library)
   target_compile_options(${target} PRIVATE -g -O2 -fomit-frame-pointer -fno-optimize-sibling-calls
                                            -fno-lto -fno-sanitize=all)
   target_link_options(${target} PRIVATE -fno-sanitize=all)
@@ -15,9 +15,10 @@ foreach(target blocking_target transfer_target stack_target stack_target_library
 endforeach()
 
 tgfs_add_unit_test(process tgfs_process)
-add_dependencies(process_test blocking_target transfer_target stack_target stack_target_library)
+add_dependencies(process_test blocking_target reloading_target transfer_target stack_target stack_target_library)
 target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:stack_target>"
                                                 BLOCKING_PROGRAM="$<TARGET_FILE:blocking_target>"
+                                                RELOADING_PROGRAM="$<TARGET_FILE:reloading_target>"
                                                 TRANSFER_PROGRAM="$<TARGET_FILE:transfer_target>"
                                                 TARGET_LIBRARY="$<TARGET_FILE:stack_target_library>")
 add_subdirectory(identity)

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "fixture.h"
+#include "provider/entry/file_query.h"
 #include "provider/process/capture/thread_capture.h"
 #include "provider/process/capture/user_mode_timer.h"
 
@@ -86,7 +87,7 @@ TEST_F(DisturbanceTest, SendsNoSignalToThreadThatUsesSigtimedwait) {
 }
 
 TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
-  if (!UserModeTimer::create(gettid())) GTEST_SKIP() << "the kernel refuses perf_event_open";
+  if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   for (const char* arguments : {"200 0", "200 500"}) {
     for (int read_count = 0; read_count < 200;) {
       Target target = start_program(TRANSFER_PROGRAM, arguments);
@@ -97,10 +98,15 @@ TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
 }
 
 TEST_F(DisturbanceTest, ShortensNoCallOfThreadThatStaysInKernel) {
-  if (!UserModeTimer::create(gettid())) GTEST_SKIP() << "the kernel refuses perf_event_open";
   Target target = start_program(BLOCKING_PROGRAM, "long_reads");
+  AnswerCache answers;
   for (const char* name : {"stack", "registers"}) {
-    EXPECT_THAT(read_path(target.get_path(name)), testing::ContainsRegex("\nmain\n|^(rip|pc): |^EBUSY: "));
+    QueryContext queries(answers, {.deadline = Clock::now() + std::chrono::seconds(1)});
+    const auto content =
+        open_path(target.get_path(name)).value()->read_with_queries({}, Blocking::kAllowed, queries);
+    if (content) continue;
+    EXPECT_THAT(format_error(content.error()),
+                testing::StartsWith("ETIMEDOUT: the thread stayed in the kernel"));
   }
   kill(target.get_pid(), SIGUSR1);
   EXPECT_EQ(target.read_number(), 0);
@@ -133,15 +139,21 @@ TEST_F(DisturbanceTest, ResumesAllThreadsWhileOneInspectionBlocks) {
   ModuleCache modules;
   std::vector<ProcessPointer> processes;
   std::deque<AddressSpace> address_spaces;
-  std::vector<CaptureRequest> requests;
+  std::deque<ProcessCapture> captures;
   for (const Target& target : targets) {
     read_until_suffix(target.get_path("stack"), "spin_forever\n");
     const Process& process = *processes.emplace_back(Process::open(target.get_pid()).value());
-    requests.push_back({&process, &address_spaces.emplace_back(open_address_space(process, modules).value()),
-                        ThreadSelection::kMain, hook});
+    captures.emplace_back(address_spaces.emplace_back(open_address_space(process, modules).value()),
+                          ThreadSelection::kMain, hook, CaptureOptions(), [](CapturedThread& thread) {
+                            EXPECT_TRUE(thread.stack.is_complete);
+                            return true;
+                          });
   }
-  for (const CaptureResult& threads : capture_processes(requests))
-    EXPECT_TRUE(threads.value().front().stack.is_complete);
+  EXPECT_TRUE(wait_until(kTestTimeout, [&] {
+    return std::ranges::count_if(captures,
+                                 [](ProcessCapture& capture) { return capture.advance().has_value(); }) == 0;
+  }));
+  for (const ProcessCapture& capture : captures) EXPECT_TRUE(capture.get_status());
   EXPECT_GT(call_count, targets.size());  // The overdue snapshot is discarded.
 }
 

@@ -223,8 +223,12 @@ TEST_F(StackTest, LosesNoSignal) {
 TEST_F(StackTest, NamesOtherTracer) {
   const Target target = start_target("spin");
   ASSERT_EQ(ptrace(PTRACE_SEIZE, target.get_pid(), nullptr, nullptr), 0);
-  EXPECT_EQ(read_path(target.get_path("stack")),
-            fmt::format("EBUSY: the process already has a tracer: process_test (PID {})", getpid()));
+  const std::string error =
+      fmt::format("EBUSY: the process already has a tracer: process_test (PID {})", getpid());
+  EXPECT_EQ(read_path(target.get_path("registers")), error);
+  // A sample needs no stop.
+  const bool can_sample = UserModeTimer::create(gettid()).value() != nullptr;
+  EXPECT_THAT(read_path(target.get_path("stack")), StartsWith(can_sample ? "_start\n" : error));
 }
 
 }  // namespace

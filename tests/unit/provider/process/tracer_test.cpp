@@ -1,5 +1,6 @@
 #include "provider/process/capture/tracer.h"
 
+#include "base/common/polling_round.h"
 #include "fixture.h"
 
 namespace tgfs::process {
@@ -11,9 +12,12 @@ TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
   ASSERT_TRUE(target.wait_for_state('S'));
   const auto process = Process::open(target.get_pid()).value();
   for (int index = 0; index < 500; ++index) {
-    std::array targets{TraceTarget{.process = &*process, .thread_id = target.get_pid()}};
-    run_with_threads_stopped(targets, [](size_t /*index*/) { ADD_FAILURE() << "the thread was stopped"; });
-    ASSERT_EQ(targets[0].error_code, 0);
+    ThreadStop stop({.process = process, .thread_id = target.get_pid()});
+    run_steps([&] {
+      EXPECT_EQ(stop.begin_inspection(), nullptr);
+      return stop.poll_state() == ThreadStop::State::kEnded ? NextStep() : stop.get_next_poll_time();
+    });
+    ASSERT_EQ(stop.get_error_code(), 0);
     ASSERT_EQ(read_thread_status(*process, target.get_pid()).value().tracer_id, 0) << "in round " << index;
   }
 }

@@ -47,7 +47,7 @@ int count_short_reads() {
   const int descriptor = open("/dev/zero", O_RDONLY);
   int short_count = 0;
   for (int index = 0; sigpending(&signals) == 0 && sigismember(&signals, SIGUSR1) == 0; ++index) {
-    if (read(descriptor, buffer.data(), buffer.size()) != buffer.size()) ++short_count;
+    if (read(descriptor, buffer.data(), buffer.size()) != std::ssize(buffer)) ++short_count;
     if (index == 10) dprintf(STDOUT_FILENO, "%d\n", getpid());
   }
   return short_count;

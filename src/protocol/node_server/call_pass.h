@@ -1,0 +1,42 @@
+// Calls that worker threads advance in turn, a step at a time. One thread thus waits for many processes at
+// once, and a step that blocks holds up only its own call as soon as another thread joins.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <mutex>
+
+#include "provider/entry/file_query.h"
+
+namespace tgfs {
+
+using StepFunction = std::function<StepResult()>;
+
+// Thread-safe.
+class CallPass {
+ public:
+  struct Call {
+    uint64_t key = 0;
+    StepFunction run_step;
+    Result<Bytes> result;
+  };
+
+  explicit CallPass(std::list<Call> calls) : waiting_calls_(std::move(calls)) {}
+
+  // Returns how many more threads must call `run_worker`: some at first, and later as many again if all are
+  // inside a step while calls wait.
+  size_t add_workers();
+  // Returns when no call is waiting.
+  void run_worker();
+  std::list<Call> take_finished_calls();
+  bool has_workers();
+
+ private:
+  std::mutex mutex_;
+  std::list<Call> waiting_calls_;
+  std::list<Call> finished_calls_;
+  size_t worker_count_ = 0;
+  size_t running_step_count_ = 0;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,125 @@
+#include "provider/process/capture/stack_set.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/common/charged_text.h"
+
+namespace tgfs::process {
+namespace {
+
+// A longer text is not cached, so that it displaces no answers.
+constexpr size_t kMaxCachedTextBytes = size_t{64} << 10;
+
+Digest compute_array_digest(const auto& elements) {
+  return compute_digest({reinterpret_cast<const char*>(elements.data()), std::span(elements).size_bytes()});
+}
+
+std::array<uint64_t, 4> make_frame_key(const unwind::Frame& frame) {
+  if (!frame.file) {
+    const Digest text = compute_digest(frame.text);
+    const Digest source_text = compute_digest(frame.source_text);
+    return {text.low, text.high, source_text.low, source_text.high};
+  }
+  const Digest& identity = frame.file->code->get_identity();
+  const Digest& location = frame.file->location;
+  return {identity.low ^ location.low, identity.high ^ location.high, frame.address,
+          frame.function_start.value_or(UINT64_MAX)};
+}
+
+// Builds one text at a time, so that equal ranks never hold two copies.
+Result<Bytes> find_or_build_text(const Digest& key,
+                                 absl::FunctionRef<Result<std::shared_ptr<std::string>>()> build_text) {
+  struct Table {
+    std::mutex mutex;
+    std::map<Digest, std::weak_ptr<std::string>> texts;
+  };
+  static auto* const table = new Table();  // Blocked threads may outlive static destructors.
+  const std::lock_guard lock(table->mutex);
+  std::erase_if(table->texts, [](const auto& entry) { return entry.second.expired(); });
+  if (const auto text = table->texts[key].lock()) return Bytes{*text, text};
+  return build_text().map([&](const std::shared_ptr<std::string>& text) {
+    table->texts[key] = text;
+    return Bytes{*text, text};
+  });
+}
+
+}  // namespace
+
+Status StackSet::add_stack(size_t thread_index, unwind::Stack stack) {
+  std::vector<FrameKey> keys;
+  keys.reserve(stack.frames.size() + 1);
+  Thread thread{thread_index, stack.is_complete};
+  thread.frame_ids.reserve(stack.frames.size());
+  if (threads_.empty()) {
+    frames_.reserve(std::min<size_t>(stack.frames.size(), 64));
+    frame_ids_.reserve(frames_.capacity());
+  }
+  // The caller has charged `stack`, from which the distinct frames are moved.
+  size_t byte_count = stack.frames.size() * sizeof(FrameId);
+  for (unwind::Frame& frame : stack.frames) {
+    const auto [entry, is_new] =
+        frame_ids_.try_emplace(keys.emplace_back(make_frame_key(frame)), frames_.size());
+    thread.frame_ids.push_back(entry->second);
+    if (!is_new) continue;
+    byte_count += 2 * (sizeof(frame) + sizeof(*entry)) + frame.text.size() + frame.source_text.size();
+    frames_.push_back(std::move(frame));
+  }
+  keys.push_back({thread_index, stack.is_complete ? 1U : 0U});
+  thread.digest = compute_array_digest(keys);
+  threads_.push_back(std::move(thread));
+  frame_count_ += stack.frames.size();
+  return memory_.resize(memory_.size() + byte_count);
+}
+
+void StackSet::finish() {
+  frame_ids_ = {};
+  std::ranges::sort(threads_, {}, &Thread::index);
+  for (const Thread& thread : threads_) digest_ = compute_array_digest(std::array{digest_, thread.digest});
+}
+
+Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_headers,
+                                    QueryContext& queries) const {
+  const Digest key = compute_array_digest(
+      std::array{digest_, Digest{static_cast<uint64_t>(style), has_thread_headers ? 1U : 0U}});
+  if (auto cached = queries.find_derived_content(key)) return std::move(*cached);
+
+  const std::string_view indent = has_thread_headers ? "  " : "";
+  std::string lines;  // Of all distinct frames.
+  std::vector<size_t> offsets{0};
+  MemoryReservation line_memory(get_process_budget());
+  for (const unwind::Frame& frame : frames_) {
+    symbols::append_frame(lines, frame, style, indent, queries);
+    offsets.push_back(lines.size());
+    if (const Status status = line_memory.reserve(2 * lines.capacity()); !status)
+      return forward_error(status);
+  }
+  const auto visit_parts = [&](const auto& visit) {
+    for (const Thread& thread : threads_) {
+      // An index instead of the thread's ID lets equal processes merge.
+      if (has_thread_headers) visit(fmt::format("thread {}\n", thread.index));
+      if (!thread.is_complete) visit(fmt::format("{}[truncated]\n", indent));
+      for (const FrameId id : thread.frame_ids)
+        visit(std::string_view(lines).substr(offsets[id], offsets[id + 1] - offsets[id]));
+    }
+  };
+  size_t size = 0;
+  visit_parts([&](std::string_view part) { size += part.size(); });
+  if (size <= kMaxCachedTextBytes) {
+    std::string text;
+    text.reserve(size);
+    visit_parts([&](std::string_view part) { text += part; });
+    const Bytes content = make_bytes(std::move(text));
+    queries.store_derived_content(key, content);
+    return content;
+  }
+  const auto build_text = [&] {
+    auto text = allocate_charged_text(size);
+    if (text) visit_parts([&](std::string_view part) { **text += part; });
+    return text;
+  };
+  if (is_small()) return build_text().map([](const auto& text) { return Bytes{*text, text}; });
+  return find_or_build_text(compute_array_digest(std::array{key, compute_digest(lines)}), build_text);
+}
+
+}  // namespace tgfs::process

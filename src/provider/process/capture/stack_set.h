@@ -1,0 +1,44 @@
+// The stacks of a process's threads, as the IDs of their distinct frames.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/common/memory_budget.h"
+#include "provider/symbols/stack_text.h"
+
+namespace tgfs::process {
+
+class StackSet {
+ public:
+  // Returns ENOMEM beyond the process's budget.
+  Status add_stack(size_t thread_index, unwind::Stack stack);
+  // Follows the last `add_stack`, and precedes the calls below.
+  void finish();
+
+  // Whether `format_text` is cheap enough for the event loop.
+  bool is_small() const { return frame_count_ <= kMaxSmallFrameCount; }
+  // Names each distinct frame once. Equal sets share their text.
+  Result<Bytes> format_text(symbols::FrameStyle style, bool has_thread_headers, QueryContext& queries) const;
+
+ private:
+  static constexpr size_t kMaxSmallFrameCount = 1024;
+
+  using FrameId = uint32_t;                  // An index of `frames_`.
+  using FrameKey = std::array<uint64_t, 4>;  // Determines the frame's text, in any process.
+
+  struct Thread {
+    size_t index = 0;
+    bool is_complete = false;
+    std::vector<FrameId> frame_ids;
+    Digest digest;
+  };
+
+  std::vector<unwind::Frame> frames_;
+  absl::flat_hash_map<FrameKey, FrameId> frame_ids_;
+  std::vector<Thread> threads_;
+  size_t frame_count_ = 0;
+  Digest digest_;
+  MemoryReservation memory_{get_process_budget()};
+};
+
+}  // namespace tgfs::process

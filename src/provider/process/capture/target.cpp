@@ -1,0 +1,30 @@
+#include "provider/process/capture/target.h"
+
+#include <algorithm>
+
+namespace tgfs::process {
+
+std::shared_ptr<ThreadRecord> CaptureTarget::get_thread_record(pid_t thread_id) {
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<ThreadRecord>& record = threads[thread_id];
+  if (!record) record = std::make_shared<ThreadRecord>();
+  return record;
+}
+
+void CaptureTarget::retain_threads(std::vector<pid_t> thread_ids) {
+  std::ranges::sort(thread_ids);
+  const std::lock_guard lock(mutex);
+  std::erase_if(threads,
+                [&](const auto& thread) { return !std::ranges::binary_search(thread_ids, thread.first); });
+}
+
+std::shared_ptr<CaptureTarget> TargetTable::get_target(const Process& process) {
+  return targets_.find_or_create(process.get_key(),
+                                 [&] { return std::make_shared<CaptureTarget>(process.shared_from_this()); });
+}
+
+void TargetTable::remove_exited_targets() {
+  targets_.erase_values([](const CaptureTarget& target) { return target.process->has_exited(); });
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,71 @@
+// What a node server keeps about a process between reads.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "provider/process/capture/code_layout.h"
+#include "provider/process/capture/stop_trigger.h"
+#include "provider/process/capture/user_mode_timer.h"
+
+namespace tgfs::process {
+
+class StackSet;
+
+struct ThreadRecord {
+  // Hints from the last capture. A wrong one costs only time.
+  std::atomic<bool> was_sampled = false;
+  std::atomic<uint64_t> stack_end = 0;           // Of the bytes that unwinding has read.
+  std::atomic<size_t> exceeded_sample_size = 0;  // Of a sample that lacked some of them, or 0.
+
+  // The thread has slept in rt_sigtimedwait, and so gets no signal. The call unblocks its signals until the
+  // woken thread runs, so SigBlk would offer a signal that the next call accepts.
+  std::atomic<bool> uses_signal_wait = false;
+  std::atomic<bool> are_timers_refused = false;
+
+  std::mutex mutex;                      // Guards the members below.
+  std::unique_ptr<UserModeTimer> timer;  // Not armed. A capture takes it, and returns it after it has fired.
+  InterruptPolicy interrupts;
+};
+
+// Which frames show a Python program.
+enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
+
+// The stack of a main thread that was asleep.
+struct SleepingStack {
+  std::string counters;  // Its `schedstat` from before the capture.
+  std::shared_ptr<const StackSet> stacks;
+};
+
+struct CaptureTarget {
+  explicit CaptureTarget(ProcessPointer pinned_process) : process(std::move(pinned_process)) {}
+
+  std::shared_ptr<ThreadRecord> get_thread_record(pid_t thread_id);
+  // Removes the records of all other threads.
+  void retain_threads(std::vector<pid_t> thread_ids);
+
+  const ProcessPointer process;
+  // A stack has been unwound, so that the next read probably waits for no file system.
+  std::atomic<bool> is_prepared = false;
+  std::atomic<bool> was_main_thread_running = false;
+
+  std::mutex mutex;  // Guards the members below. Never held during a call that can block.
+  std::shared_ptr<CodeLayout> layout;
+  std::map<pid_t, std::shared_ptr<ThreadRecord>> threads;
+  std::array<SleepingStack, 2> sleeping_stacks;  // By InterpreterView.
+};
+
+// Thread-safe.
+class TargetTable {
+ public:
+  // Does not block.
+  std::shared_ptr<CaptureTarget> get_target(const Process& process);
+  // Closes their descriptors.
+  void remove_exited_targets();
+
+ private:
+  LruCache<uint64_t, CaptureTarget> targets_{1024};  // By process key.
+};
+
+}  // namespace tgfs::process

@@ -1,0 +1,74 @@
+// What a node server keeps between reads never changes an answer, and ends with its process.
+#include "base/common/memory_budget.h"
+#include "base/common/polling_round.h"
+#include "fixture.h"
+#include "provider/entry/file_query.h"
+#include "provider/process/capture/thread_state.h"
+#include "provider/process/capture/user_mode_timer.h"
+
+namespace tgfs::process {
+namespace {
+
+using testing::HasSubstr;
+
+using PreparedTargetTest = ProviderTest;
+
+TEST_F(PreparedTargetTest, NamesEqualCodeThatHasReplacedALibrary) {
+  // The libraries have equal headers and code, and differ in a name, and in the build ID if they have one.
+  const std::string_view remove_build_id =
+      "objcopy -R .note.gnu.build-id library.so first.so && cp first.so second.so";
+  const std::string_view change_build_id =
+      "objcopy --dump-section .note.gnu.build-id=note library.so first.so && truncate -s -4 note && "
+      "printf next >> note && objcopy --update-section .note.gnu.build-id=note first.so second.so";
+  for (const std::string_view command : {remove_build_id, change_build_id}) {
+    for (const char* mode : {"rename", "overwrite", "mremap"}) {
+      SCOPED_TRACE(fmt::format("{} after {}", mode, command));
+      Target target =
+          start_copy(fmt::format("{} && objcopy --redefine-sym call_from_library=call_from_renamed second.so "
+                                 "&& exec '{}' {} ./first.so ./second.so",
+                                 command, RELOADING_PROGRAM, mode));
+      for (int index = 0; index < 3; ++index)
+        EXPECT_THAT(read_path(target.get_path("stack")), HasSubstr("\nmain\ncall_from_library\n"));
+      kill(target.get_pid(), SIGUSR1);
+      target.read_number();
+      EXPECT_THAT(read_path(target.get_path("stack")), HasSubstr("\nmain\ncall_from_renamed\n"));
+    }
+  }
+}
+
+TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
+  if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
+  const Target target = start_target("recurse 100");
+  const std::string expected = read_until_suffix(target.get_path("stack"), "spin_forever\n");
+  const ProcessPointer process = Process::open(target.get_pid()).value();
+  const uint64_t sleep_count = read_thread_status(*process, target.get_pid()).value().sleep_count;
+  for (int index = 0; index < 50; ++index) ASSERT_EQ(read_path(target.get_path("stack")), expected);
+  EXPECT_EQ(read_thread_status(*process, target.get_pid()).value().sleep_count, sleep_count);
+}
+
+TEST_F(PreparedTargetTest, ChargesDeepStackOnceForEqualProcesses) {
+  const std::array targets = {start_target("recurse 10000"), start_target("recurse 10000")};
+  std::vector<Bytes> contents;
+  for (const Target& target : targets) {
+    read_until_suffix(target.get_path("stack"), "spin_forever\n");
+    contents.push_back(open_path(target.get_path("stack")).value()->read({}, Blocking::kAllowed).value());
+  }
+  EXPECT_EQ(contents[0].owner, contents[1].owner);
+  EXPECT_EQ(get_process_budget()->get_used_bytes(), contents[0].view.size());
+
+  get_process_budget()->configure("the test", 1 << 20);
+  EXPECT_THAT(read_path(targets[0].get_path("stack")), testing::StartsWith("ENOMEM: "));
+  get_process_budget()->configure("the test", INT64_MAX);
+}
+
+TEST_F(PreparedTargetTest, DoesNotNameDeepStackOnEventLoop) {
+  const Target target = start_target("recurse 10000");
+  AnswerCache answers;
+  QueryContext queries(answers);
+  ASSERT_TRUE(
+      open_path(target.get_path("stack")).value()->read_with_queries({}, Blocking::kAllowed, queries));
+  EXPECT_EQ(queries.run_continuation(Blocking::kForbidden).error().code, EWOULDBLOCK);
+}
+
+}  // namespace
+}  // namespace tgfs::process

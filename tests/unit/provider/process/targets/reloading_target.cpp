@@ -1,0 +1,85 @@
+// Usage: reloading_target MODE FIRST_LIBRARY SECOND_LIBRARY
+// Spins below a function of the first library. After a SIGUSR1, it puts the second library's code at the same
+// address as MODE says, and spins below that. Writes its PID before each spin.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <link.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdint>
+#include <cstdio>
+#include <fstream>
+#include <string>
+#include <vector>
+
+namespace {
+
+using Function = void (*)(void (*)());
+
+struct Range {
+  char* start = nullptr;
+  char* end = nullptr;
+};
+
+volatile sig_atomic_t is_spinning = 0;
+
+void spin_until_signal() {
+  is_spinning = 1;
+  dprintf(STDOUT_FILENO, "%d\n", getpid());
+  while (is_spinning != 0) {
+  }
+}
+
+Function find_function(void* library) {
+  return reinterpret_cast<Function>(dlsym(library, "call_from_library"));
+}
+
+std::vector<Range> list_mappings(const std::string& path) {
+  std::vector<Range> ranges;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (!line.ends_with(path.substr(1))) continue;
+    Range& range = ranges.emplace_back();
+    std::sscanf(line.c_str(), "%p-%p", reinterpret_cast<void**>(&range.start),
+                reinterpret_cast<void**>(&range.end));
+  }
+  return ranges;
+}
+
+// Causes no page fault, and leaves the size of the address space unchanged.
+void swap_mappings(const Range& first, const Range& second) {
+  const size_t size = first.end - first.start;
+  void* spare = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mremap(first.start, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, spare);
+  mremap(second.start, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, first.start);
+  mremap(spare, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, second.start);
+}
+
+}  // namespace
+
+int main(int /*argument_count*/, char** arguments) {
+  prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+  std::signal(SIGUSR1, [](int) { is_spinning = 0; });
+  const std::string mode = arguments[1];
+  void* library = dlopen(arguments[2], RTLD_NOW);
+  Function function = find_function(library);
+  if (mode == "mremap") find_function(dlopen(arguments[3], RTLD_NOW))([] {});
+  const std::vector<Range> first_ranges = list_mappings(arguments[2]);
+  const std::vector<Range> second_ranges = list_mappings(arguments[3]);
+  function(spin_until_signal);
+
+  for (size_t index = 0; index < second_ranges.size(); ++index)
+    swap_mappings(first_ranges[index], second_ranges[index]);
+  if (mode != "mremap") {
+    dlclose(library);
+    if (mode == "rename") rename(arguments[3], arguments[2]);
+    if (mode == "overwrite")
+      sendfile(open(arguments[2], O_WRONLY), open(arguments[3], O_RDONLY), nullptr, INT32_MAX);
+    function = find_function(dlopen(arguments[2], RTLD_NOW));
+  }
+  function(spin_until_signal);
+}
