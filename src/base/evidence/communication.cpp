@@ -95,6 +95,12 @@ std::optional<uint32_t> resolve_message_peer(const MessagePeer& peer, uint32_t r
   return (peer.number % world_size + world_size + rank) % world_size;
 }
 
+std::optional<OperationKind> parse_operation_kind(std::string_view name) {
+  const auto* match = std::ranges::find(kKindNames, name);
+  if (match == kKindNames.end()) return std::nullopt;
+  return static_cast<OperationKind>(match - kKindNames.begin());
+}
+
 std::string format_communication(const Communication& communication) {
   std::string text;
   append_field(text, "library", communication.library);
@@ -128,10 +134,9 @@ Result<Communication> parse_communication(std::string_view text) {
         communication.total_collective_count = parse_leading_number(value);
       if (name == "unknown") communication.unknown_reason = value;
       is_in_operation = name == "operation";
-      const auto* kind = std::ranges::find(kKindNames, value);
-      is_valid = !is_in_operation || kind != kKindNames.end();
-      if (is_in_operation && is_valid)
-        communication.operations.push_back({static_cast<OperationKind>(kind - kKindNames.begin())});
+      const auto kind = parse_operation_kind(value);
+      is_valid = !is_in_operation || kind;
+      if (is_in_operation && kind) communication.operations.push_back({*kind});
     }
     if (!is_valid)
       return make_error(EBADMSG, "invalid value in the communication line '{}'", trim_text(line));

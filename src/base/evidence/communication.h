@@ -78,6 +78,7 @@ MessagePeer make_message_peer(uint32_t peer_rank, uint32_t rank, uint32_t world_
 // Returns the world rank that `peer` is for `rank`, or nothing for kUnknown and kAny.
 std::optional<uint32_t> resolve_message_peer(const MessagePeer& peer, uint32_t rank, uint32_t world_size);
 
+std::optional<OperationKind> parse_operation_kind(std::string_view name);
 std::string format_communication(const Communication& communication);
 // Ignores unknown fields. Returns EBADMSG for an invalid value.
 Result<Communication> parse_communication(std::string_view text);

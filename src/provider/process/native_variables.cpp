@@ -124,16 +124,6 @@ class FrameVariableRead {
   int miss_count_ = 0;
 };
 
-// Calls `read` now, and again on a worker thread whenever its missing answers have arrived.
-Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& queries,
-                                  std::function<Result<Bytes>(QueryContext&)> read) {
-  queries.set_continuation([process, read](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return retry_after_exec(*process, [&] { return read(later_queries); });
-  });
-  return read(queries);
-}
-
 Result<std::string> format_global(const VariableRead& read, const std::string& name, QueryContext& queries) {
   auto address_space = open_address_space(*read.process, *read.modules);
   if (!address_space) return forward_error(address_space);
@@ -172,6 +162,15 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
 }
 
 }  // namespace
+
+Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& queries,
+                                  std::function<Result<Bytes>(QueryContext&)> read) {
+  queries.set_continuation([process, read](QueryContext& later_queries, Blocking blocking) -> Result<Bytes> {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    return retry_after_exec(*process, [&] { return read(later_queries); });
+  });
+  return read(queries);
+}
 
 Result<Bytes> read_native_variables(const VariableRead& read, InterpretedVariables interpreted,
                                     QueryContext& queries) {

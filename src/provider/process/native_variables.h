@@ -15,6 +15,10 @@ struct VariableRead {
   ByteRange range;
 };
 
+// Calls `read` now, and again on a worker thread whenever its missing answers have arrived.
+Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& queries,
+                                  std::function<Result<Bytes>(QueryContext&)> read);
+
 // The part of `variables` that comes from an interpreter.
 struct InterpretedVariables {
   std::string text;

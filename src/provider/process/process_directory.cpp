@@ -4,6 +4,7 @@
 #include "provider/entry/basic_entries.h"
 #include "provider/process/capture/loaded_files.h"
 #include "provider/process/capture/stack_read.h"
+#include "provider/process/communication.h"
 #include "provider/process/variables.h"
 
 namespace tgfs::process {
@@ -79,6 +80,12 @@ constexpr auto kFileTypes =
          }},
         make_stack_type("thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction),
         make_stack_type("thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource),
+        {.name = "communication",
+         .read_with_queries =
+             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
+                const ByteRange& range, QueryContext& queries) {
+               return read_communication({process, {state, &state->modules}, range}, queries);
+             }},
         {.name = "variables",
          .read_with_queries =
              [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,

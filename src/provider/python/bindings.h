@@ -17,6 +17,7 @@ struct Attribute {
 };
 
 inline constexpr size_t kMaxLocalCount = 1024;
+inline constexpr size_t kMaxMemberCount = 65536;
 
 // In insertion order.
 std::vector<Binding> list_dict_items(ObjectReader& reader, uint64_t dict, size_t max_count);
@@ -34,5 +35,12 @@ Locals read_locals(ObjectReader& reader, const Frame& frame);
 
 // Returns the globals of the module that defines the code of `frame`.
 std::vector<Binding> list_globals(ObjectReader& reader, const Frame& frame);
+
+// Each returns 0 if there is no such object.
+uint64_t find_value(std::span<const Attribute> attributes, std::string_view name);
+// Returns an attribute, or an item of a dictionary.
+uint64_t find_member(ObjectReader& reader, uint64_t object, std::string_view name);
+// `interpreter_state` is the PyInterpreterState that has imported the module, or 0.
+uint64_t find_module(ObjectReader& reader, uint64_t interpreter_state, std::string_view name);
 
 }  // namespace tgfs::python

@@ -10,24 +10,6 @@
 namespace tgfs::python {
 namespace {
 
-constexpr size_t kMaxMemberCount = 65536;
-
-uint64_t find_value(std::span<const Attribute> attributes, std::string_view name) {
-  const auto attribute = std::ranges::find(attributes, name, &Attribute::name);
-  return attribute == attributes.end() ? 0 : attribute->value;
-}
-
-uint64_t find_member(ObjectReader& reader, uint64_t object, std::string_view name) {
-  if (const uint64_t value = find_value(list_attributes(reader, object, kMaxMemberCount), name)) return value;
-  return find_value(read_names(reader, list_dict_items(reader, object, kMaxMemberCount)), name);
-}
-
-uint64_t find_module(ObjectReader& reader, uint64_t interpreter_state, std::string_view name) {
-  if (interpreter_state == 0) return 0;
-  return find_member(reader, reader.read_word(interpreter_state + reader.get_layout().interpreter_modules),
-                     name);
-}
-
 bool is_script_name(std::string_view name) { return name == "__main__" || name == "__mp_main__"; }
 
 std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& stack,

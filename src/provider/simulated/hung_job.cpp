@@ -96,24 +96,40 @@ void distribute_ranks(uint32_t rank_count, std::vector<StackRule>& stacks) {
 std::vector<StackRule> create_stacks(uint32_t rank_count) {
   const std::string solver_frames = expand_placeholder(kSolverFrames, "{mesh}", kMeshType);
   std::vector<StackRule> stacks;
-  const auto add_stack = [&](std::string_view call_frames, std::string_view progress_frames) {
-    stacks.push_back({{}, fmt::format("{}{}{}", solver_frames, call_frames, progress_frames)});
+  using Operations = std::vector<evidence::Operation>;
+  using Peer = evidence::MessagePeer;
+  const evidence::Communicator world = make_world_communicator(rank_count);
+  const auto make_receive = [&](Peer peer) {
+    return Operations{{.kind = evidence::OperationKind::kReceive,
+                       .communicator = world,
+                       .peer = peer,
+                       .tag = 7,
+                       .byte_count = 32768}};
+  };
+  // By kWaitingFrames.
+  const std::array waiting_operations{Operations{{.call = "MPI_Allreduce", .communicator = world}},
+                                      make_receive({Peer::Kind::kAny}),
+                                      Operations{{.call = "MPI_Bcast", .communicator = world, .root = 0}}};
+  const auto add_stack = [&](std::string_view call_frames, std::string_view progress_frames,
+                             const Operations& operations) {
+    stacks.push_back({{}, fmt::format("{}{}{}", solver_frames, call_frames, progress_frames), operations});
   };
   const auto move_rank_to_last_stack = [&](uint32_t rank) {
     for (StackRule& stack : stacks) stack.ranks.erase(rank % rank_count);
     stacks.back().ranks.insert(rank % rank_count);
   };
   for (size_t index = 0; index < kWaitingStackCount; ++index) {
-    add_stack(kWaitingFrames[index % kWaitingFrames.size()], kProgressFrames[index / kWaitingFrames.size()]);
+    add_stack(kWaitingFrames[index % kWaitingFrames.size()], kProgressFrames[index / kWaitingFrames.size()],
+              waiting_operations[index % kWaitingFrames.size()]);
   }
   distribute_ranks(rank_count, stacks);
 
   const uint32_t spinning_rank = rank_count * 5 / 13;
-  add_stack(kNeighborFrames, kProgressFrames[0]);
+  add_stack(kNeighborFrames, kProgressFrames[0], make_receive({Peer::Kind::kRelative, 1}));
   move_rank_to_last_stack(spinning_rank + rank_count - 1);
-  add_stack(kNeighborFrames, kProgressFrames[1]);
+  add_stack(kNeighborFrames, kProgressFrames[1], make_receive({Peer::Kind::kRelative, -1}));
   move_rank_to_last_stack(spinning_rank + 1);
-  add_stack(kSpinningFrames, "");
+  add_stack(kSpinningFrames, "", {});
   move_rank_to_last_stack(spinning_rank);
   return stacks;
 }

@@ -133,6 +133,11 @@ Bytes SimulatedProcess::read_stack() const {
   return context_->table->get_stack(job, (rank_ + step_count_) % job.rank_count);
 }
 
+Bytes SimulatedProcess::read_communication() const {
+  const JobRow& job = *context_->job;
+  return context_->table->get_communication(job, (rank_ + step_count_) % job.rank_count);
+}
+
 // A frame's line number depends only on its function and its callee, as that of a call site does.
 Bytes SimulatedProcess::read_stack_source() const {
   const Bytes stack = read_stack();

@@ -46,6 +46,7 @@ class SimulatedProcess {
   Bytes read_registers() const;
   Bytes read_command_line() const;
   Bytes read_history() const;
+  Bytes read_communication() const;
   Bytes read_wait() const;
   Bytes read_progress() const;
   // `first_step_count` is that of the first read of the open file, or empty for that read itself.

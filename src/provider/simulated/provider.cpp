@@ -22,7 +22,7 @@ struct FileDefinition {
   }
 };
 
-constexpr std::array<FileDefinition, 15> kFiles{
+constexpr std::array<FileDefinition, 16> kFiles{
     {{"stack", &SimulatedProcess::read_stack},
      {"ctl", nullptr},
      {"status", &SimulatedProcess::read_status},
@@ -35,6 +35,7 @@ constexpr std::array<FileDefinition, 15> kFiles{
      {"native_thread_stacks_source", &SimulatedProcess::read_thread_stacks_source},
      {"registers", &SimulatedProcess::read_registers},
      {"cmdline", &SimulatedProcess::read_command_line},
+     {"communication", &SimulatedProcess::read_communication},
      {"wait", &SimulatedProcess::read_wait},
      {"progress", &SimulatedProcess::read_progress},
      {"history", &SimulatedProcess::read_history}}};

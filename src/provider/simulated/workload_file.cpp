@@ -22,6 +22,7 @@ constexpr int64_t kMaxFileBytes = int64_t{1} << 30;
 constexpr int kMaxNestingDepth = 16;
 constexpr size_t kMaxJobCount = 1024;
 constexpr size_t kMaxFieldCount = 256;
+constexpr size_t kMaxOperationCount = 4096;
 constexpr int64_t kMaxDelayMs = int64_t{24} * 3600 * 1000;
 
 // Does not leave this file.
@@ -101,13 +102,50 @@ class Value {
   std::string location_;
 };
 
-StackRule parse_stack(const Value& value) {
-  value.require_object({"ranks", "frames"});
+evidence::Operation parse_operation(const Value& value, uint32_t rank_count) {
+  using evidence::OperationKind;
+  evidence::Operation operation{.communicator = make_world_communicator(rank_count)};
+  const auto get_optional = [&](const std::string& key, int64_t maximum) {
+    return value.has_member(key) ? std::optional(value.get_member(key).get_integer(0, maximum))
+                                 : std::nullopt;
+  };
+  const Value kind = value.get_member("kind");
+  const auto parsed_kind = evidence::parse_operation_kind(kind.get_string());
+  kind.require_form(parsed_kind.has_value(), R"("collective", "receive", "send" or "unmatched")");
+  operation.kind = parsed_kind.value_or(OperationKind::kCollective);
+  if (operation.kind == OperationKind::kCollective) {
+    value.require_object({"kind", "call", "root"});
+    operation.call = value.get_member("call").get_string();
+    operation.root = get_optional("root", rank_count - 1);
+    return operation;
+  }
+  value.require_object({"kind", "peer", "tag", "bytes"});
+  const Value peer = value.get_member("peer");
+  operation.peer =
+      peer.get_json() == "any"
+          ? evidence::MessagePeer{evidence::MessagePeer::Kind::kAny}
+          : evidence::make_message_peer(
+                (peer.get_integer(1 - int64_t{rank_count}, rank_count - 1) + rank_count) % rank_count, 0,
+                rank_count, /*is_first_member=*/false);
+  operation.tag = get_optional("tag", INT32_MAX).value_or(0);
+  operation.byte_count = get_optional("bytes", INT64_MAX).value_or(0);
+  return operation;
+}
+
+StackRule parse_stack(const Value& value, uint32_t rank_count) {
+  value.require_object({"ranks", "frames", "operations"});
   StackRule stack{value.get_member("ranks").get_ranks(), ""};
   for (const Value& frame : value.get_member("frames").get_items()) {
     frame.require_form(frame.get_string().find('\n') == std::string::npos, "a frame without a newline");
     stack.text.append(frame.get_string()).push_back('\n');
   }
+  if (!value.has_member("operations")) return stack;
+  const Value operations = value.get_member("operations");
+  operations.require_form(operations.get_json().size() <= kMaxOperationCount,
+                          fmt::format("at most {} operations", kMaxOperationCount));
+  stack.operations.emplace();
+  for (const Value& operation : operations.get_items())
+    stack.operations->push_back(parse_operation(operation, rank_count));
   return stack;
 }
 
@@ -159,7 +197,8 @@ JobDescription parse_job(const Value& value, uint32_t node_count) {
   name.require_form(job.name.find('\n') == std::string::npos, "a name without a newline");
   job.rank_count = value.get_member("rank_count").get_integer(1, kMaxSimulatedRankCount);
   parse_placement(value.get_member("placement"), node_count, job);
-  for (const Value& stack : value.get_member("stacks").get_items()) job.stacks.push_back(parse_stack(stack));
+  for (const Value& stack : value.get_member("stacks").get_items())
+    job.stacks.push_back(parse_stack(stack, job.rank_count));
   if (value.has_member("fields")) job.fields = parse_fields(value.get_member("fields"));
   if (value.has_member("delays")) {
     for (const Value& delay : value.get_member("delays").get_items())

@@ -111,6 +111,12 @@ class TableBuilder {
       const bool has_placeholder = stack.text.find(kRankPlaceholder) != std::string::npos;
       stacks_.push_back({text_.size(), text_.size() + stack.text.size(), has_placeholder});
       text_ += stack.text;
+      if (!stack.operations) continue;
+      evidence::Communication communication{
+          .library = "simulated", .world_size = job.rank_count, .operations = *stack.operations};
+      std::ranges::sort(communication.operations);
+      text_ += format_communication(communication);
+      stacks_.back().communication_size = text_.size() - stacks_.back().text_end;
     }
     return offset;
   }
@@ -173,6 +179,16 @@ Bytes WorkloadTable::get_stack(const JobRow& job, uint32_t rank) const {
   const std::string_view frames(bytes.data(), bytes.size());
   if (!stack.has_placeholder) return {frames, nullptr};
   return make_bytes(expand_placeholder(frames, kRankPlaceholder, std::to_string(rank)));
+}
+
+Bytes WorkloadTable::get_communication(const JobRow& job, uint32_t rank) const {
+  const StackRow& stack = stacks[columns[job.stack_column_offset + rank]];
+  if (stack.communication_size == 0)
+    return make_bytes(
+        evidence::format_communication({.unknown_reason = "the workload has no operations for this stack"}));
+  const std::span<const char> bytes =
+      text.get_span(stack.text_end, stack.text_end + stack.communication_size);
+  return {{bytes.data(), bytes.size()}, nullptr};
 }
 
 Result<Workload> build_workload(uint32_t node_count, std::span<const JobDescription> jobs) {

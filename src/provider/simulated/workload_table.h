@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/evidence/communication.h"
 #include "base/sets/range_set.h"
 #include "provider/simulated/shared_array.h"
 #include "provider/simulated/workload.h"
@@ -28,7 +29,12 @@ struct FieldRule {
 struct StackRule {
   RangeSet ranks;
   std::string text;  // The frames, each followed by a newline.
+  std::optional<std::vector<evidence::Operation>> operations;
 };
+
+inline evidence::Communicator make_world_communicator(uint32_t rank_count) {
+  return {"world", rank_count, rank_count == 1 ? "0" : fmt::format("0-{}", rank_count - 1)};
+}
 
 struct DelayRule {
   RangeSet ranks;
@@ -60,6 +66,7 @@ struct StackRow {
   size_t text_begin = 0;
   size_t text_end = 0;
   bool has_placeholder = false;
+  uint32_t communication_size = 0;  // That text follows the stack's. 0 if the workload has none.
 };
 
 struct WorkloadTable {
@@ -74,6 +81,8 @@ struct WorkloadTable {
   uint32_t get_delay_ms(const JobRow& job, uint32_t rank) const;
   // Returns the initial stack of `rank`: a view into this table, unless it has a placeholder.
   Bytes get_stack(const JobRow& job, uint32_t rank) const;
+  // Returns the content of `communication` that belongs to that stack.
+  Bytes get_communication(const JobRow& job, uint32_t rank) const;
 };
 
 // Checks that stacks and placements partition the ranks and that fields fit. The counts are within the

@@ -62,4 +62,13 @@ struct GlobalVariable {
   TGFS_FIELDS(variable, symbol)
 };
 
+// A call, as its caller's debug information describes it.
+struct CallSite {
+  std::string callee;                                // Empty if the call is not described.
+  bool passes_references = false;                    // As Fortran does.
+  std::vector<VariableLocation> register_arguments;  // Their values, in the caller's frame.
+
+  TGFS_FIELDS(callee, passes_references, register_arguments)
+};
+
 }  // namespace tgfs::symbols

@@ -223,7 +223,56 @@ std::optional<Dwarf_Die> find_member(Dwarf_Die type, std::string_view name, int 
   return std::nullopt;
 }
 
+bool is_call_site(Dwarf_Die entry, uint64_t return_address) {
+  const int tag = dwarf_tag(&entry);
+  Dwarf_Attribute attribute;
+  Dwarf_Addr address = 0;
+  return (tag == DW_TAG_call_site || tag == DW_TAG_GNU_call_site) &&
+         dwarf_formaddr(
+             dwarf_attr(&entry, tag == DW_TAG_call_site ? DW_AT_call_return_pc : DW_AT_low_pc, &attribute),
+             &address) == 0 &&
+         address == return_address;
+}
+
+std::vector<VariableLocation> read_register_arguments(Dwarf_Die call_site, Dwarf_Die* function,
+                                                      uint64_t address) {
+  std::vector<VariableLocation> arguments(arch::kCallArgumentRegisters.size());
+  for (Dwarf_Die& parameter : list_children(call_site)) {
+    const VariableLocation location = read_location(parameter, nullptr, address);
+    if (location.kind != LocationKind::kValue) continue;
+    const auto* number =
+        std::ranges::find(arch::kCallArgumentRegisters, location.expression.operations.at(0).number);
+    Dwarf_Attribute attribute;
+    if (number == arch::kCallArgumentRegisters.end() ||
+        (dwarf_attr(&parameter, DW_AT_call_value, &attribute) == nullptr &&
+         dwarf_attr(&parameter, DW_AT_GNU_call_site_value, &attribute) == nullptr)) {
+      continue;
+    }
+    VariableLocation& value = arguments[number - arch::kCallArgumentRegisters.begin()];
+    value = read_expression(attribute, function, address);
+    if (value.kind == LocationKind::kAddress) value.kind = LocationKind::kValue;
+  }
+  return arguments;
+}
+
 }  // namespace
+
+CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
+  Dwarf_Die* function = nullptr;
+  for (Dwarf_Die& scope : scopes) {
+    if (dwarf_tag(&scope) == DW_TAG_subprogram) function = &scope;
+    for (const Dwarf_Die& entry : list_children(scope)) {
+      if (!is_call_site(entry, address + 1)) continue;
+      auto callee = find_reference(entry, DW_AT_call_origin);
+      if (!callee) callee = find_reference(entry, DW_AT_abstract_origin);
+      if (!callee) return {};
+      std::string_view name = find_string(*callee, DW_AT_linkage_name);
+      if (name.empty()) name = find_string(*callee, DW_AT_name);
+      return {std::string(name), name.ends_with('_'), read_register_arguments(entry, function, address)};
+    }
+  }
+  return {};
+}
 
 bool has_name(Dwarf_Die entry, std::string_view name) {
   const std::string_view text = find_string(entry, DW_AT_name);

@@ -16,6 +16,9 @@ VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t
 std::optional<Variable> describe_variable(Dwarf_Die variable, VariableLocation location,
                                           std::span<const std::string_view> member_names = {});
 
+// Describes the call that returns to the link-time `address` + 1. `scopes` contain `address`.
+CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address);
+
 // Whether `entry` has `name`. Fortran ignores case.
 bool has_name(Dwarf_Die entry, std::string_view name);
 

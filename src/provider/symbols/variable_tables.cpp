@@ -82,10 +82,18 @@ std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
   return variables;
 }
 
+struct FrameQuestion {
+  uint64_t address = 0;
+  bool is_about_call = false;
+
+  TGFS_FIELDS(address, is_about_call)
+};
+
 std::string describe_frame(DebugUnits& units, std::string_view question) {
-  const uint64_t address = decode_value<uint64_t>(question).value_or(0);
+  const auto [address, is_about_call] = decode_value<FrameQuestion>(question).value_or(FrameQuestion());
   const auto unit = units.find_unit(address);
   std::vector<Dwarf_Die> scopes = unit ? find_scopes(*unit, address) : std::vector<Dwarf_Die>();
+  if (is_about_call) return encode_value(describe_call_site(scopes, address));
   std::vector<Variable> variables;
   Dwarf_Die* function = nullptr;
   std::string prefix;
@@ -229,7 +237,15 @@ LoadedTable load_global_variable_table(DebugFileSearch& search) {
 }
 
 std::optional<std::vector<Variable>> find_frame_variables(QueryContext& queries, const unwind::Frame& frame) {
-  return find_list<Variable>(queries, frame.file, Topic::kFrameVariables, encode_value(frame.address));
+  return find_list<Variable>(queries, frame.file, Topic::kFrameVariables,
+                             encode_value(FrameQuestion{frame.address}));
+}
+
+CallSite find_call_site(QueryContext& queries, const unwind::Frame& frame) {
+  const auto answer =
+      find_answer(queries, frame.file, Topic::kFrameVariables,
+                  encode_value(FrameQuestion{.address = frame.address, .is_about_call = true}));
+  return answer ? decode_value<CallSite>(answer->view).value_or(CallSite()) : CallSite();
 }
 
 std::optional<std::vector<GlobalVariable>> find_global_variables(QueryContext& queries,

@@ -14,6 +14,9 @@ LoadedTable load_global_variable_table(DebugFileSearch& search);
 // as `FUNCTION.NAME`, outermost first. Returns nothing if the answer is missing.
 std::optional<std::vector<Variable>> find_frame_variables(QueryContext& queries, const unwind::Frame& frame);
 
+// Returns the call that `frame` is in. It has no callee if the answer is missing.
+CallSite find_call_site(QueryContext& queries, const unwind::Frame& frame);
+
 // Returns the definitions in `file` of `path`: a variable's name after those of its namespaces, classes or
 // module, and then of any members, joined by dots. Returns nothing if the answer is missing.
 std::optional<std::vector<GlobalVariable>> find_global_variables(QueryContext& queries,

@@ -70,6 +70,14 @@ Value apply_operation(const Dwarf_Op& operation, OperandStack& stack, const Expr
       return add_offset(stack.pop(), operation.number);
     case DW_OP_stack_value:
       return stack.pop();
+    case DW_OP_deref_size: {
+      const Value address = stack.pop();
+      uint64_t value = 0;
+      const auto bytes =
+          std::as_writable_bytes(std::span(&value, 1)).first(std::min(operation.number, sizeof value));
+      return address && context.memory.read_bytes(*address, bytes) == operation.number ? Value(value)
+                                                                                       : std::nullopt;
+    }
     case DW_OP_deref: {
       const Value address = stack.pop();
       return address ? context.memory.read_value<uint64_t>(*address) : std::nullopt;

@@ -22,6 +22,7 @@ inline constexpr RegisterNumber kFirstArgumentRegister = kX0;
 inline constexpr RegisterNumber kReturnAddressColumn = kX30;
 inline constexpr std::array kCalleeSavedRegisters = {kX19, kX20, kX21, kX22, kX23, kX24,
                                                      kX25, kX26, kX27, kX28, kX29};
+inline constexpr std::array<uint8_t, 8> kCallArgumentRegisters = {0, 1, 2, 3, 4, 5, 6, 7};  // Of a function.
 inline constexpr std::array kArgumentRegisters = {kX0, kX1, kX2, kX3, kX4, kX5};
 inline constexpr unsigned kFirstVectorRegister = 64;
 

@@ -22,7 +22,8 @@ inline constexpr RegisterNumber kFirstArgumentRegister = kRdi;  // Of a function
 // Where call frame information stores the return address.
 inline constexpr RegisterNumber kReturnAddressColumn = kRip;
 inline constexpr std::array kCalleeSavedRegisters = {kRbx, kRbp, kR12, kR13, kR14, kR15};
-inline constexpr std::array kArgumentRegisters = {kRdi, kRsi, kRdx, kR10, kR8, kR9};  // Of a system call.
+inline constexpr std::array kArgumentRegisters = {kRdi, kRsi, kRdx, kR10, kR8, kR9};      // Of a system call.
+inline constexpr std::array kCallArgumentRegisters = {kRdi, kRsi, kRdx, kRcx, kR8, kR9};  // Of a function.
 // DWARF's number of the first register that read_vector_registers returns.
 inline constexpr unsigned kFirstVectorRegister = 17;
 

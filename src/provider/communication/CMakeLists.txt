@@ -1,0 +1,1 @@
+tgfs_add_module(communication tgfs_evidence tgfs_python tgfs_symbols)

@@ -1,0 +1,56 @@
+#include "provider/process/communication.h"
+
+#include "provider/communication/mpi.h"
+#include "provider/communication/torch.h"
+#include "provider/process/capture/python_capture.h"
+
+namespace tgfs::process {
+namespace {
+
+Result<evidence::Communication> examine_libraries(const VariableRead& read, QueryContext& queries) {
+  auto address_space = open_address_space(*read.process, *read.modules);
+  if (!address_space) return forward_error(address_space);
+  unwind::Memory& memory = address_space->get_memory();
+  unwind::Memory& file_memory = address_space->get_code_memory();
+  std::optional<communication::TorchState> torch;
+  const auto torch_files = address_space->list_files(
+      [](std::string_view path) { return path.find("/libtorch_") != std::string_view::npos; });
+  if (!torch_files.empty()) {
+    PythonCapture capture(*read.process, *address_space, read.modules->python_installations);
+    const auto threads = capture.capture_threads(
+        ThreadSelection::kMain,
+        [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
+          torch = communication::read_torch_state(
+              reader, stack, python::find_main_interpreter(*capture.find_interpreter(), memory));
+        });
+    if (!threads) return forward_error(threads);
+    if (torch) communication::add_collective_counts(*torch, torch_files, memory, file_memory);
+  }
+  const auto find_call = [&] {
+    return capture_threads(*read.process, *address_space, ThreadSelection::kMain, {},
+                           {.thread_id = read.process->get_pid(), .keeps_registers = true})
+        .map([&](const std::vector<CapturedThread>& threads) {
+          return communication::find_mpi_call(threads.front().stack, memory, file_memory, queries);
+        });
+  };
+  const auto mpi_files = address_space->list_files(communication::is_mpi_library);
+  if (torch && (mpi_files.empty() || !find_call().value_or(std::nullopt)))
+    return describe_state(torch->state);
+  if (mpi_files.empty())
+    return evidence::Communication{.unknown_reason = "the process has no known communication library"};
+  auto result = communication::read_mpi_communication({*mpi_files.front(), memory, file_memory}, find_call);
+  if (result && torch && result->unknown_reason.empty()) result->unknown_reason = torch->state.unknown_reason;
+  return result;
+}
+
+}  // namespace
+
+Result<Bytes> read_communication(const VariableRead& read, QueryContext& queries) {
+  return read_until_answered(read.process, queries, [read](QueryContext& context) {
+    return examine_libraries(read, context).map([&](const evidence::Communication& communication) {
+      return select_range(make_bytes(format_communication(communication)), read.range);
+    });
+  });
+}
+
+}  // namespace tgfs::process
