@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "provider/symbols/jit_descriptor.h"
 #include "provider/symbols/line_table.h"
 #include "provider/symbols/name_table.h"
 #include "provider/symbols/rule_table.h"
@@ -16,6 +17,8 @@ LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameter
       return load_name_table(search, parameters.min_quality);
     case Topic::kSourceLines:
       return load_line_table(search);
+    case Topic::kJitDescriptor:
+      return load_jit_descriptor_table(search);
     case Topic::kFrameRules:
       return load_rule_table(search);
     case Topic::kFrameVariables:

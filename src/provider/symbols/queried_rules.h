@@ -15,6 +15,7 @@ class QueriedRules final : public unwind::FileRuleSource {
 
   Result<std::optional<unwind::FrameRules>> find_rules(const unwind::LoadedFilePointer& file,
                                                        uint64_t address) override;
+  Result<uint64_t> find_jit_descriptor(const unwind::LoadedFilePointer& file) override;
   // Returns the addresses whose answer was missing.
   CodeAddresses take_missing_addresses() { return std::move(missing_addresses_); }
 
@@ -23,7 +24,7 @@ class QueriedRules final : public unwind::FileRuleSource {
   CodeAddresses missing_addresses_;
 };
 
-// Whether one of `addresses` now has rules, with which another capture may find other callers.
+// Whether one of `addresses` now has rules or a JIT descriptor, with which another capture may find other callers.
 bool have_rules_arrived(QueryContext& queries, const CodeAddresses& addresses);
 
 }  // namespace tgfs::symbols

@@ -31,8 +31,8 @@ bool is_lazy_binding(const FrameRules& rules) {
 }
 
 std::optional<uint64_t> get_function_start(const LoadedFile* file, const FrameRules& rules) {
-  if (file == nullptr || !rules.function_start) return std::nullopt;
-  return file->load_bias + *rules.function_start;
+  if (!rules.function_start) return std::nullopt;
+  return (file != nullptr ? file->load_bias : 0) + *rules.function_start;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/stack_formats.h"
 #include "provider/arch/signal_frame.h"
 #include "provider/unwind/frame_entry.h"
 
@@ -51,7 +52,12 @@ bool CodeMap::is_cacheable(const LoadedFile& file, size_t earlier_failed_read_co
 
 std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& file, uint64_t address) {
   static const auto no_rules = std::make_shared<const FrameRules>();
-  if (!file) return no_rules;
+  if (!file) {
+    const auto region = is_code(address) ? find_region(address) : std::nullopt;
+    auto rules =
+        region && region->label == kGeneratedCodeFrame ? find_generated_function(address).rules : nullptr;
+    return rules ? rules : no_rules;
+  }
   address -= file->load_bias;
   if (auto cached = file->code->rules.find_value(address)) return std::move(*cached);
 

@@ -12,6 +12,12 @@ struct CodeRegion {
   std::string label;  // The frame's text if `file` is null.
 };
 
+// What a JIT compiler has registered about the code at one address.
+struct GeneratedFunction {
+  std::string name;                         // Empty if it is unknown.
+  std::shared_ptr<const FrameRules> rules;  // May be null. With run-time addresses.
+};
+
 // All addresses are run-time addresses. The answers are cached in the files, for every process.
 class CodeMap {
  public:
@@ -19,6 +25,8 @@ class CodeMap {
 
   // Returns nothing if `address` is not in executable memory.
   virtual std::optional<CodeRegion> find_region(uint64_t address) = 0;
+  // `address` is in a region without a file.
+  virtual GeneratedFunction find_generated_function(uint64_t /*address*/) { return {}; }
   // Whether `address` is in executable memory. Fast for the arbitrary values that are on a stack.
   virtual bool is_code(uint64_t address) = 0;
   // Calls `visit` with the address of each word in `size` bytes from `start` that points to code, until it
@@ -50,6 +58,7 @@ class CodeMap {
   LoadedFilePointer find_file(uint64_t address);
 
  protected:
+  FileRuleSource* get_file_rule_source() const { return file_rule_source_; }
   // For instructions, call frame information and the GOT.
   virtual Memory& get_code_memory() = 0;
   // The number of reads of that memory that have failed. An answer that had a failed read is not cached.

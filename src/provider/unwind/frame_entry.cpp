@@ -57,14 +57,13 @@ std::string read_record(Memory& memory, uint64_t address) {
 }
 
 // libdw reads call frame information only from an ELF object, and reads the whole section. This object has
-// one CIE and one FDE, which keeps its link-time `address`, because its pointers are relative to that.
-std::string make_object(const ElfImage& image, const std::string& common_record, std::string record,
-                        uint64_t address) {
+// only `records`, which keep their link-time `address`, because their pointers are relative to that.
+std::string make_object(const Elf64_Ehdr& header, std::string_view records, uint64_t address) {
   struct {
     Elf64_Ehdr header;
     Elf64_Phdr segment;
     TableHeader table;
-  } prefix{image.header};
+  } prefix{header};
   prefix.header.e_phoff = sizeof(prefix.header);
   prefix.header.e_phnum = 1;
   prefix.header.e_shoff = prefix.header.e_shnum = prefix.header.e_shstrndx = 0;
@@ -72,13 +71,11 @@ std::string make_object(const ElfImage& image, const std::string& common_record,
   constexpr uint64_t kTableBytes = sizeof(prefix) - kTableOffset;
   prefix.segment = {.p_type = PT_GNU_EH_FRAME,
                     .p_offset = kTableOffset,
-                    .p_vaddr = address - common_record.size() - kTableBytes,
+                    .p_vaddr = address - kTableBytes,
                     .p_filesz = kTableBytes};
   prefix.table.section_offset = kTableBytes - offsetof(TableHeader, section_offset);
   prefix.table.count_encoding = prefix.table.entry_encoding = DW_EH_PE_omit;
-  const auto common_distance = static_cast<uint32_t>(common_record.size() + sizeof(uint32_t));
-  std::memcpy(&record[sizeof(uint32_t)], &common_distance, sizeof(common_distance));
-  return std::string(reinterpret_cast<const char*>(&prefix), sizeof(prefix)) + common_record + record +
+  return std::string(reinterpret_cast<const char*>(&prefix), sizeof(prefix)).append(records) +
          std::string(sizeof(uint32_t), '\0');
 }
 
@@ -99,20 +96,26 @@ std::optional<FrameRules> read_frame_rules(Memory& memory, const ElfImage& image
   if (!entry) return std::nullopt;
   const uint64_t record_address = table->p_vaddr + entry->record_offset;
   const uint64_t pointer_address = load_bias + record_address + sizeof(uint32_t);
-  const std::string record = read_record(memory, load_bias + record_address);
+  std::string record = read_record(memory, load_bias + record_address);
   const std::string common_record =
       read_record(memory, pointer_address - memory.read_value<uint32_t>(pointer_address).value_or(0));
   if (record.empty() || common_record.empty()) return std::nullopt;
+  const auto common_distance = static_cast<uint32_t>(common_record.size() + sizeof(uint32_t));
+  std::memcpy(&record[sizeof(uint32_t)], &common_distance, sizeof(common_distance));
+  auto rules = decode_frame_rules(image.header, common_record + record, record_address - common_record.size(), address);
+  if (rules) rules->function_start = table->p_vaddr + entry->function_offset;
+  return rules;
+}
 
+std::optional<FrameRules> decode_frame_rules(const Elf64_Ehdr& header, std::string_view records,
+                                             uint64_t records_address, uint64_t address) {
   [[maybe_unused]] static const unsigned version = elf_version(EV_CURRENT);
-  std::string object = make_object(image, common_record, record, record_address);
+  std::string object = make_object(header, records, records_address);
   const std::unique_ptr<Elf, decltype(&elf_end)> elf(elf_memory(object.data(), object.size()), elf_end);
   const std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> frame_information(dwarf_getcfi_elf(elf.get()),
                                                                                dwarf_cfi_end);
   auto rules = find_frame_rules(frame_information.get(), address);
-  if (!rules) return std::nullopt;
-  rules->function_start = table->p_vaddr + entry->function_offset;
-  rules->function_end = find_function_end(frame_information.get(), address);
+  if (rules) rules->function_end = find_function_end(frame_information.get(), address);
   return rules;
 }
 

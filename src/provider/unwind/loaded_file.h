@@ -66,6 +66,8 @@ class FileRuleSource {
   // Returns nothing if `file` has no rules for the link-time `address`. The caller caches that answer and the
   // rules, but not an error, which means that the answer is not available now.
   virtual Result<std::optional<FrameRules>> find_rules(const LoadedFilePointer& file, uint64_t address) = 0;
+  // Returns the link-time address of the descriptor of the GDB JIT interface, or 0 if `file` has none.
+  virtual Result<uint64_t> find_jit_descriptor(const LoadedFilePointer& /*file*/) { return 0; }
 };
 
 }  // namespace tgfs::unwind

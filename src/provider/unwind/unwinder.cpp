@@ -97,6 +97,10 @@ class Unwinder {
     if (options_.keeps_registers) frame.registers = std::make_shared<const Registers>(cursor.registers);
     if (!file || rules->is_signal_frame) {
       frame.text = file ? "[signal frame]" : std::move(region->label);
+      if (frame.text == kGeneratedCodeFrame) {
+        if (auto name = code_map_.find_generated_function(cursor.get_address()).name; !name.empty())
+          frame.text = std::move(name);
+      }
     } else {
       frame.address = cursor.get_address() - file->load_bias;
       frame.function_start = rules->function_start;

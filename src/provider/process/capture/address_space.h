@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "provider/process/capture/module_cache.h"
+#include "provider/symbols/jit_objects.h"
 #include "provider/unwind/unwinder.h"
 
 namespace tgfs::process {
@@ -33,6 +35,7 @@ class AddressSpace : public unwind::CodeMap {
   CodeMemory& get_code_memory() override { return memory_; }
 
   std::optional<unwind::CodeRegion> find_region(uint64_t address) override;
+  unwind::GeneratedFunction find_generated_function(uint64_t address) override;
   bool is_code(uint64_t address) override;
   void visit_code_pointers(uint64_t start, uint64_t size,
                            const std::function<bool(uint64_t)>& visit) override;
@@ -65,6 +68,7 @@ class AddressSpace : public unwind::CodeMap {
   TimePoint get_page_fault_time();
   bool has_mapping(const Mapping& mapping);
   bool is_current(const Mapping& mapping, const MappedFile* file);
+  std::vector<uint64_t> list_jit_descriptors(bool are_hidden);
   FilePointer load_file(const Mapping& mapping);
   FilePointer load_remapped_file(const Mapping& mapping);
   std::optional<unwind::ElfImage> read_image(const Mapping& header, const Mapping& mapping);
@@ -83,6 +87,12 @@ class AddressSpace : public unwind::CodeMap {
   std::optional<TimePoint> page_fault_time_;
   std::string mount_namespace_;
   bool is_layout_fresh_ = false;
+
+  struct GeneratedCode {
+    std::array<std::optional<symbols::JitObjects>, 2> objects;  // As CodeLayout::jit_descriptors.
+    std::map<uint64_t, unwind::GeneratedFunction> functions;
+  };
+  std::unique_ptr<GeneratedCode> generated_code_;  // Null until a stack has such code.
 
   struct VerifiedRegion {
     uint64_t start;

@@ -1,6 +1,7 @@
 // The executable mappings of processes and their files, which a node server keeps between reads.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "provider/process/capture/code_memory.h"
@@ -25,6 +26,9 @@ struct CodeLayout {
   std::vector<FileSlot> files;  // One for each mapping.
   uint64_t page_fault_count = 0;
   TimePoint page_fault_time;  // The process had that count by this time.
+  // The descriptors of the GDB JIT interface: the exported ones, and the others. Empty until they are known.
+  std::array<std::optional<std::vector<uint64_t>>, 2> jit_descriptors;
+  std::vector<uint64_t> jit_entry_hints;  // See JitObjects.
 };
 
 // Thread-safe.
