@@ -15,8 +15,12 @@ class FileSystemTimeout {
     return result;
   }
 
+  bool has_expired() const { return timeout_ < kFirstTimeout; }
+
  private:
-  Duration timeout_ = std::chrono::seconds(1);
+  static constexpr Duration kFirstTimeout = std::chrono::seconds(1);
+
+  Duration timeout_ = kFirstTimeout;
 };
 
 }  // namespace tgfs::process

@@ -60,6 +60,10 @@ class StackReader {
     if (const NextStep next_step = capture_->advance()) return *next_step;
     if (const Status status = capture_->get_status(); !status) return forward_error(status);
     stacks_->finish();
+    if (CodeMemory& code = address_space_->get_code_memory();
+        code.get_failed_read_count() > 0 && code.get_timeout().has_expired())
+      queries.add_failure(
+          {ETIMEDOUT, "a page of code has not arrived from its file system, so frames may be missing"});
     CaptureTarget& target = *read_.target;
     target.is_prepared = true;
     // Otherwise a later read could unwind the stack better.
