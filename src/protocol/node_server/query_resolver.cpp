@@ -47,7 +47,7 @@ void QueryResolver::add_file(const QuerySubject& subject, std::shared_ptr<Querya
 
 void QueryResolver::prefer_file(const QuerySubject& subject, const QueryableFile& file) {
   add_file(subject, file.make_copy());
-  close_file(std::exchange(subjects_.at(subject).file, file.make_copy()));
+  subjects_.at(subject).preferred_file = file.make_copy();
 }
 
 bool QueryResolver::is_resolver(const QuerySubject& subject) const {
@@ -148,7 +148,7 @@ bool QueryResolver::advance_batch(const WaitingOperation& waiting, SubjectState&
   if (!subject.running_paths.empty() && now < subject.progress_time + kStallTimeout) return false;
 
   const bool has_file = subject.answers && subject.answers->quality == AnswerQuality::kWithoutDebugFile;
-  if (has_file && subject.job_count >= kMaxSearchCount) return true;
+  if (has_file && subject.job_count >= kMaxSearchCount && !subject.preferred_file) return true;
   if (start_job(waiting.operation, subject)) return false;
   // The process that asked first may have lost a file that the next one has.
   return has_file || (subject.running_paths.empty() && (!are_files_expected_ || now >= waiting.deadline));
@@ -158,7 +158,11 @@ bool QueryResolver::start_job(const ResolveOperation& operation, SubjectState& s
   if (subject.running_paths.size() == kMaxRunningJobCount) return false;
   // The job owns its files, so that those it rejects are closed on its thread.
   const auto job = std::make_shared<Job>(Job{operation.questions});
-  if (subject.file && !subject.answers) job->files.push_back(std::move(subject.file));
+  if (subject.preferred_file) {
+    job->files.push_back(std::move(subject.preferred_file));
+  } else if (subject.file && !subject.answers) {
+    job->files.push_back(std::move(subject.file));
+  }
   std::erase_if(subject.unused_files, [&](const FilePointer& file) {
     const bool is_taken = job->files.empty()
                               ? std::ranges::count(subject.running_paths, file->get_path()) == 0

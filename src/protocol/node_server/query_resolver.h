@@ -20,7 +20,7 @@ class QueryResolver {
       : environment_(environment), on_worker_done_(std::move(on_worker_done)) {}
 
   void add_file(const QuerySubject& subject, std::shared_ptr<QueryableFile> file);
-  // Makes `file` the first to be tried.
+  // Makes `file` the next to be tried.
   void prefer_file(const QuerySubject& subject, const QueryableFile& file);
   // Whether this node has been asked about `subject`.
   bool is_resolver(const QuerySubject& subject) const;
@@ -43,8 +43,9 @@ class QueryResolver {
   };
 
   struct SubjectState {
-    FilePointer file;           // Has given the best answers. Null while a job has it.
-    bool is_file_used = false;  // Only then does it hold descriptors and tables.
+    FilePointer file;            // Has given the best answers. Null while a job has it.
+    bool is_file_used = false;   // Only then does it hold descriptors and tables.
+    FilePointer preferred_file;  // Unused. It has a debug file.
     // Unused files of the latest processes that asked, newest first. One replaces `file` if its answers are
     // better: a process may have exited, have lost its file, or be in a container without the debug file.
     std::list<FilePointer> unused_files;
