@@ -34,6 +34,19 @@ Result<std::string_view> File::read_all() {
   return std::string_view(data, size);
 }
 
+Result<Bytes> File::read_shared() {
+  return read_all().map([this](std::string_view /*text*/) { return file_->content.get_bytes(); });
+}
+
+Result<JobSurvey> File::get_survey() {
+  return file_->connection->send_request(client_protocol::SurveyRequest{file_->id}, file_->timeout);
+}
+
+Result<std::string> File::find_nodes(std::string_view members) {
+  return file_->connection->send_request(client_protocol::FormatNodesRequest{file_->id, members},
+                                         file_->timeout);
+}
+
 Status File::write(std::string_view data, uint64_t offset) {
   return check_return_code(tgfs_write(file_.get(), data.data(), data.size(), offset));
 }
@@ -85,6 +98,15 @@ Result<DirectoryListing> Session::list_directory(const std::string& path) {
         {entry.name, {entry.is_directory ? FileType::kDirectory : FileType::kFile, entry.is_writable}});
   }
   return result;
+}
+
+std::vector<std::string> Session::guess_jobs() {
+  std::vector<std::string> names;
+  const auto listing =
+      session_->connection->send_request(client_protocol::GuessJobsRequest{}, get_reply_timeout(""));
+  for (size_t index = 0; listing && index < listing->entries.size(); ++index)
+    names.push_back(listing->entries[index].name);
+  return names;
 }
 
 Status Session::make_directory(const std::string& path) {

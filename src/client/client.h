@@ -9,8 +9,10 @@
 #include <string_view>
 #include <vector>
 
+#include "base/common/bytes.h"
 #include "base/common/error.h"
 #include "base/common/file_types.h"
+#include "base/common/job_survey.h"
 
 namespace tgfs::client {
 
@@ -32,6 +34,12 @@ class File {
   Result<size_t> read(std::span<char> buffer, uint64_t offset);
   // The view is valid until the next call on this file.
   Result<std::string_view> read_all();
+  // As `read_all`, but the result keeps its memory.
+  Result<Bytes> read_shared();
+  // For a file that was opened with a flag of job_survey.h.
+  Result<JobSurvey> get_survey();
+  // Returns the nodes that have one of the group's `members`. Both sets are folded.
+  Result<std::string> find_nodes(std::string_view members);
   Status write(std::string_view data, uint64_t offset = 0);
   // Writes to a group and reads the report. A write that some members did not apply is a partial report, not
   // an error.
@@ -54,6 +62,8 @@ class Session {
   Result<Content> read_file(const std::string& path);
   Result<tgfs_status> stat_path(const std::string& path);
   Result<DirectoryListing> list_directory(const std::string& path);
+  // Returns the jobs of one node, or none. It costs no trip to all nodes.
+  std::vector<std::string> guess_jobs();
   Status make_directory(const std::string& path);
   Status remove_directory(const std::string& path);
   // Returns the path of a new named group, which is removed when this connection ends.

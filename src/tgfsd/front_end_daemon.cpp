@@ -86,6 +86,7 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   if (Status status = runtime.initialize(settings); !status) return status;
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
+  config->run_tasks = run_in_parallel;
   config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));

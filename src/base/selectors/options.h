@@ -30,6 +30,9 @@ struct Quorum {
   std::optional<double> percent;  // If set, replaces `member_count`.
 };
 
+// See job_survey.h.
+enum class SurveyKind : uint8_t { kNone, kJobs, kJobsAndStates };
+
 struct GroupOptions {
   FilterSpec filter;
   Format format = Format::kText;
@@ -40,7 +43,8 @@ struct GroupOptions {
   std::string where;  // Empty selects every member.
   // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
   Duration lookup_duration{};
-  bool is_read_at_open = false;  // Not an option: the open has kReadAtOpenFlag.
+  bool is_read_at_open = false;                // Not an option: the open has kReadAtOpenFlag.
+  SurveyKind survey_kind = SurveyKind::kNone;  // Not an option: from the flags of the open.
 
   // Always leaves the open a third of `timeout`.
   void add_lookup_duration(Duration duration) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <set>
 #include "base/sets/partition.h"
 #include "base/sets/sorted_names.h"
 
@@ -32,13 +33,24 @@ KeySets collect_keys(const SortedNames& names, std::span<const NamePattern> patt
 }
 
 RangeSet find_key_indexes(const SortedNames& names, uint32_t name_count, const KeySets& keys) {
-  std::string is_selected(name_count, 0);
-  for (const NameSpan& span : names.spans) {
-    const RangeSet matches =
-        RangeSet::from_range(span.get_first_key(), span.get_end_key()) & keys[span.pattern];
-    matches.for_each([&](uint64_t key) { is_selected[span.get_index(key - span.get_first_key())] = 1; });
-  }
+  const auto for_each_index = [&](const auto& visit) {
+    for (const NameSpan& span : names.spans) {
+      const RangeSet matches =
+          RangeSet::from_range(span.get_first_key(), span.get_end_key()) & keys[span.pattern];
+      matches.for_each([&](uint64_t key) { visit(span.get_index(key - span.get_first_key())); });
+    }
+  };
   RangeSet indexes;
+  // Sorting a few indexes costs less than a flag for each name.
+  constexpr uint64_t kFlagsPerSortedIndex = 256;
+  if (keys.size() == 1 && keys.front().size() < name_count / kFlagsPerSortedIndex) {
+    std::set<size_t> sorted;
+    for_each_index([&](size_t index) { sorted.insert(index); });
+    for (const size_t index : sorted) indexes.insert(index);
+    return indexes;
+  }
+  std::string is_selected(name_count, 0);
+  for_each_index([&](size_t index) { is_selected[index] = 1; });
   for (size_t begin = is_selected.find(1); begin != std::string::npos;) {
     const size_t end = std::min(is_selected.find('\0', begin), is_selected.size());
     indexes.insert_range(begin, end);

@@ -65,13 +65,8 @@ void Accounting::exclude_members(const RangeSet& indexes, Outcome outcome, Error
   if (excluded.empty()) return;
   members_.front() -= excluded;
   members_.at(static_cast<size_t>(outcome)) |= excluded;
-  const MemberTable& table = membership_.table;
-  RangeSet nodes;
-  for (const Range& range : excluded.get_ranges()) {
-    nodes.insert_range(table.get_node(range.begin), table.get_node(range.end - 1) + 1);
-  }
-  errors_.push_back({table.names.format_names(excluded), roster_.format_names(nodes & membership_.nodes),
-                     std::move(error)});
+  errors_.push_back({membership_.table.names.format_names(excluded),
+                     roster_.format_names(find_nodes(membership_, excluded)), std::move(error)});
 }
 
 Status Accounting::check_partition() const {

@@ -9,6 +9,7 @@
 namespace tgfs {
 namespace {
 
+constexpr Duration kGuessTimeout = std::chrono::milliseconds(200);
 constexpr Duration kMaxRenderTime = std::chrono::seconds(1);
 
 // The bookkeeping of one open group or pending operation, here and in each relay.
@@ -55,21 +56,22 @@ Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudge
 // Covers every option, and `values`.
 template <typename... Values>
 Digest compute_sharing_key(const Path& path, const Values&... values) {
-  const auto& [filter, format, timeout, quorum, max_bytes, range, where, lookup_duration, is_read_at_open] =
-      path.options;
+  const auto& [filter, format, timeout, quorum, max_bytes, range, where, lookup_duration, is_read_at_open,
+               survey_kind] = path.options;
   std::string key;
   ByteWriter(key).write(format_components(path), filter, format, timeout, quorum.member_count, quorum.percent,
-                        max_bytes, range, where, is_read_at_open, values...);
+                        max_bytes, range, where, is_read_at_open, survey_kind, values...);
   return compute_digest(key);
 }
 
 }  // namespace
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
-                           std::shared_ptr<PluginSource> plugins, std::shared_ptr<MemoryBudget> budget)
+                           std::shared_ptr<PluginSource> plugins, std::shared_ptr<MemoryBudget> budget,
+                           ParallelRunner run_tasks)
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
-      resources_{FilterJobs(environment), std::move(budget)},
+      resources_{FilterJobs(environment), std::move(budget), run_tasks},
       lookup_(coordinator, resources_.budget),
       shared_opens_(coordinator),
       shared_reads_(coordinator),
@@ -121,6 +123,17 @@ void GroupManager::stat_path(const Path& path, Callback<FileStatus> on_done) {
 
 void GroupManager::list_directory(const Path& path, Callback<Listing> on_done) {
   start_checked(path, std::move(on_done), std::bind_front(&PathLookup::list_directory, &lookup_));
+}
+
+void GroupManager::guess_jobs(Callback<Listing> on_done) {
+  const Roster& roster = coordinator_.get_roster();
+  const RangeSet nodes = roster.get_nodes() - roster.get_failed_daemons();
+  if (nodes.empty()) return on_done(Listing());
+  const std::string& node = roster.get_entries()[nodes.front()].identity.name;
+  const Path path{
+      {{.text = std::string(kNodesDirectory)}, {.text = node}, {.text = std::string(kJobsDirectory)}},
+      {.timeout = kGuessTimeout}};
+  list_directory(path, std::move(on_done));
 }
 
 void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
@@ -236,6 +249,12 @@ void GroupManager::close_group(GroupHandle handle) {
 std::string GroupManager::format_members(GroupHandle handle) {
   const NameTable& names = handles_.at(handle).membership->table.names;
   return names.format_names(RangeSet::from_range(0, names.size()));
+}
+
+std::string GroupManager::format_nodes(GroupHandle handle, const NameSet& members) {
+  const Membership& membership = *handles_.at(handle).membership;
+  return coordinator_.get_roster().format_names(
+      find_nodes(membership, membership.table.names.find_indexes(members)));
 }
 
 Result<GroupManager::OpenHandle> GroupManager::prepare_operation(GroupHandle handle) const {

@@ -17,10 +17,9 @@ namespace tgfs {
 class GroupManager final : public GroupService {
  public:
   GroupManager(Environment& environment, Coordinator& coordinator, std::shared_ptr<PluginSource> plugins,
-               std::shared_ptr<MemoryBudget> budget);
+               std::shared_ptr<MemoryBudget> budget, ParallelRunner run_tasks);
 
   const std::shared_ptr<MemoryBudget>& get_budget() override { return resources_.budget; }
-  void set_parallel_runner(ParallelRunner run_tasks) override { resources_.run_tasks = run_tasks; }
   void check_options(const GroupOptions& options, Callback<void> on_done) override;
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
@@ -30,6 +29,9 @@ class GroupManager final : public GroupService {
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
+  JobSurvey get_survey(GroupHandle handle) override { return handles_.at(handle).membership->survey; }
+  std::string format_nodes(GroupHandle handle, const NameSet& members) override;
+  void guess_jobs(Callback<Listing> on_done) override;
   void read_group(GroupHandle handle, Callback<Report> on_done) override;
   void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;

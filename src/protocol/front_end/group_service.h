@@ -10,6 +10,7 @@
 #include <algorithm>
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
+#include "base/common/job_survey.h"
 #include "base/common/undecided.h"
 #include "base/selectors/path.h"
 #include "base/sets/listing.h"
@@ -73,8 +74,6 @@ class GroupService {
 
   // Returns the front end's budget. The caller counts its paths and the listings that it keeps.
   virtual const std::shared_ptr<MemoryBudget>& get_budget() = 0;
-  // Lets large results use several cores. The protocol starts no thread itself.
-  virtual void set_parallel_runner(ParallelRunner /*run_tasks*/) {}
 
   // Without a match, these three calls give ENOENT only if every node that can have one has answered.
   // Returns EINVAL for bad options. Every call with a path does this itself, except `open_subgroup`, which
@@ -84,6 +83,9 @@ class GroupService {
   virtual void stat_path(const Path& path, Callback<FileStatus> on_done) = 0;
   // For a path with selectors, returns the union over all matches. A leading `@` is not escaped.
   virtual void list_directory(const Path& path, Callback<Listing> on_done) = 0;
+
+  // Lists the jobs of one node, and waits only briefly. A survey must confirm the guess.
+  virtual void guess_jobs(Callback<Listing> on_done) = 0;
 
   // Fixes a membership. A path without a selector gives a group of one member.
   virtual void open_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) = 0;
@@ -97,6 +99,9 @@ class GroupService {
   virtual std::string format_members(GroupHandle handle) = 0;
   // Returns what the open of the group did not decide.
   virtual Undecided get_undecided(GroupHandle handle) = 0;
+  virtual JobSurvey get_survey(GroupHandle handle) = 0;
+  // Returns the folded names of the nodes that have one of `members`.
+  virtual std::string format_nodes(GroupHandle handle, const NameSet& members) = 0;
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
   // Returns the unfiltered bytes of a group's only member, or that member's error.

@@ -23,7 +23,15 @@ RangeSet find_match_indexes(const Membership& parent, uint64_t node, const Range
 uint64_t count_storage_bytes(const Membership& membership) {
   return membership.table.names.count_storage_bytes() +
          membership.table.offsets.capacity() * sizeof(uint32_t) +
-         membership.undecided.missing_members.names.size();
+         membership.undecided.missing_members.names.size() +
+         (membership.survey.stopped_members ? membership.survey.stopped_members->size() : 0);
+}
+
+RangeSet find_nodes(const Membership& membership, const RangeSet& indexes) {
+  RangeSet nodes;
+  for (const Range& range : indexes.get_ranges())
+    nodes.insert_range(membership.table.get_node(range.begin), membership.table.get_node(range.end - 1) + 1);
+  return nodes & membership.nodes;
 }
 
 FoldedSet fold_runs(std::span<const NameRun> runs) {

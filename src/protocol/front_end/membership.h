@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/common/job_survey.h"
 #include "base/common/undecided.h"
 #include "base/selectors/options.h"
 #include "base/sets/member_table.h"
@@ -24,9 +25,13 @@ struct Membership {
   NodeArguments selections;  // For each node of which only some matches are members: their indexes there.
   Undecided undecided;
   std::vector<Share> shares;
+  JobSurvey survey;
 };
 
 uint64_t count_storage_bytes(const Membership& membership);
+
+// Returns the nodes of the members at `indexes`.
+RangeSet find_nodes(const Membership& membership, const RangeSet& indexes);
 
 // Counts a repeated name once.
 FoldedSet fold_runs(std::span<const NameRun> runs);

@@ -94,7 +94,7 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
 Status MembershipBuilder::add_records(std::string_view state) {
   const size_t previous_size = nodes_.size();
   Status status = for_each_open_span(state, [&](const OpenSpan& span, const OpenRecord& record) {
-    add_members(span, record.members);
+    add_members(span, record.members, record.stopped_indexes);
     add_record(span, record);
   });
   // Invariant: the nodes of a malformed state have no members.
@@ -110,12 +110,13 @@ void MembershipBuilder::add_cause(Causes& causes, const OpenSpan& span, Absence 
   affected.nodes.insert_range(span.first_node, uint64_t{span.first_node} + span.node_count);
 }
 
-void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRun> members) {
+void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRun> members,
+                                    const std::optional<RangeSet>& stopped_indexes) {
   if (members.empty()) return;
   const auto begin = static_cast<uint32_t>(runs_.size());
   append_runs(runs_, members);
   nodes_.push_back({span.first_node, span.node_count, count_names(members), begin,
-                    static_cast<uint32_t>(runs_.size()), span.number_step});
+                    static_cast<uint32_t>(runs_.size()), span.number_step, stopped_indexes});
 }
 
 void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& record) {
@@ -125,6 +126,7 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
     add_cause(absence.names.empty() ? unidentified_ranks_ : causes, span, absence);
   }
+  job_names_.insert(record.job_names.begin(), record.job_names.end());
   has_writable_member_ |= record.has_writable_member;
   is_exclusive_ &= record.is_exclusive;
   if (record.scopes == previous_scopes_) return;
@@ -142,7 +144,9 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
                                                        uint64_t target_count, Undecided undecided) {
   auto membership = build_table(roster);
   if (!membership) return membership;
+  JobSurvey survey = build_survey(membership->table);
   if (is_exclusive_) remove_ambiguous_ranks(*membership, roster);
+  membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);
   explain_missing_members(*missing, roster, undecided);
@@ -179,6 +183,21 @@ Result<Membership> MembershipBuilder::build_table(const Roster& roster) {
   }
   membership.table.names = NameTable(std::move(runs));
   return membership;
+}
+
+JobSurvey MembershipBuilder::build_survey(const MemberTable& table) const {
+  JobSurvey survey{{job_names_.begin(), job_names_.end()}};
+  RangeSet indexes;
+  for (const NodeRuns& entry : nodes_) {
+    if (!entry.stopped_indexes) return survey;
+    for (NodeId node = entry.node; !entry.stopped_indexes->empty() && node < entry.node + entry.node_count;
+         ++node) {
+      for (const Range& range : entry.stopped_indexes->get_ranges())
+        indexes.insert_range(table.offsets[node] + range.begin, table.offsets[node] + range.end);
+    }
+  }
+  survey.stopped_members = table.names.format_names(indexes);
+  return survey;
 }
 
 // Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <set>
 #include "base/selectors/path.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/open_state.h"
@@ -35,6 +36,7 @@ class MembershipBuilder {
     uint32_t end = 0;
     // The runs are those of the first node. The first run of each further node starts this much later.
     uint64_t number_step = 0;
+    std::optional<RangeSet> stopped_indexes;  // On each node.
   };
 
   struct AffectedNames {
@@ -44,9 +46,11 @@ class MembershipBuilder {
   using Causes = std::map<Error, AffectedNames>;
 
   static void add_cause(Causes& causes, const OpenSpan& span, Absence absence);
-  void add_members(const OpenSpan& span, std::span<const NameRun> members);
+  void add_members(const OpenSpan& span, std::span<const NameRun> members,
+                   const std::optional<RangeSet>& stopped_indexes);
   void add_record(const OpenSpan& span, const OpenRecord& record);
   Result<Membership> build_table(const Roster& roster);
+  JobSurvey build_survey(const MemberTable& table) const;
   // Moves each rank that several processes claim from `membership` to `undecided_`.
   void remove_ambiguous_ranks(Membership& membership, const Roster& roster);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
@@ -65,6 +69,7 @@ class MembershipBuilder {
   Causes unidentified_ranks_;
   std::map<uint32_t, std::map<std::string, SelectorScope>> scopes_;  // By selector index, then by prefix.
   std::vector<SelectorScope> previous_scopes_;
+  std::set<std::string> job_names_;
   bool has_writable_member_ = false;
   bool is_exclusive_ = true;
 };

@@ -110,6 +110,7 @@ void start_open(Coordinator& coordinator, const OpenParameters& parameters, Call
       .deadlines = coordinator.compute_deadlines(path.options.timeout - path.options.lookup_duration),
       .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
       .on_done = std::move(report_group)};
+  std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
   if (first_read) {
     std::get<OpenOperation>(open.body).first_read = first_read->make_request(context->targets.size());
     open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);

@@ -4,6 +4,7 @@
 
 #include "filter/predicate.h"
 #include "protocol/node_server/member_calls.h"
+#include "protocol/node_server/node_survey.h"
 #include "protocol/overlay/open_state.h"
 
 namespace tgfs {
@@ -152,9 +153,16 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   // else holds, and does not open the group again.
   const auto members = groups_[context.number] = std::make_shared<Members>();
 
+  if (operation.survey_kind == SurveyKind::kJobsAndStates) predicate->file_name = kSurveyFileName;
   auto walk = [tree = tree_, path = std::move(*path),
+               takes_survey = operation.survey_kind != SurveyKind::kNone,
                options = ExpansionOptions{operation.mode, predicate->file_name}](Blocking blocking) {
-    return expand_path(*tree, path, options, blocking);
+    Result<Expansion> expansion = expand_path(*tree, path, options, blocking);
+    if (!expansion || !takes_survey) return expansion;
+    return list_job_names(*tree->root, blocking).map([&](std::vector<std::string> names) {
+      expansion->record.job_names = std::move(names);
+      return std::move(*expansion);
+    });
   };
   auto on_expansion = [this, context, members, predicate = std::move(*predicate),
                        on_done = std::move(on_done)](Result<Expansion> expansion) {
@@ -163,7 +171,17 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
     if (const auto group = groups_.find(context.number); group != groups_.end() && group->second == members)
       group->second = attach_reservation(members, std::move(expansion->memory));
     OpenRecord record = std::move(expansion->record);
-    if (!predicate.matches) return on_done(describe_members(context.node, *members, std::move(record)));
+    if (predicate.file_name.empty())
+      return on_done(describe_members(context.node, *members, std::move(record)));
+    if (!predicate.matches) {
+      return find_stopped_members(scheduler_, std::move(expansion->predicate_files),
+                                  read_resources_.environment.get_time(), context.deadline,
+                                  [node = context.node, members, record = std::move(record),
+                                   on_done](std::optional<RangeSet> indexes) mutable {
+                                    record.stopped_indexes = std::move(indexes);
+                                    on_done(describe_members(node, *members, std::move(record)));
+                                  });
+    }
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
     const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
                                                      queries_.get_cache());

@@ -82,7 +82,8 @@ struct OpenOperation {
   std::string where;
   std::optional<FirstReadRequest> first_read;
 
-  TGFS_FIELDS(path, mode, where, first_read)
+  SurveyKind survey_kind = SurveyKind::kNone;
+  TGFS_FIELDS(path, mode, where, first_read, survey_kind)
 };
 
 // A directory in which a node evaluated a selector. The front end derives the missing members from these.
@@ -115,7 +116,12 @@ struct OpenRecord {
   std::vector<Absence> absent_ranks;  // See AbsentRank. One whose rank is unknown has no name.
   std::vector<SelectorScope> scopes;
 
-  TGFS_FIELDS(has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes)
+  // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
+  // equal.
+  std::vector<std::string> job_names;
+  std::optional<RangeSet> stopped_indexes;
+  TGFS_FIELDS(has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
+              job_names, stopped_indexes)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.

@@ -17,7 +17,8 @@ class FrontEndMachine final : public FrontEnd {
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
-        groups_(environment, coordinator_, std::move(config.plugins), config.budget),
+        groups_(environment, coordinator_, std::move(config.plugins), config.budget,
+                front_end_config.run_tasks),
         queries_(environment, coordinator_) {
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
   }

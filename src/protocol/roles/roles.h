@@ -33,6 +33,7 @@ struct FrontEndConfig {
   std::string saved_roster;
   std::function<Status(const RosterUpdate& update)> save_roster;  // Optional.
   std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.
+  ParallelRunner run_tasks = run_serially;                        // For large results.
 };
 
 class FrontEnd : public StateMachine, public SessionService {

@@ -9,6 +9,7 @@
 #include "base/common/codec.h"
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
+#include "base/common/job_survey.h"
 
 namespace tgfs::client_protocol {
 
@@ -123,10 +124,30 @@ struct ShutDownRequest {
   using Reply = std::string;
 };
 
-using Request =
-    std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest, CloseRequest,
-                 MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest, TopologyRequest,
-                 CountersRequest, RemoveDaemonsRequest, ShutDownRequest>;
+// The remaining requests are the calls of GroupService with these names.
+struct GuessJobsRequest {
+  using Reply = ListRequest::Reply;
+};
+
+struct SurveyRequest {
+  FileId file = 0;
+  TGFS_FIELDS(file)
+
+  using Reply = JobSurvey;
+};
+
+struct FormatNodesRequest {
+  FileId file = 0;
+  std::string_view members;
+  TGFS_FIELDS(file, members)
+
+  using Reply = std::string;
+};
+
+using Request = std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest,
+                             CloseRequest, MakeDirectoryRequest, RemoveDirectoryRequest,
+                             TemporaryGroupRequest, TopologyRequest, CountersRequest, RemoveDaemonsRequest,
+                             ShutDownRequest, GuessJobsRequest, SurveyRequest, FormatNodesRequest>;
 
 // The body of a reply's frame.
 template <typename Reply>

@@ -69,9 +69,7 @@ FileSystem::FileSystem(GroupService& service)
     : context_(std::make_shared<FileContext>(service)),
       root_(std::make_unique<RootDirectory>()),
       distributed_(create_distributed_subtree(context_)),
-      groups_(std::make_unique<GroupsSubtree>(context_)) {
-  service.set_parallel_runner(run_in_parallel);
-}
+      groups_(std::make_unique<GroupsSubtree>(context_)) {}
 
 FileSystem::~FileSystem() = default;
 
@@ -150,8 +148,13 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   // The nodes keep at least half of the timeout.
   route->path.options.add_lookup_duration(lookup_duration);
   route->path.options.is_read_at_open = (flags & kReadAtOpenFlag) != 0;
+  if ((flags & (kSurveyJobsFlag | kSurveyStatesFlag)) != 0 && route->path.options.where.empty())
+    route->path.options.survey_kind =
+        (flags & kSurveyStatesFlag) != 0 ? SurveyKind::kJobsAndStates : SurveyKind::kJobs;
   route->subtree->open_file(route->path, flags, pass_reservation(route->memory, std::move(on_done)));
 }
+
+void FileSystem::guess_jobs(Callback<Listing> on_done) { context_->service.guess_jobs(std::move(on_done)); }
 
 Status FileSystem::make_directory(std::string_view path) {
   return parse_group_directory(path, get_budget()).and_then([this](const Path& group) {

@@ -31,6 +31,8 @@ class FileSystem {
   // `flags` are those of open(2). The caller has already waited for `lookup_duration`.
   void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                  Duration lookup_duration = {});
+  // See GroupService.
+  void guess_jobs(Callback<Listing> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const;
   Status make_directory(std::string_view path);
   Status remove_directory(std::string_view path);

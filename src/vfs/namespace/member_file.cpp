@@ -64,6 +64,7 @@ class MemberFile final : public GeneratedFile {
     write(0, {}, std::move(on_done));
   }
 
+  const ScopedGroup* find_group() const override { return &group_; }
   bool is_complete() const override { return is_complete_; }
   bool has_pending_report() const override { return report_cursor_.has_value(); }
 

@@ -8,6 +8,8 @@
 
 namespace tgfs {
 
+class ScopedGroup;
+
 // Dropping the last reference releases the file's group. A pending operation holds a reference.
 class OpenFile : public std::enable_shared_from_this<OpenFile> {
  public:
@@ -35,6 +37,9 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual bool is_complete() const { return true; }
   // True if the next read continues the report of a write.
   virtual bool has_pending_report() const { return false; }
+
+  // Null unless the file has members on the nodes.
+  virtual const ScopedGroup* find_group() const { return nullptr; }
 
   // Takes the reservation that counts this file, before its first use.
   void set_reservation(SharedReservation memory) { memory_ = std::move(memory); }

@@ -2,6 +2,7 @@
 
 #include "base/common/chunked_content.h"
 #include "runtime/client_protocol/frame.h"
+#include "vfs/namespace/scoped_group.h"
 
 namespace tgfs {
 
@@ -159,6 +160,25 @@ void ClientConnection::handle_request(const protocol::CountersRequest& /*request
 void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& request) {
   const Result<NameSet> names = NameSet::parse(request.names);
   send_status(names ? context_.session.remove_daemons(*names) : forward_error(names));
+}
+
+void ClientConnection::handle_request(const protocol::GuessJobsRequest& /*request*/) {
+  context_.file_system.guess_jobs(
+      make_callback<Listing>([this](const Listing& listing) { send_listing(listing); }));
+}
+
+void ClientConnection::handle_request(const protocol::SurveyRequest& /*request*/,
+                                      const OpenFilePointer& file) {
+  const ScopedGroup* group = file->find_group();
+  send_reply(group != nullptr ? group->get_service().get_survey(group->get_handle()) : JobSurvey());
+}
+
+void ClientConnection::handle_request(const protocol::FormatNodesRequest& request,
+                                      const OpenFilePointer& file) {
+  const ScopedGroup* group = file->find_group();
+  const Result<NameSet> members = NameSet::parse_selector(request.members);
+  if (!members) return send_status(forward_error(members));
+  send_reply(group != nullptr ? group->get_service().format_nodes(group->get_handle(), *members) : "");
 }
 
 void ClientConnection::handle_request(const protocol::ShutDownRequest& request) {

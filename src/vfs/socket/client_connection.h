@@ -40,6 +40,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const client_protocol::CountersRequest& request);
   void handle_request(const client_protocol::RemoveDaemonsRequest& request);
   void handle_request(const client_protocol::ShutDownRequest& request);
+  void handle_request(const client_protocol::GuessJobsRequest& request);
+  void handle_request(const client_protocol::SurveyRequest& request, const OpenFilePointer& file);
+  void handle_request(const client_protocol::FormatNodesRequest& request, const OpenFilePointer& file);
 
   template <typename Reply>
   void send_reply(Reply reply, const ChunkedContent& payload = {});

@@ -30,6 +30,9 @@ class FakeGroupService final : public GroupService {
   void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
   std::string format_members(GroupHandle) override { return "0-3"; }
   Undecided get_undecided(GroupHandle) override { return undecided; }
+  JobSurvey get_survey(GroupHandle) override { return {}; }
+  std::string format_nodes(GroupHandle, const NameSet&) override { return {}; }
+  void guess_jobs(Callback<Listing> on_done) override { on_done(Listing{}); }
   void read_group(GroupHandle, Callback<Report> on_done) override {
     run_or_defer([on_done] { on_done(Report{}); });
   }
