@@ -1,60 +1,111 @@
 #include "base/evidence/calls.h"
 
+#include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 
 #include "base/common/communication_frames.h"
+#include "base/common/lines.h"
 
 namespace tgfs::evidence {
 namespace {
+
+// The functions of MPI 4.1 that can wait for another process or test for its action, in lower case and
+// without `MPI_`. All others are local.
+constexpr auto kMpiFunctions = std::to_array<std::pair<CallKind, std::string_view>>({
+    {CallKind::kCollective,
+     "allgather allgatherv allreduce alltoall alltoallv alltoallw barrier bcast exscan gather gatherv reduce "
+     "reduce_scatter reduce_scatter_block scan scatter scatterv neighbor_allgather neighbor_allgatherv "
+     "neighbor_alltoall neighbor_alltoallv neighbor_alltoallw init init_thread finalize session_finalize "
+     "cart_create cart_sub graph_create dist_graph_create dist_graph_create_adjacent comm_accept "
+     "comm_connect comm_create comm_create_from_group comm_create_group comm_disconnect comm_dup "
+     "comm_dup_with_info comm_free comm_join comm_set_info comm_spawn comm_spawn_multiple comm_split "
+     "comm_split_type intercomm_create intercomm_create_from_groups intercomm_merge win_allocate "
+     "win_allocate_shared win_create win_create_dynamic win_fence win_free win_set_info file_close file_open "
+     "file_preallocate file_seek_shared file_set_atomicity file_set_info file_set_size file_set_view "
+     "file_sync file_read_all file_read_at_all file_read_ordered file_write_all file_write_at_all "
+     "file_write_ordered"},
+    {CallKind::kPointToPoint,
+     "send ssend rsend recv mrecv sendrecv sendrecv_replace probe mprobe wait waitall waitany waitsome "
+     "buffer_detach buffer_flush comm_detach_buffer comm_flush_buffer session_detach_buffer "
+     "session_flush_buffer win_complete win_lock win_lock_all win_start win_unlock win_unlock_all win_wait"},
+    {CallKind::kPoll,
+     "test testall testany testsome iprobe improbe parrived request_get_status request_get_status_all "
+     "request_get_status_any request_get_status_some win_test win_sync win_flush win_flush_all "
+     "win_flush_local win_flush_local_all compare_and_swap fetch_and_op"},
+});
+
+// The operations of OpenSHMEM, NCCL and PyTorch.
+const re2::LazyRE2 kPollCall{"_test(_all|_any|_some|_lock)?$|::isCompleted$|Store::check$"};
+const re2::LazyRE2 kPointToPointCall{"(?i)(send|recv)(_object_list)?$|_wait(_until\\w*)?$|_set_lock$|Store::"};
+const re2::LazyRE2 kCollectiveCall{
+    "(?i)^[a-z0-9_]*(barrier|broadcast|reduce|gather|scatter|all_?to_?all|collect|_to_all|_sync|_group)\\w*$"};
+const re2::LazyRE2 kDeviceCall{"^(cu|cuda|hip|ze)\\w*(Synchronize|Memcpy)|^cl(Finish|WaitForEvents)"};
+const re2::LazyRE2 kClockFrame{
+    "(?i)clock_?gettime|gettimeofday|wtime|_clock::now|system_clock|vdso|^(time|clock)\\b"};
+const re2::LazyRE2 kTransferFrame{
+    "mem(cpy|move|set)|process_vm_|sort|^ompi_op_|^MPIR_(SUM|MAX|MIN|PROD)|^ADIOI?_|_(un)?pack|romio|ompio|"
+    "fcoll"};
+
+constexpr std::string_view kGradientReduction = "c10d::Reducer::finalize_backward";
 
 bool contains_match(std::string_view text, const re2::LazyRE2& pattern) {
   return RE2::PartialMatch(re2::StringPiece(text.data(), text.size()), *pattern);
 }
 
-// These apply to the names of MPI in every language and implementation, of OpenSHMEM and of PyTorch.
-const re2::LazyRE2 kClockCall{"(?i)wtime|wtick"};
-const re2::LazyRE2 kPollCall{
-    "(?i)test|_im?probe|get_status|iscompleted|parrived|fetch|swap|_flush|_atomic|_progress|comm_(rank|size)|"
-    "mpi_(i[^n]|r?get|r?put|r?accumulate|start|type|pack|unpack)|::check"};
-const re2::LazyRE2 kPointToPointCall{"(?i)send|recv|probe|wait|lock|store|buffer_detach"};
-const re2::LazyRE2 kRootedCall{"(?i)bcast|broadcast|scan|(^|[^l]_)(reduce|gather|scatter)v?(_f.*|_)?$"};
-const re2::LazyRE2 kDeviceCall{"^(cu|cuda|hip|ze)\\w*(Synchronize|Memcpy)|^cl(Finish|WaitForEvents)"};
-const re2::LazyRE2 kClockFrame{
-    "(?i)clock_?gettime|gettimeofday|wtime|_clock::now|system_clock|vdso|^(time|clock)\\b"};
-const re2::LazyRE2 kTransferFrame{"mem(cpy|move)|process_vm_|^ompi_op_|^MPIR_(SUM|MAX|MIN|PROD)"};
-
-constexpr std::string_view kGradientReduction = "c10d::Reducer::finalize_backward";
-
-CallKind classify_call(std::string_view name) {
-  if (contains_match(name, kPollCall)) return CallKind::kPoll;
-  if (contains_match(name, kPointToPointCall)) return CallKind::kPointToPoint;
-  return contains_match(name, kRootedCall) ? CallKind::kRootedCollective : CallKind::kCollective;
+// Returns the name as kMpiFunctions has it, for a binding in any language and for the internal function that
+// Open MPI's binding ends in. Returns an empty string for another function.
+std::string parse_mpi_operation(std::string_view name) {
+  static const re2::LazyRE2 pattern{
+      "(?:p?mpir?|ompi)_([a-z_]+?)(?:_f08(?:ts)?(?:_large)?_|_f|_)|(?:ompi_mpi_|P?MPI_|P?MPI::(?:\\w+::)?)"
+      "(\\w+?)(?:_c)?"};
+  std::string fortran_name;
+  std::string c_name;
+  RE2::FullMatch(std::string(name), *pattern, &fortran_name, &c_name);
+  return absl::AsciiStrToLower(fortran_name + c_name);
 }
 
-std::string_view get_plain_name(std::string_view frame) {
-  const std::string_view name = get_function_name(frame);
-  return name.substr(0, name.find('('));
+std::optional<CallKind> find_mpi_kind(std::string_view operation) {
+  static const auto kinds = [] {
+    std::map<std::string_view, CallKind> table;
+    for (const auto& [kind, names] : kMpiFunctions) {
+      for (const std::string_view name : split_fields(names, ' ')) table[name] = kind;
+    }
+    return table;
+  }();
+  // The two halves of a split collective.
+  if (operation.ends_with("_begin") || operation.ends_with("_end"))
+    operation = operation.substr(0, operation.rfind('_'));
+  const auto entry = kinds.find(operation);
+  return entry == kinds.end() ? std::nullopt : std::optional(entry->second);
 }
 
-// Returns the C name for a Fortran binding, and for an internal function that a call ends in.
-std::string normalize_mpi_name(std::string_view name) {
-  static const re2::LazyRE2 pattern{"(?:p?mpir?|ompi)_([a-z_]+?)(?:_f08(?:ts)?_|_f|_)|ompi_mpi_([a-z_]+)"};
-  std::string binding;
-  std::string internal;
-  if (!RE2::FullMatch(std::string(name), *pattern, &binding, &internal)) return std::string(name);
-  std::string operation = binding + internal;
-  operation.front() = static_cast<char>(std::toupper(operation.front()));
-  return "MPI_" + operation;
-}
-
-// PyTorch waits for every operation in the same native function, so the Python caller names the operation.
-std::string_view find_torch_operation(std::span<const std::string> callers) {
+std::optional<Call> classify_call(std::span<const std::string> frames, size_t index, std::string_view name) {
+  if (std::string operation = parse_mpi_operation(name); !operation.empty()) {
+    auto kind = find_mpi_kind(operation);
+    // A local call that lacks a resource waits in the progress engine.
+    const auto is_progress_engine = [](const std::string& frame) {
+      return get_function_name(frame).find("_progress") != std::string_view::npos;
+    };
+    if (!kind && std::ranges::none_of(frames.subspan(index), is_progress_engine)) return std::nullopt;
+    operation.front() = absl::ascii_toupper(operation.front());
+    return Call{index, "MPI_" + operation, kind.value_or(CallKind::kInternal)};
+  }
+  // PyTorch waits for every operation in the same native function, so the Python caller names the operation.
+  const auto callers = frames.first(index);
   const auto caller = std::find_if(callers.rbegin(), callers.rend(), is_python_frame);
-  const bool is_library =
-      caller != callers.rend() && caller->find(" at distributed_c10d.py:") != std::string::npos;
-  return is_library ? get_function_name(*caller) : "";
+  if (name.starts_with("c10d::") && name.find("Store") == std::string_view::npos && caller != callers.rend() &&
+      caller->find(" at distributed_c10d.py:") != std::string::npos) {
+    name = get_function_name(*caller);
+  }
+  Call call{index, std::string(name), CallKind::kInternal};
+  if (contains_match(name, kCollectiveCall)) call.kind = CallKind::kCollective;
+  if (contains_match(name, kPointToPointCall)) call.kind = CallKind::kPointToPoint;
+  if (contains_match(name, kPollCall)) call.kind = CallKind::kPoll;
+  return call;
 }
 
 }  // namespace
@@ -66,22 +117,13 @@ std::optional<Call> find_waiting_call(std::span<const std::string> frames) {
   const size_t first_index = frames.rend() - std::find(frames.rbegin(), frames.rend(), "[signal frame]");
   for (size_t index = first_index; index < frames.size(); ++index) {
     const std::string_view frame = frames[index];
-    if (frame == kUnseenPollFrame) return Call{index, "a loop that polls MPI", CallKind::kPoll};
     if (frame.starts_with(kGradientReduction)) return Call{index, "the reduction of gradients"};
+    const std::string_view name = get_function_name(frame).substr(0, frame.find('('));
     const bool may_be_device_call =
         frame.starts_with('c') || frame.starts_with("hip") || frame.starts_with("ze");
     if (may_be_device_call && contains_match(frame, kDeviceCall))
-      return Call{index, std::string(get_plain_name(frame)), CallKind::kDevice};
-    if (!is_communication_frame(frame)) continue;
-
-    std::string_view name = get_plain_name(frame);
-    if (contains_match(name, kClockCall)) return std::nullopt;
-    if (name.starts_with("PMPI")) name.remove_prefix(1);
-    if (name.starts_with("c10d::") && name.find("Store") == std::string_view::npos) {
-      const std::string_view operation = find_torch_operation(frames.first(index));
-      if (!operation.empty()) name = operation;
-    }
-    return Call{index, normalize_mpi_name(name), classify_call(name)};
+      return Call{index, std::string(name), CallKind::kDevice};
+    if (is_communication_frame(frame)) return classify_call(frames, index, name);
   }
   return std::nullopt;
 }

@@ -12,15 +12,12 @@ namespace tgfs::evidence {
 // Returns `frame` without ` at FILE:LINE`.
 std::string_view get_function_name(std::string_view frame);
 
-// Ends the frames of a thread that calls a communication library between its sleeps.
-inline constexpr std::string_view kUnseenPollFrame = "[inferred polling of MPI]";
-
 enum class CallKind : uint8_t {
-  kCollective,        // No rank leaves it before every rank has entered it.
-  kRootedCollective,  // Some ranks can leave it early, as in a broadcast.
-  kPointToPoint,      // Also a wait for a request.
-  kPoll,              // It returns at once, and the program repeats it.
-  kDevice             // A wait for an accelerator, whose work is not visible.
+  kCollective,
+  kPointToPoint,  // Also a wait for a request or for a window's lock.
+  kPoll,          // It returns at once, and the program repeats it.
+  kInternal,      // A function of a communication library that does not tell the operation.
+  kDevice         // A wait for an accelerator, whose work is not visible.
 };
 
 struct Call {
@@ -29,13 +26,14 @@ struct Call {
   CallKind kind = CallKind::kCollective;
 };
 
-// Returns the outermost call in `frames` that waits for other ranks or for a device.
+// Returns the outermost call in `frames` that waits for other ranks or for a device. A local call, such as
+// MPI_Pack or MPI_File_write, is none.
 std::optional<Call> find_waiting_call(std::span<const std::string> frames);
 
 bool is_python_frame(std::string_view frame);
 // Whether `frame` reads a clock. A loop that does so may end at a deadline although its state repeats.
 bool is_clock_frame(std::string_view frame);
-// Whether `frame` copies or reduces a message, in contrast to waiting for one.
+// Whether `frame` copies, reduces or rearranges data in a communication library, in contrast to waiting.
 bool is_transfer_frame(std::string_view frame);
 // Whether `frame` is a template of the C++ library, which is compiled into the program.
 bool is_standard_library_frame(std::string_view frame);

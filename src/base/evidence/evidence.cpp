@@ -19,6 +19,18 @@ constexpr auto kPeerNames =
                                      "rank 0", "rank", "other process", "other host"});
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
+constexpr auto kMemoryChangeNames =
+    std::to_array<std::string_view>({"unknown", "pending", "none", "counters", "other"});
+constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "little", "bulk"});
+
+// Ranks start their waits at different times, so a few steps keep their text equal.
+uint64_t round_up_timeout_ms(uint64_t milliseconds) {
+  uint64_t bound = 1000;
+  for (const uint64_t next : {3'000, 10'000, 60'000, 3'600'000, 86'400'000, 2'000'000'000}) {
+    if (milliseconds > bound) bound = next;
+  }
+  return bound;
+}
 
 template <typename Enumeration>
 bool parse_name(std::span<const std::string_view> names, std::string_view text, Enumeration& value) {
@@ -51,11 +63,16 @@ void append_field(std::string& text, std::string_view name, std::string_view val
 bool parse_field(std::string_view name, std::string_view value, Thread& thread) {
   if (name == "activity") return parse_name(kActivityNames, value, thread.activity);
   if (name == "waits_for") return parse_name(kWaitNames, value, thread.wait.kind);
+  if (name == "memory_change") return parse_name(kMemoryChangeNames, value, thread.memory_change);
+  if (name == "moved_data") return parse_name(kVolumeNames, value, thread.moved_data);
   if (name == "peer") return parse_peer(value, thread.wait.peer);
   if (name == "frame") thread.frames.emplace_back(value);
   if (name == "loop") thread.loop_locations.emplace_back(value);
   if (name == "location") thread.location = value;
   if (name == "busy") thread.is_busy = value == "true";
+  if (name == "library_thread") thread.is_library_thread = value == "true";
+  if (name == "pending_timer") thread.has_pending_timer = value == "true";
+  if (name == "library_location") thread.library_location = value;
   if (name == "system_call") thread.wait.system_call = value;
   if (name == "object") thread.wait.object = value;
   if (name == "timeout_ms") thread.wait.timeout_ms = parse_leading_number(value);
@@ -85,19 +102,25 @@ void append_wait(std::string& text, const Wait& wait) {
   append_field(text, "system_call", wait.system_call);
   append_field(text, "object", wait.object);
   if (wait.peer.kind != Peer::Kind::kUnknown) append_field(text, "peer", format_peer(wait.peer));
-  if (wait.timeout_ms) append_field(text, "timeout_ms", std::to_string(*wait.timeout_ms));
+  if (wait.timeout_ms) append_field(text, "timeout_ms", std::to_string(round_up_timeout_ms(*wait.timeout_ms)));
 }
 
 void append_frame(std::string& text, std::string_view frame) { append_field(text, "frame", frame); }
 
 std::string format_evidence(const Evidence& evidence) {
-  std::string text = evidence.has_traffic ? "traffic: true\n" : "traffic: false\n";
+  std::string text = fmt::format("traffic: {}\n", kVolumeNames[static_cast<size_t>(evidence.traffic)]);
   for (const Thread& thread : evidence.threads) {
     text.append(format_thread_name(thread)).push_back('\n');
     append_field(text, "activity", get_activity_name(thread.activity));
     append_field(text, "busy", thread.is_busy ? "true" : "false");
+    append_field(text, "moved_data", kVolumeNames[static_cast<size_t>(thread.moved_data)]);
+    if (thread.memory_change != MemoryChange::kUnknown)
+      append_field(text, "memory_change", kMemoryChangeNames[static_cast<size_t>(thread.memory_change)]);
+    if (thread.is_library_thread) append_field(text, "library_thread", "true");
+    if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
     append_wait(text, thread.wait);
     append_field(text, "location", thread.location);
+    append_field(text, "library_location", thread.library_location);
     for (const std::string& location : thread.loop_locations) append_field(text, "loop", location);
     for (const std::string& frame : thread.frames) append_frame(text, frame);
   }
@@ -110,7 +133,8 @@ Result<Evidence> parse_evidence(std::string_view text) {
     if (line.starts_with("thread ") || line.starts_with("child ")) {
       evidence.threads.push_back(parse_thread_name(line));
     } else if (consume_prefix(line, "traffic: ")) {
-      evidence.has_traffic = line == "true";
+      if (!parse_name(kVolumeNames, line, evidence.traffic))
+        return make_error(EBADMSG, "unknown traffic '{}' in the evidence", line);
     } else if (const size_t colon = line.find(": "); colon != std::string_view::npos) {
       if (evidence.threads.empty()) continue;
       if (!parse_field(trim_text(line.substr(0, colon)), line.substr(colon + 2), evidence.threads.back()))

@@ -64,22 +64,33 @@ struct Wait {
   auto operator<=>(const Wait&) const = default;
 };
 
-// What a thread did during the observation, in ascending order of the evidence for progress.
+// What the registers, stack and Python variables of a thread's own frames did during the observation.
 enum class Activity : uint8_t {
-  kUnknown,  // There is only one sample.
-  kIdle,     // It stayed in one system call or communication call.
-  kRepeats,  // It ran, and returned to states that it had before.
-  kChanges,  // Its state changed, but only as that of a retry loop with a counter would.
+  kUnknown,  // There are too few comparable samples.
+  kIdle,     // It stayed in one wait.
+  kRepeats,  // It ran, and returned to the same values.
+  kChanges,  // The same, but for one counter or a clock.
   kAdvances
 };
+
+// How the rest of the process's memory differed when a thread returned to the same frames.
+enum class MemoryChange : uint8_t { kUnknown, kPending, kNone, kCounters, kOther };
+
+// An amount of data. kLittle is no more than the messages of a retry loop.
+enum class Volume : uint8_t { kNone, kLittle, kBulk };
 
 struct Thread {
   std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.
   uint32_t index = 0;
   Activity activity = Activity::kUnknown;
-  bool is_busy = false;  // It was runnable in most samples.
+  MemoryChange memory_change = MemoryChange::kUnknown;
+  Volume moved_data = Volume::kNone;
+  bool is_busy = false;            // It computed in most samples, in contrast to waiting or polling.
+  bool is_library_thread = false;  // It has only frames of installed libraries.
+  bool has_pending_timer = false;  // The observation has not outlasted its timeout.
   Wait wait;
-  std::string location;             // The innermost frame outside system and communication libraries, if any.
+  std::string location;             // The innermost frame of the program, or else of an installed library.
+  std::string library_location;     // The innermost frame of an installed library that `location` has called.
   std::vector<std::string> frames;  // Outermost first.
   std::vector<std::string> loop_locations;  // The other locations of a thread that repeats.
 
@@ -88,8 +99,8 @@ struct Thread {
 
 // A process and its descendants.
 struct Evidence {
-  bool has_traffic = false;     // Its sockets or shared memory carried data throughout the observation.
-  std::vector<Thread> threads;  // The main thread comes first.
+  Volume traffic = Volume::kNone;  // Through the process's TCP sockets and shared memory.
+  std::vector<Thread> threads;     // The main thread comes first.
 
   auto operator<=>(const Evidence&) const = default;
 };

@@ -134,11 +134,4 @@ std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& fram
   return collector.collect_leaves();
 }
 
-std::vector<std::string> list_code_names(ObjectReader& reader, const Frame& frame) {
-  std::vector<std::string> names;
-  for (const uint64_t object : read_name_objects(reader, frame))
-    names.push_back(read_value(reader, object).text);
-  return names;
-}
-
 }  // namespace tgfs::python

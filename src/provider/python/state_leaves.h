@@ -23,7 +23,4 @@ inline constexpr size_t kMaxStateLeafCount = 512;
 // Follows three levels of references, breadth first.
 std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame);
 
-// Returns the names of the globals and attributes that the frame's code uses.
-std::vector<std::string> list_code_names(ObjectReader& reader, const Frame& frame);
-
 }  // namespace tgfs::python

@@ -8,142 +8,91 @@ namespace tgfs::diagnosis {
 namespace {
 
 constexpr size_t kMaxSuspectCount = 10;
-// A job whose ranks wait for their devices for this long is hung: a kernel takes far less time.
-constexpr Duration kDeviceTimeout = std::chrono::minutes(1);
 
-class Judge {
+class VerdictBuilder {
  public:
-  Judge(const Observation& observation, const SetFormatter& format_set)
+  VerdictBuilder(const Observation& observation, const SetFormatter& format_set)
       : observation_(observation),
         groups_(group_ranks(observation)),
-        explainer_(observation, groups_, format_set) {
-    for (RankGroup& group : groups_) {
-      if (group.finding.state == State::kAwaitsTimer && group.finding.call &&
-          observation.duration >= kDeviceTimeout) {
-        group.finding.state = State::kCommunicates;
-      }
-    }
-  }
+        explainer_(observation, groups_, format_set) {}
 
-  Diagnosis decide() const {
+  Diagnosis build_diagnosis() const {
     if (observation_.classes.empty()) return {.summary = "No rank gave evidence." + describe_unanswered()};
     // A cycle of locks never ends, whatever the other ranks still do.
-    if (find_group(State::kDeadlocked) != nullptr) return report_hang();
-    if (const RankGroup* group = find_group(State::kAdvances))
-      return report_progress(explainer_.describe_group(*group));
-
-    const RankGroup* changing_group = find_group(State::kChanges);
-    const bool has_traffic = std::ranges::all_of(groups_, &RankGroup::has_traffic);
-    if (changing_group != nullptr && has_traffic)
-      return report_progress("The state of the ranks changes, and every rank exchanges data");
-    if (!is_waiting_for_blocked_ranks()) {
-      if (changing_group != nullptr) return report_changes(*changing_group);
-      if (const RankGroup* group = find_group(State::kAwaitsTimer)) return report_timer(*group);
-    }
-    if (count_ranks({State::kStopped, State::kBlocked, State::kLoops}) > 0) return report_hang();
-
-    // Every observed rank waits, possibly for a rank that works.
+    if (std::ranges::any_of(groups_, [](const RankGroup& group) { return group.finding.is_permanent; }))
+      return report_hang();
+    if (groups_.front().finding.state < State::kDeadlocked) return report_active_ranks(groups_.front());
     if (!observation_.unanswered_ranks.empty() || !observation_.is_whole_job)
       return report_unobserved_ranks();
-    if (has_traffic) {
-      return {.summary =
-                  "No rank's state advances, but every rank exchanges data. A longer observation "
-                  "would tell a long transfer from a livelock."};
-    }
     return report_hang();
   }
 
  private:
-  const RankGroup* find_group(State state) const {
-    const auto match = std::ranges::find_if(
-        groups_, [&](const RankGroup& group) { return !group.has_exited() && group.finding.state == state; });
-    return match == groups_.end() ? nullptr : &*match;
-  }
-
-  uint64_t count_ranks(std::initializer_list<State> states) const {
-    uint64_t count = 0;
-    for (const RankGroup& group : groups_) {
-      if (!group.has_exited() && std::ranges::count(states, group.finding.state) > 0)
-        count += group.ranks.size();
-    }
-    return count;
-  }
-
-  // Whether the ranks that sleep and count are pollers or monitors, and a few other ranks cannot continue.
-  bool is_waiting_for_blocked_ranks() const {
-    uint64_t rank_count = 0;
-    uint64_t blocked_count = count_ranks({State::kStopped, State::kBlocked});
-    for (const RankGroup& group : groups_) {
-      rank_count += group.ranks.size();
-      if (group.finding.state != State::kAwaitsOwnThreads) continue;
-      if (group.finding.get_last_thread().wait.kind == evidence::WaitKind::kCondition)
-        blocked_count += group.ranks.size();
-    }
-    return blocked_count > 0 && 2 * blocked_count < rank_count &&
-           std::ranges::none_of(groups_, [](const RankGroup& group) {
-             return group.finding.state == State::kChanges && group.finding.get_last_thread().is_busy;
-           });
-  }
-
   std::string describe_unanswered() const {
     if (observation_.unanswered_ranks.empty()) return "";
     return fmt::format(" {} no evidence.",
                        explainer_.format_subject(observation_.unanswered_ranks, "gave", "gave"));
   }
 
-  Diagnosis report_progress(const std::string& clause) const {
-    std::string summary = clause + ".";
-    if (const RankGroup* group = find_group(State::kStopped))
-      summary += " " + explainer_.describe_group(*group) + ".";
-    return {Verdict::kProgressing, summary + describe_unanswered()};
+  // A hint for a job that is not proven to be hung.
+  std::string describe_stuck_ranks(State max_state) const {
+    const auto group = std::ranges::find_if(groups_, [&](const RankGroup& candidate) {
+      return candidate.finding.state >= State::kDeadlocked && candidate.finding.state <= max_state;
+    });
+    return (group == groups_.end() ? "" : " " + explainer_.describe_group(*group) + ".") + describe_unanswered();
   }
 
-  Diagnosis report_changes(const RankGroup& group) const {
-    return {.summary = explainer_.describe_group(group) +
-                       ": slow work and a loop that only counts its retries look the same. A longer "
-                       "observation, or the file `variables`, would decide it." +
-                       describe_unanswered()};
-  }
-
-  Diagnosis report_timer(const RankGroup& group) const {
-    Diagnosis diagnosis{.summary = explainer_.describe_group(group) +
-                                   ", which may end by itself. An observation that outlasts this wait would "
-                                   "decide it." +
-                                   describe_unanswered()};
-    if (const auto timeout_ms = group.finding.get_last_thread().wait.timeout_ms)
-      diagnosis.decision_delay = std::chrono::milliseconds(*timeout_ms);
+  Diagnosis report_active_ranks(const RankGroup& group) const {
+    Diagnosis diagnosis{.summary = explainer_.describe_group(group)};
+    const evidence::Thread& thread = group.finding.get_last_thread();
+    const State state = group.finding.state;
+    if (state == State::kAdvances)
+      return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
+    if (state <= State::kAwaitsTimer)
+      diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
+    diagnosis.summary +=
+        state == State::kNeedsSamples ? ", and too few samples are comparable. A longer observation would decide it."
+        : state == State::kAwaitsTimer ? ", which may end by itself. An observation that outlasts this wait would decide it."
+        : state == State::kChanges
+            ? " without clear progress: slow work and a loop that only counts its retries look the same. The "
+              "file `variables` would decide it."
+            : ". The work of a device is not visible, so its vendor's tools would decide it.";
+    diagnosis.summary += describe_stuck_ranks(State::kLoops);
     return diagnosis;
   }
 
   Diagnosis report_unobserved_ranks() const {
     Diagnosis diagnosis{.summary =
-                            "Every observed rank waits, but not every rank was observed. The evidence "
+                            "No observed rank made progress, but not every rank was observed. The evidence "
                             "of the others would decide it." +
-                            describe_unanswered()};
-    if (!observation_.unanswered_ranks.empty()) diagnosis.suspects = {explain_unanswered()};
+                            describe_stuck_ranks(State::kLoops)};
+    if (!observation_.unanswered_ranks.empty()) {
+      diagnosis.suspects = {{observation_.unanswered_ranks,
+                             explainer_.format_subject(observation_.unanswered_ranks, "did", "did") +
+                                 " not answer, and the other ranks may be waiting for that reason."}};
+    }
     return diagnosis;
-  }
-
-  Suspect explain_unanswered() const {
-    return {observation_.unanswered_ranks,
-            explainer_.format_subject(observation_.unanswered_ranks, "did", "did") +
-                " not answer, and the other ranks may be waiting for that reason."};
   }
 
   Diagnosis report_hang() const {
     Diagnosis diagnosis{Verdict::kHung, "No rank made progress."};
-    for (const RankGroup& group : select_suspects(groups_)) {
-      if (diagnosis.suspects.size() < kMaxSuspectCount)
-        diagnosis.suspects.push_back(explainer_.explain_suspect(group));
+    const WaitGraph graph(observation_, groups_);
+    const std::vector<Culprits> suspects = select_suspects(groups_, graph);
+    for (const Culprits& culprits : std::span(suspects).first(std::min(suspects.size(), kMaxSuspectCount)))
+      diagnosis.suspects.push_back(explainer_.explain_suspect(culprits));
+    if (!suspects.empty()) diagnosis.waits = graph.list_waits(suspects.front().ranks);
+
+    if (groups_.front().finding.state < State::kDeadlocked)
+      diagnosis.summary = "Some ranks still run, but a deadlock keeps the job from ending.";
+    const bool names_no_part = suspects.empty() || suspects.front().ranks.includes(graph.get_all_ranks());
+    if (names_no_part && graph.has_unknown_peers()) {
+      diagnosis.summary += " The ranks wait for each other, and the peers or arguments of their calls are unknown.";
+    } else if (names_no_part && graph.get_all_ranks().size() > 1) {
+      diagnosis.summary += " The evidence distinguishes no rank from the others.";
     }
-    if (find_group(State::kAdvances) != nullptr) {
-      diagnosis.summary = "Some ranks still advance, but a deadlock keeps the job from ending.";
-    } else if (groups_.size() == 1 && groups_.front().ranks.size() > 1) {
-      diagnosis.summary += " All are in the same situation, so there is no single culprit.";
-    } else if (diagnosis.suspects.empty()) {
-      diagnosis.summary += " They wait for each other, and no group of them stands out as the culprit.";
-    }
-    if (!observation_.unanswered_ranks.empty()) diagnosis.suspects.push_back(explain_unanswered());
+    if (suspects.size() > kMaxSuspectCount)
+      diagnosis.summary += fmt::format(" The first {} of {} suspects follow.", kMaxSuspectCount, suspects.size());
+    diagnosis.summary += describe_unanswered();
     return diagnosis;
   }
 
@@ -155,7 +104,7 @@ class Judge {
 }  // namespace
 
 Diagnosis diagnose_job(const Observation& observation, const SetFormatter& format_set) {
-  return Judge(observation, format_set).decide();
+  return VerdictBuilder(observation, format_set).build_diagnosis();
 }
 
 std::string_view get_verdict_name(Verdict verdict) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/common/time.h"
+#include "base/evidence/communication.h"
 #include "base/evidence/evidence.h"
 #include "base/sets/range_set.h"
 
@@ -15,8 +16,15 @@ struct EvidenceClass {
   evidence::Evidence evidence;
 };
 
+struct CommunicationClass {
+  RangeSet ranks;
+  evidence::Communication communication;
+};
+
 struct Observation {
   std::vector<EvidenceClass> classes;
+  // Optional. It is called at most once, to find the suspects of a hung job.
+  std::function<std::vector<CommunicationClass>()> read_communications;
   RangeSet exited_ranks;
   RangeSet unanswered_ranks;
   bool is_whole_job = true;  // False if the user selected some ranks, or if unknown ranks may exist.
@@ -34,11 +42,19 @@ struct Suspect {
   std::vector<std::string> frames;
 };
 
+// An edge of the wait-for graph.
+struct RankWait {
+  RangeSet ranks;
+  RangeSet awaited_ranks;
+  std::string operation;  // Such as `MPI_Waitall (receive, tag 5)`.
+};
+
 struct Diagnosis {
   Verdict verdict = Verdict::kUndetermined;
   std::string summary;            // For kUndetermined, it also says what would decide the verdict.
   std::vector<Suspect> suspects;  // The most likely first.
-  // Set if the verdict is undetermined because a timer has not expired yet: the time until it does.
+  std::vector<RankWait> waits;    // The cycle that holds the first suspect, or the chain that ends in it.
+  // Set if further samples can decide the verdict: how long that takes at least.
   std::optional<Duration> decision_delay;
 };
 

@@ -17,10 +17,10 @@ std::string get_location(const Thread& thread) {
 
 // Names the thread that has the state, unless it is the main thread.
 std::string describe_location(const Thread& thread) {
-  if (thread.child_index)
-    return fmt::format("{} (child process {})", get_location(thread), *thread.child_index);
-  if (thread.index != 0) return fmt::format("{} (thread {})", get_location(thread), thread.index);
-  return get_location(thread);
+  std::string text = get_location(thread);
+  if (!thread.library_location.empty()) text = fmt::format("{} below {}", thread.library_location, text);
+  if (thread.child_index) return fmt::format("{} (child process {})", text, *thread.child_index);
+  return thread.index != 0 ? fmt::format("{} (thread {})", text, thread.index) : text;
 }
 
 std::string describe_wait(const evidence::Wait& wait) {
@@ -107,7 +107,7 @@ std::string Explainer::describe_group(const RankGroup& group) const {
     return format_subject(group.ranks, singular, plural);
   };
   if (group.has_exited())
-    return start_clause("has exited", "have exited") + " or never started on these nodes";
+    return start_clause("has exited", "have exited");
   const Finding& finding = group.finding;
   const Thread& thread = finding.get_last_thread();
   const std::string location = describe_location(thread);
@@ -124,8 +124,9 @@ std::string Explainer::describe_group(const RankGroup& group) const {
                          location, observation_.sample_count, group.ranks.size() == 1 ? "repeats" : "repeat");
     case State::kPolls:
       return fmt::format("{} in {} without progress", start_clause("polls", "poll"), location);
+    case State::kNeedsSamples:
     case State::kChanges:
-      return fmt::format("{} in {} without clear progress", start_clause("runs", "run"), location);
+      return fmt::format("{} in {}", start_clause("runs", "run"), location);
     default:
       return fmt::format("{} {} {} {}", start_clause("waits", "wait"), describe_call(finding),
                          finding.call ? "from" : "in", location);
@@ -136,7 +137,7 @@ std::string Explainer::describe_other_ranks(const RankGroup& suspect) const {
   const RankGroup* largest = nullptr;
   uint64_t largest_count = 0;
   for (const RankGroup& group : groups_) {
-    const uint64_t count = (group.ranks - suspect.ranks).size();
+    const uint64_t count = group.ranks.size() - (suspect.ranks & group.ranks).size();
     if (group.has_exited() || group.finding.state < State::kAwaitsRankLock || count <= largest_count)
       continue;
     largest = &group;
@@ -159,10 +160,32 @@ std::string Explainer::describe_other_ranks(const RankGroup& suspect) const {
                      finding.call ? "from" : "in", describe_location(finding.get_last_thread()));
 }
 
-Suspect Explainer::explain_suspect(const RankGroup& group) const {
-  std::string reason = describe_group(group);
-  if (group.holds_awaited_lock) reason += group.ranks.size() == 1 ? " and holds a lock" : " and hold a lock";
-  return {group.ranks, reason + describe_other_ranks(group) + ".", list_frames(group.finding)};
+std::string Explainer::describe_mismatch(const Mismatch& mismatch) const {
+  std::string other = format_subject(mismatch.other_ranks, "uses", "use");
+  other.front() = 'r';
+  if (!mismatch.is_message) {
+    return fmt::format("{} {}, but {} {}", format_subject(mismatch.ranks, "uses", "use"), mismatch.value, other,
+                       mismatch.other_value);
+  }
+  const bool is_one_receiver = mismatch.other_ranks.size() == 1;
+  return fmt::format("{} {} to rank{} {}, which receive{} {} from {}", format_subject(mismatch.ranks, "sends", "send"),
+                     mismatch.value, is_one_receiver ? "" : "s", format_set_(mismatch.other_ranks),
+                     is_one_receiver ? "s" : "", mismatch.other_value, mismatch.ranks.size() == 1 ? "it" : "them");
+}
+
+Suspect Explainer::explain_suspect(const Culprits& culprits) const {
+  const auto lowest = std::ranges::find_if(
+      groups_, [&](const RankGroup& group) { return group.ranks.contains(culprits.ranks.front()); });
+  const RankGroup group{culprits.ranks & lowest->ranks, lowest->finding};
+  std::string reason = describe_group(group) + describe_other_ranks(group) + ".";
+  const auto prepend_clause = [&](const std::string& clause) { reason = clause + ". " + reason; };
+  if (culprits.mismatch) prepend_clause(describe_mismatch(*culprits.mismatch));
+  if (culprits.role == Role::kLockOwner) prepend_clause(format_subject(culprits.ranks, "holds", "hold") + " a lock");
+  if (culprits.role == Role::kCycle)
+    prepend_clause(format_subject(culprits.ranks, "waits for itself", "wait for each other in a cycle"));
+  if (culprits.role == Role::kAwaitedPeer)
+    prepend_clause(format_subject(culprits.ranks, "has", "have") + " omitted a message for which other ranks wait");
+  return {culprits.ranks, reason, list_frames(group.finding)};
 }
 
 }  // namespace tgfs::diagnosis

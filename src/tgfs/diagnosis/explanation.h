@@ -16,10 +16,11 @@ class Explainer {
   std::string format_subject(const RangeSet& ranks, std::string_view singular, std::string_view plural) const;
   // Returns a clause such as `Rank 4 has not left solve at eos.f90:21 in 5 samples`.
   std::string describe_group(const RankGroup& group) const;
-  Suspect explain_suspect(const RankGroup& group) const;
+  Suspect explain_suspect(const Culprits& culprits) const;
 
  private:
   std::string describe_other_ranks(const RankGroup& suspect) const;
+  std::string describe_mismatch(const Mismatch& mismatch) const;
 
   const Observation& observation_;
   const std::vector<RankGroup>& groups_;

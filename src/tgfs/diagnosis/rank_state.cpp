@@ -8,14 +8,15 @@ namespace {
 using evidence::Activity;
 using evidence::CallKind;
 using evidence::Evidence;
+using evidence::MemoryChange;
 using evidence::Peer;
 using evidence::Thread;
+using evidence::Volume;
 using evidence::Wait;
 using evidence::WaitKind;
 
 // A longer timeout is a guard against a hang, not a step of the program.
-constexpr uint64_t kMaxSleepMs = 3'600'000;
-constexpr uint64_t kMaxTimedWaitMs = 60'000;
+constexpr uint64_t kMaxTimerMs = 3'600'000;
 constexpr size_t kMaxUnusualThreadCount = 4;
 
 bool is_in_process_tree(const Peer& peer) {
@@ -31,52 +32,60 @@ std::string make_thread_key(const Thread& thread) {
                      fmt::join(thread.frames, "\n"));
 }
 
-State classify_wait(const Thread& thread, const JobContext& context) {
+// For a thread that is proven to make no progress.
+State classify_wait(const Thread& thread, const std::optional<evidence::Call>& call, const JobContext& context) {
   const Wait& wait = thread.wait;
-  const auto has_pending_timer = [&](uint64_t max_ms) {
-    return thread.activity == Activity::kIdle && wait.timeout_ms && *wait.timeout_ms <= max_ms;
-  };
   switch (wait.kind) {
     case WaitKind::kNone:
-      return State::kLoops;
+      if (!call) return State::kLoops;
+      return call->kind == CallKind::kDevice ? State::kAwaitsDevice : State::kCommunicates;
     case WaitKind::kSleep:
-      if (thread.activity == Activity::kRepeats) return State::kPolls;
-      return !wait.timeout_ms || has_pending_timer(kMaxSleepMs) ? State::kAwaitsTimer
-                                                                : State::kAwaitsOwnThreads;
+      return thread.activity == Activity::kIdle ? State::kAwaitsOwnThreads : State::kPolls;
     case WaitKind::kMutex:
     case WaitKind::kFileLock:
       if (wait.peer.kind == Peer::Kind::kExitedThread) return State::kDeadlocked;
       if (wait.peer.is_rank()) return State::kAwaitsRankLock;
-      return wait.peer.kind == Peer::Kind::kChild ? State::kAwaitsOwnThreads : State::kBlocked;
+      return is_in_process_tree(wait.peer) || (wait.kind == WaitKind::kMutex && wait.peer == Peer())
+                 ? State::kAwaitsOwnThreads
+                 : State::kBlocked;
     case WaitKind::kSocket:
       if (wait.peer.kind == Peer::Kind::kOtherHost && !context.has_library_calls())
         return State::kCommunicates;
       [[fallthrough]];
     case WaitKind::kPipe:
       if (wait.peer.is_rank()) return State::kCommunicates;
-      if (!is_in_process_tree(wait.peer)) return State::kBlocked;
-      // An event loop waits for its own pipe until its next timer.
-      return wait.peer.kind == Peer::Kind::kSelf && has_pending_timer(kMaxTimedWaitMs)
-                 ? State::kAwaitsTimer
-                 : State::kAwaitsOwnThreads;
+      return is_in_process_tree(wait.peer) ? State::kAwaitsOwnThreads : State::kBlocked;
     case WaitKind::kTerminal:
     case WaitKind::kFile:
     case WaitKind::kOther:
       return State::kBlocked;
     default:
-      return has_pending_timer(kMaxTimedWaitMs) ? State::kAwaitsTimer : State::kAwaitsOwnThreads;
+      return State::kAwaitsOwnThreads;
   }
 }
 
-State classify_thread(const Thread& thread, const std::optional<evidence::Call>& call,
+// The table of docs/diagnosis.md. The first row that applies gives the state.
+State classify_thread(const Thread& thread, const std::optional<evidence::Call>& call, Volume traffic,
                       const JobContext& context) {
-  if (thread.activity == Activity::kAdvances) return State::kAdvances;
-  if (thread.activity == Activity::kUnknown || thread.activity == Activity::kChanges) return State::kChanges;
-  if (thread.wait.kind == WaitKind::kStopped) return State::kStopped;
-  if (!call) return classify_wait(thread, context);
-  if (call->kind == CallKind::kDevice) return State::kAwaitsTimer;
-  // A communication library does no I/O on files while it waits for another rank.
-  return thread.wait.kind == WaitKind::kFile ? State::kBlocked : State::kCommunicates;
+  const Activity activity = thread.activity;
+  const MemoryChange memory = thread.memory_change;
+  const bool is_idle = activity == Activity::kIdle;
+  // A loop that only tests requests is a wait, also if it counts its attempts.
+  const bool is_polling = call && call->kind == CallKind::kPoll && !thread.is_busy;
+  const bool recurs = is_polling ? memory == MemoryChange::kNone || memory == MemoryChange::kCounters
+                                 : activity == Activity::kRepeats && memory == MemoryChange::kNone;
+  const Volume data = std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);
+  const std::initializer_list<std::pair<bool, State>> rows = {
+      {is_idle && thread.wait.kind == WaitKind::kStopped, State::kStopped},
+      {data == Volume::kBulk, State::kAdvances},
+      {activity == Activity::kAdvances, is_polling && data == Volume::kNone ? State::kChanges : State::kAdvances},
+      {activity == Activity::kUnknown, State::kNeedsSamples},
+      {data == Volume::kLittle, State::kChanges},
+      {thread.has_pending_timer && thread.wait.timeout_ms <= kMaxTimerMs, State::kAwaitsTimer},
+      {memory == MemoryChange::kPending, State::kNeedsSamples},
+      {!is_idle && !recurs, State::kChanges}};
+  const auto* row = std::ranges::find(rows, true, &std::pair<bool, State>::first);
+  return row != rows.end() ? row->second : classify_wait(thread, call, context);
 }
 
 const Thread* find_owner(const Evidence& evidence, const Thread& waiter) {
@@ -93,12 +102,12 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
   while (true) {
     const Thread& thread = finding.get_last_thread();
     finding.call = evidence::find_waiting_call(thread.frames);
-    finding.state = classify_thread(thread, finding.call, context);
-    const bool is_stuck = thread.activity == Activity::kIdle || thread.activity == Activity::kRepeats;
-    const Thread* owner = is_stuck ? find_owner(evidence, thread) : nullptr;
+    finding.state = classify_thread(thread, finding.call, evidence.traffic, context);
+    const Thread* owner = finding.state >= State::kDeadlocked ? find_owner(evidence, thread) : nullptr;
     if (owner == nullptr) return finding;
     if (std::ranges::count(finding.chain, owner) > 0) {
       finding.state = State::kDeadlocked;
+      finding.is_permanent = &first_thread == evidence.threads.data();
       return finding;
     }
     finding.chain.push_back(owner);
@@ -110,49 +119,25 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
 std::optional<State> derive_state_from_thread(const Finding& own, const Finding& other,
                                               const JobContext& context) {
   const Thread& thread = other.get_last_thread();
-  const bool may_wait_for_it = own.state >= State::kPolls || own.state == State::kLoops ||
-                               own.state == State::kAwaitsTimer || own.state == State::kChanges;
-  if (other.state == State::kDeadlocked)
-    return own.state == State::kChanges || own.state == State::kAwaitsTimer ? std::nullopt
-                                                                            : std::optional(other.state);
-  if (thread.is_busy && (other.state == State::kAdvances || other.state == State::kChanges)) {
-    const bool is_dispatcher = own.call && own.call->kind >= CallKind::kPointToPoint;
-    return may_wait_for_it || is_dispatcher ? other.state : State::kChanges;
+  const Thread& waiter = own.get_last_thread();
+  const bool awaits_child = waiter.activity == Activity::kIdle && waiter.wait.peer.kind == Peer::Kind::kChild;
+  const bool may_wait_for_it = !own.awaits_ranks() && own.state != State::kBlocked;
+  if ((thread.is_busy || thread.moved_data == Volume::kBulk) && other.state < State::kDeadlocked) {
+    // The work of a thread that the rank does not wait for excludes a proof, but need not help the job.
+    const bool is_dispatcher = own.call && own.call->kind != CallKind::kCollective;
+    return may_wait_for_it || is_dispatcher || other.state != State::kAdvances ? other.state : State::kChanges;
   }
-  if (!may_wait_for_it || thread.location.empty()) return std::nullopt;
-  if (context.is_background_thread(thread))
-    return other.state == State::kAdvances ? std::optional(State::kChanges) : std::nullopt;
-  // Only a wait with a timeout can be a wait for the other thread: a sleep ends by itself.
-  const bool is_uncertain = own.state == State::kChanges || own.state == State::kAwaitsTimer;
-  if (is_uncertain && (own.get_last_thread().is_busy || own.get_last_thread().wait.kind == WaitKind::kSleep))
-    return other.state == State::kAdvances ? std::optional(other.state) : std::nullopt;
-  // A sleeping thread, such as a monitor, does not keep a loop of the main thread from being the cause.
-  if (own.state == State::kLoops && other.state > State::kLoops) return std::nullopt;
-  return other.state;
+  if (!may_wait_for_it || (awaits_child && !thread.child_index && thread.is_library_thread))
+    return other.state == State::kAdvances && !thread.is_library_thread ? std::optional(State::kChanges) : std::nullopt;
+  const bool is_background = context.is_background_thread(thread);
+  if (other.state == State::kAdvances && (is_background || (thread.is_library_thread && thread.index != 0)))
+    return State::kChanges;
+  return is_background && other.state > State::kDeadlocked ? std::nullopt : std::optional(other.state);
 }
-
-}  // namespace
-
-void JobContext::add_rank(const Evidence& evidence) {
-  const Finding finding = follow_owners(evidence, evidence.threads.front(), JobContext());
-  if (finding.state != State::kCommunicates) return;
-  has_library_calls_ |= finding.call.has_value();
-  for (const Thread& thread : evidence.threads) {
-    const bool is_pending_timer = thread.activity == Activity::kIdle && thread.wait.kind == WaitKind::kSleep;
-    if (!is_pending_timer && std::ranges::count(finding.chain, &thread) == 0)
-      background_threads_.insert(make_thread_key(thread));
-  }
-}
-
-bool JobContext::is_background_thread(const Thread& thread) const {
-  return background_threads_.contains(make_thread_key(thread));
-}
-
-namespace {
 
 Finding find_cause(const Evidence& evidence, const JobContext& context) {
   const Finding own = follow_owners(evidence, evidence.threads.front(), context);
-  if (own.state <= State::kAdvances) return own;
+  if (own.is_permanent || own.state == State::kAdvances || own.state == State::kStopped) return own;
 
   std::optional<Finding> cause;
   for (const Thread& thread : evidence.threads) {
@@ -168,7 +153,7 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
     other.state = *state;
     cause = std::move(other);
   }
-  if (!cause || (cause->state > own.state && cause->state != State::kChanges)) return own;
+  if (!cause || cause->state > own.state) return own;
   std::erase_if(cause->chain,
                 [&](const Thread* thread) { return std::ranges::count(own.chain, thread) > 0; });
   cause->chain.insert(cause->chain.begin(), own.chain.begin(), own.chain.end());
@@ -176,6 +161,20 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
 }
 
 }  // namespace
+
+void JobContext::add_rank(const Evidence& evidence) {
+  const Finding finding = follow_owners(evidence, evidence.threads.front(), JobContext());
+  if (finding.state != State::kCommunicates) return;
+  has_library_calls_ |= finding.call.has_value();
+  for (const Thread& thread : evidence.threads) {
+    if (std::ranges::count(finding.chain, &thread) == 0)
+      background_threads_.insert(make_thread_key(thread));
+  }
+}
+
+bool JobContext::is_background_thread(const Thread& thread) const {
+  return background_threads_.contains(make_thread_key(thread));
+}
 
 Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   Finding finding = find_cause(evidence, context);

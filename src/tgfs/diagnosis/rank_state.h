@@ -1,4 +1,5 @@
-// The state of one rank: what the thread at the end of its main thread's chain of waits does.
+// The decision table: the state of a thread from its facts, and of a rank from the threads that its main thread
+// may wait for.
 #pragma once
 
 #include <set>
@@ -8,29 +9,37 @@
 
 namespace tgfs::diagnosis {
 
-// In the order in which they explain a wait for an unknown thread or child.
+// Of the threads that a rank may wait for, the one with the lowest state decides.
 enum class State : uint8_t {
+  kAdvances,
+  // Neither progress nor its absence is proven.
+  kNeedsSamples,
+  kAwaitsTimer,
+  kChanges,
+  kAwaitsDevice,
+  // No progress, and no wait for another rank.
   kDeadlocked,
   kStopped,
-  kAdvances,
-  kBlocked,  // In I/O.
+  kBlocked,  // In I/O, or on a lock from outside the job.
   kLoops,
-  kChanges,  // It may advance, or only count its retries.
-  kAwaitsTimer,
+  // No progress until another rank acts.
   kAwaitsRankLock,
   kCommunicates,
+  // No progress, and what would end the wait is unknown.
   kPolls,
-  kAwaitsOwnThreads  // Or children. None of them can end the wait.
+  kAwaitsOwnThreads  // Or children.
 };
 
 struct Finding {
   State state = State::kChanges;
   std::vector<const evidence::Thread*> chain;  // From the main thread to the thread that has the state.
   std::optional<evidence::Call> call;          // That thread's call.
+  bool is_permanent = false;                   // The main thread waits for a cycle of locks.
   // Further threads that the rank may be waiting for, if the object of its wait has no owner.
   std::vector<const evidence::Thread*> unusual_threads;
 
   const evidence::Thread& get_last_thread() const { return *chain.back(); }
+  bool awaits_ranks() const { return state == State::kAwaitsRankLock || state == State::kCommunicates; }
 };
 
 // What the other ranks tell about a rank's threads.

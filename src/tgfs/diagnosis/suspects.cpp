@@ -1,179 +1,143 @@
 #include "tgfs/diagnosis/suspects.h"
 
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 namespace tgfs::diagnosis {
 namespace {
 
-using evidence::CallKind;
-using evidence::Peer;
 using Groups = std::vector<RankGroup>;
+using Suspects = std::vector<Culprits>;
 
-// Ranks that communicate differ by call site. Others differ only by function: a loop has many lines.
-std::string make_position_key(const Finding& finding) {
-  std::span frames(finding.get_last_thread().frames);
-  if (finding.state == State::kCommunicates) {
-    // A poll is sampled at any line of its loop, and one Python call can make several MPI calls.
-    const std::string& location = finding.get_last_thread().location;
-    if (finding.call && finding.call->kind == CallKind::kPoll)
-      return std::string(evidence::get_function_name(location));
-    if (finding.call) frames = frames.first(finding.call->frame_index);
-    const auto python_frame = std::find_if(frames.rbegin(), frames.rend(), evidence::is_python_frame);
-    if (python_frame != frames.rend() && *python_frame == location)
-      return fmt::to_string(fmt::join(frames.begin(), python_frame.base(), "\n"));
-    return fmt::format("{}\n{}", fmt::join(frames, "\n"), finding.call ? finding.call->name : "");
-  }
-  // The threads of a cycle can be found in either order.
-  if (finding.state == State::kDeadlocked || finding.state == State::kStopped) return "";
-  return std::string(evidence::get_function_name(finding.get_last_thread().location));
-}
-
-RangeSet find_lock_owners(const RangeSet& waiters, const Peer& peer) {
-  if (peer.kind == Peer::Kind::kRank) return RangeSet::from_value(0);
-  RangeSet owners;
-  for (const Range& range : waiters.get_ranges())
-    owners.insert_range(range.begin + peer.number, range.end + peer.number);
-  return owners;
-}
-
-uint64_t count_ranks(const Groups& groups) {
-  uint64_t count = 0;
-  for (const RankGroup& group : groups) count += group.ranks.size();
-  return count;
-}
+constexpr size_t kMaxTrimCount = 4;
 
 // Rank 0 often runs other code by design, as a manager or the root of a collective.
-bool is_only_rank_zero(const RankGroup& group) { return group.ranks == RangeSet::from_value(0); }
+bool is_only_rank_zero(const RangeSet& ranks) { return ranks == RangeSet::from_value(0); }
 
-bool is_in_collective(const RankGroup& group) {
-  return group.finding.call && group.finding.call->kind <= CallKind::kRootedCollective;
+// A monitor polls by design, a manager waits for its threads, and a majority that has exited has finished.
+bool may_be_idle_by_design(const RankGroup& group, uint64_t rank_count) {
+  return group.finding.state == State::kPolls || (group.has_exited() && 2 * group.ranks.size() > rank_count) ||
+         (group.finding.state == State::kAwaitsOwnThreads && is_only_rank_zero(group.ranks));
 }
 
-// Sorts `groups` by `get_key`, lowest first. Returns whether the first has a lower key than the second.
-template <typename KeyFunction>
-bool sort_groups(Groups& groups, KeyFunction get_key) {
-  std::ranges::stable_sort(groups, {}, get_key);
-  return groups.size() == 1 || (groups.size() > 1 && get_key(groups[0]) < get_key(groups[1]));
-}
-
-// Every rank waits for other ranks. The ranks that left the path of the majority are the suspects.
-Groups select_deviating_groups(Groups groups) {
-  const uint64_t rank_count = count_ranks(groups);
-  const auto get_size = [](const RankGroup& group) { return group.ranks.size(); };
-  const RankGroup largest = std::ranges::max(groups, {}, get_size);
-  const bool has_collective = std::ranges::any_of(groups, is_in_collective);
-  std::erase_if(groups, [&](const RankGroup& group) {
-    // In an exchange of messages, a separate call site of rank 0 is also normal for a symmetric deadlock.
-    return group.ranks.size() == largest.ranks.size() || 2 * group.ranks.size() >= rank_count ||
-           (!has_collective && is_only_rank_zero(group));
-  });
-  const auto get_tier = [&](const RankGroup& group) {
-    const auto& call = group.finding.call;
-    const bool is_other_call =
-        is_in_collective(group) && (!largest.finding.call || largest.finding.call->name != call->name);
-    if (is_in_collective(group) && call->kind == CallKind::kCollective)
-      return is_other_call ? 0 : is_only_rank_zero(group) ? 5 : 1;
-    // Ranks in a rooted collective or in a receive often wait, by design, for the rank that is the cause.
-    if (is_only_rank_zero(group)) return is_other_call ? 6 : 7;
-    return !is_in_collective(group) ? 3 : group.ranks.contains(0) ? 4 : 2;
-  };
-  const bool is_decided = sort_groups(
-      groups, [&](const RankGroup& group) { return std::pair(get_tier(group), get_size(group)); });
-  if (is_decided || groups.empty()) return groups;
-  // Equally small groups that wait for messages while all others are in one collective wait for each other.
-  if (!is_in_collective(largest) || std::ranges::any_of(groups, is_in_collective)) return {};
-  for (const RankGroup& group : groups) {
-    if (get_tier(group) == get_tier(groups.front())) groups.front().ranks |= group.ranks;
-  }
-  groups.resize(1);
-  return groups;
-}
-
-// Returns the parts of `groups` that hold a lock for which another rank waits, and wait for none themselves.
-Groups select_lock_owners(const Groups& groups) {
-  RangeSet owners;
-  for (const RankGroup& group : groups) owners |= group.lock_owners;
+// Returns the groups that make no progress and wait for no rank, unless no rank waits for them either.
+Groups list_sinks(const Groups& groups, const WaitGraph& graph, const RangeSet& waiting_ranks) {
+  const uint64_t rank_count = graph.get_all_ranks().size();
+  const auto awaited_ranks = waiting_ranks.empty() ? std::nullopt : graph.find_awaited_ranks(waiting_ranks);
   Groups sinks;
-  Groups cycle_members;
-  for (RankGroup group : groups) {
-    group.ranks = group.ranks & owners;
-    group.holds_awaited_lock = true;
-    if (group.ranks.empty()) continue;
-    (group.finding.state == State::kAwaitsRankLock ? cycle_members : sinks).push_back(std::move(group));
+  std::ranges::copy_if(groups, std::back_inserter(sinks), [&](const RankGroup& group) {
+    return group.finding.state >= State::kDeadlocked && !group.finding.awaits_ranks() &&
+           (group.finding.state <= State::kStopped || !awaited_ranks || !(*awaited_ranks & group.ranks).empty());
+  });
+  std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
+    const State state = group.finding.state;
+    return std::tuple(state > State::kStopped, 2 * group.ranks.size() > rank_count,
+                      may_be_idle_by_design(group, rank_count), group.ranks.size(), !group.has_exited(), state);
+  });
+  return sinks;
+}
+
+// Returns the suspects that the peers and arguments of the waits identify.
+Suspects select_by_arguments(const Groups& groups, const WaitGraph& graph) {
+  RangeSet lock_waiters;
+  for (const RankGroup& group : groups) {
+    if (group.finding.state == State::kAwaitsRankLock) lock_waiters |= group.ranks;
   }
-  if (!sinks.empty() || cycle_members.empty()) return sinks;
-  cycle_members.front().ranks = owners;
-  cycle_members.resize(1);
-  return cycle_members;
+  const RangeSet owners = graph.find_awaited_ranks(lock_waiters).value_or(RangeSet()) - lock_waiters;
+  if (!owners.empty()) return {{owners, Role::kLockOwner}};
+
+  const RangeSet& cycle_ranks = graph.get_cycle_ranks();
+  Suspects suspects;
+  for (const auto find_mismatch : {find_message_mismatch, find_cycle_mismatch, find_collective_mismatch}) {
+    auto culprits = suspects.empty() ? find_mismatch(graph) : std::nullopt;
+    // A cycle is a deadlock by itself, so a mismatch elsewhere is only its consequence.
+    if (culprits && graph.get_all_ranks().includes(culprits->ranks) && (cycle_ranks.empty() || !(cycle_ranks & culprits->ranks).empty()))
+      suspects.push_back(std::move(*culprits));
+  }
+  if (!cycle_ranks.empty() && (suspects.empty() || suspects.front().ranks != cycle_ranks))
+    suspects.push_back({cycle_ranks, Role::kCycle});
+  return suspects;
+}
+
+// Whether other ranks at the call site of `part` have started more collectives before they reached it.
+bool has_skipped_collective(const RankGroup& part, const WaitGraph& graph) {
+  std::optional<int64_t> own_count;
+  std::optional<int64_t> other_count;
+  for (const WaitGraph::Edge& edge : graph.get_edges()) {
+    auto& count = (edge.ranks & part.ranks).empty() ? other_count : own_count;
+    if (edge.group->ranks.contains(part.ranks.front())) count = std::max(count, edge.total_collective_count);
+  }
+  return own_count && own_count < other_count;
+}
+
+// `parts` are in several collectives, and wait for each other. The minority has left the path of the others.
+Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
+  const auto get_size = [](const RankGroup& part) { return part.ranks.size(); };
+  const RankGroup largest = std::ranges::max(parts, {}, get_size);
+  std::ranges::stable_sort(parts, {}, [&](const RankGroup& part) { return std::pair(is_only_rank_zero(part.ranks), get_size(part)); });
+  Suspects suspects;
+  RangeSet all_ranks;
+  for (const RankGroup& part : parts) {
+    all_ranks |= part.ranks;
+    // Groups of ranks use one function on several communicators by design.
+    const bool may_be_other_communicator = graph.has_unknown_peers() && part.finding.call->name == largest.finding.call->name &&
+                                           get_size(part) > 1 && 3 * get_size(part) > get_size(largest);
+    if (get_size(part) < get_size(largest) ? !may_be_other_communicator : has_skipped_collective(part, graph))
+      suspects.push_back({part.ranks});
+  }
+  return suspects.empty() && !graph.has_unknown_peers() ? Suspects{{all_ranks, Role::kCycle}} : suspects;
+}
+
+// `senders` are in one collective, and `receivers` wait for messages.
+Suspects select_beside_collective(const RangeSet& senders, const RangeSet& receivers, const WaitGraph& graph) {
+  const RangeSet awaited = graph.find_awaited_ranks(receivers).value_or(RangeSet()) & senders;
+  // Of several receivers with unknown peers, any may only wait for the culprit.
+  if (awaited.empty()) return receivers.size() == 1 && senders.size() > 1 ? Suspects{{receivers}} : Suspects();
+  const bool has_skipped_receive = std::ranges::any_of(graph.get_edges(), [&](const WaitGraph::Edge& edge) {
+    return edge.operation.kind == evidence::OperationKind::kUnmatched && !(edge.ranks & awaited).empty();
+  });
+  if (has_skipped_receive || awaited.size() < receivers.size()) return {{awaited, Role::kAwaitedPeer}};
+  return {{receivers}, {awaited, Role::kAwaitedPeer}};
+}
+
+// Returns the suspects that the calls of the waiting ranks identify.
+Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const RangeSet& waiting_ranks) {
+  // A rank that nobody waits for is no cause.
+  RangeSet awaited_ranks = waiting_ranks;
+  for (size_t count = 0; count < kMaxTrimCount; ++count)
+    awaited_ranks = awaited_ranks & graph.find_awaited_ranks(awaited_ranks).value_or(awaited_ranks);
+  Groups collectives;
+  RangeSet receivers;
+  for (const RankGroup& group : groups) {
+    const RangeSet ranks = group.ranks & awaited_ranks;
+    if (!ranks.empty() && group.is_in_collective()) collectives.push_back({ranks, group.finding});
+    if (!ranks.empty() && !group.is_in_collective()) receivers |= group.ranks;
+  }
+  Suspects suspects = collectives.size() > 1 ? select_among_collectives(collectives, graph) : Suspects();
+  // The root of a reduction waits, by design, for the rank that is the cause.
+  if (!receivers.empty() && (suspects.empty() || is_only_rank_zero(suspects.front().ranks))) {
+    const Suspects first = select_beside_collective(waiting_ranks - receivers, receivers, graph);
+    suspects.insert(suspects.begin(), first.begin(), first.end());
+  }
+  return suspects;
 }
 
 }  // namespace
 
-Groups group_ranks(const Observation& observation) {
-  JobContext context;
-  for (const EvidenceClass& evidence_class : observation.classes) context.add_rank(evidence_class.evidence);
-
-  std::map<std::pair<State, std::string>, RankGroup> groups_by_position;
-  for (const auto& [ranks, evidence] : observation.classes) {
-    Finding finding = find_rank_state(evidence, context);
-    RankGroup& group = groups_by_position[{finding.state, make_position_key(finding)}];
-    if (finding.state == State::kAwaitsRankLock)
-      group.lock_owners |= find_lock_owners(ranks, finding.get_last_thread().wait.peer);
-    // The frames of a suspect are those of its lowest rank.
-    const std::optional<evidence::Call> call = group.finding.call;
-    const bool is_lowest = group.ranks.empty() || ranks.front() < group.ranks.front();
-    const bool has_other_call = call && finding.call && call->kind != finding.call->kind;
-    if (is_lowest) group.finding = std::move(finding);
-    // mpi4py builds its collectives for objects from messages and broadcasts.
-    if (has_other_call && call->kind != CallKind::kPoll && group.finding.call->kind != CallKind::kPoll)
-      group.finding.call = {call->frame_index, "a collective", CallKind::kCollective};
-    group.ranks |= ranks;
-    group.has_traffic &= evidence.has_traffic;
-  }
-  Groups groups;
-  for (auto& [position, group] : groups_by_position) groups.push_back(std::move(group));
-  if (!observation.exited_ranks.empty())
-    groups.push_back({.ranks = observation.exited_ranks, .finding = {.state = State::kBlocked}});
-  return groups;
-}
-
-Groups select_suspects(const Groups& groups) {
-  if (groups.size() == 1) return groups;
-  const uint64_t rank_count = count_ranks(groups);
-  Groups suspects = select_lock_owners(groups);
-  const size_t owner_count = suspects.size();
+Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
+  RangeSet waiting_ranks;
   for (const RankGroup& group : groups) {
-    const State state = group.finding.state;
-    const bool is_listed =
-        std::ranges::any_of(std::span(suspects).first(owner_count),
-                            [&](const RankGroup& owner) { return owner.ranks.includes(group.ranks); });
-    if (!is_listed && state != State::kAdvances && (state < State::kChanges || state > State::kCommunicates))
-      suspects.push_back(group);
+    if (group.finding.awaits_ranks()) waiting_ranks |= group.ranks;
   }
-  if (suspects.empty()) return select_deviating_groups(groups);
-
-  // If all ranks are blocked in the same way outside any library, they communicate by their own means.
-  const auto is_like_first = [&](const RankGroup& group) {
-    return !group.has_exited() && group.finding.state == groups.front().finding.state &&
-           group.finding.get_last_thread().wait.kind == groups.front().finding.get_last_thread().wait.kind;
-  };
-  if (owner_count == 0 && std::ranges::all_of(groups, is_like_first)) return select_deviating_groups(groups);
-
-  sort_groups(suspects, [&](const RankGroup& group) {
-    const State state = group.finding.state;
-    const bool is_proven = state <= State::kStopped;
-    const bool is_majority = 2 * group.ranks.size() > rank_count;
-    // A monitor polls by design, and so does a manager that waits for its threads.
-    const bool may_be_by_design =
-        state == State::kPolls || (state == State::kAwaitsOwnThreads && is_only_rank_zero(group));
-    return std::tuple(!is_proven, !group.holds_awaited_lock, is_majority, may_be_by_design,
-                      group.ranks.size(), !group.has_exited(), state);
-  });
-  // A majority that has exited has finished, and the other ranks wait for something that it never owed them.
-  if (suspects.front().has_exited() && 2 * suspects.front().ranks.size() > rank_count)
-    suspects.insert(suspects.begin(), groups.begin(), groups.end() - 1);
+  const Groups sinks = list_sinks(groups, graph, waiting_ranks);
+  const bool has_clear_sink = !sinks.empty() && !may_be_idle_by_design(sinks.front(), graph.get_all_ranks().size());
+  Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);
+  if (suspects.empty() && sinks.empty())
+    return groups.size() == 1 ? Suspects{{waiting_ranks}} : select_by_calls(groups, graph, waiting_ranks);
+  // The others have finished, and these ranks wait for something that nobody owed them.
+  if (suspects.empty() && !has_clear_sink && sinks.front().has_exited() && !waiting_ranks.empty())
+    suspects.push_back({waiting_ranks});
+  for (const RankGroup& sink : sinks) suspects.push_back({sink.ranks});
   return suspects;
 }
 

@@ -16,7 +16,7 @@ std::string abbreviate_set(const std::string& text, uint64_t count) {
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
   return session.open_file(options.format_selection(options.ranks) + ":format=json/evidence")
-      .map([&](client::File&& file) { return JobObserver(std::move(file), options.ranks == "all"); });
+      .map([&](client::File&& file) { return JobObserver(session, options, std::move(file)); });
 }
 
 Status JobObserver::take_sample() {
@@ -33,10 +33,10 @@ bool JobObserver::has_live_rank() const {
          });
 }
 
-JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
+diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) const {
   const nlohmann::json& document = last_result_.document;
   const bool has_all_nodes = document.value("missing_nodes", "").empty();
-  diagnosis::Observation observation{.is_whole_job = has_all_ranks_ && has_all_nodes,
+  diagnosis::Observation observation{.is_whole_job = options_.ranks == "all" && has_all_nodes,
                                      .sample_count = sample_count_,
                                      .duration = last_sample_time_ - first_sample_time_};
   for (const tools::ContentClass& content_class : last_result_.get_classes()) {
@@ -49,22 +49,31 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
   }
   for (const char* outcome : {"failed", "timed_out", "unknown", "omitted"})
     observation.unanswered_ranks |= rank_names.parse_set(last_result_.get_members(outcome));
-  RangeSet missing_ranks = rank_names.parse_set(document.value("missing_members", ""));
-  observation.unanswered_ranks |= missing_ranks;
+  // A rank that no node has seen may run on a host outside the session.
+  observation.unanswered_ranks |= rank_names.parse_set(document.value("missing_members", ""));
   for (const nlohmann::json& error : document.at("errors")) {
-    const RangeSet ranks = rank_names.parse_set(error.value("members", ""));
-    if (error.at("error") == "ESRCH") observation.exited_ranks |= ranks;
-    if (error.at("error") != "ENOENT") missing_ranks -= ranks;
-  }
-  // If many ranks are missing, they are more likely to run on hosts outside the session.
-  if (has_all_nodes && 2 * missing_ranks.size() <= last_result_.get_member_count()) {
-    observation.exited_ranks |= missing_ranks;
-  } else if (has_all_nodes) {
-    observation.is_whole_job = false;
-    observation.unanswered_ranks -= missing_ranks;
+    if (error.at("error") == "ESRCH") observation.exited_ranks |= rank_names.parse_set(error.value("members", ""));
   }
   observation.unanswered_ranks -= observation.exited_ranks;
+  return observation;
+}
 
+std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(RankNames& rank_names) const {
+  auto file = session_->open_file(options_.format_selection(options_.ranks) + ":format=json/communication",
+                                  O_RDONLY | TGFS_O_READ_AT_OPEN);
+  const auto report = file.and_then(tools::read_report);
+  std::vector<diagnosis::CommunicationClass> classes;
+  if (!report) return classes;
+  for (const tools::ContentClass& content_class : report->get_classes()) {
+    if (auto communication = evidence::parse_communication(content_class.content))
+      classes.push_back({rank_names.parse_set(content_class.members), std::move(*communication)});
+  }
+  return classes;
+}
+
+JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
+  diagnosis::Observation observation = parse_observation(rank_names);
+  observation.read_communications = [&] { return read_communications(rank_names); };
   const auto format_set = [&](const RangeSet& ranks) {
     return abbreviate_set(rank_names.format_set(ranks), ranks.size());
   };

@@ -10,6 +10,7 @@ namespace tgfs::stacks {
 // The node servers compare the samples of one open file, so only the last result counts.
 class JobObserver {
  public:
+  // `session` outlives the result.
   static Result<JobObserver> open(client::Session& session, const Options& options);
 
   Status take_sample();
@@ -19,11 +20,16 @@ class JobObserver {
   JobDiagnosis diagnose(RankNames& rank_names) const;
 
  private:
-  JobObserver(client::File file, bool has_all_ranks)
-      : file_(std::move(file)), has_all_ranks_(has_all_ranks) {}
+  JobObserver(client::Session& session, Options options, client::File file)
+      : session_(&session), options_(std::move(options)), file_(std::move(file)) {}
 
+  diagnosis::Observation parse_observation(RankNames& rank_names) const;
+  // Returns no class if the file cannot be read: the suspects then rest on the stacks alone.
+  std::vector<diagnosis::CommunicationClass> read_communications(RankNames& rank_names) const;
+
+  client::Session* session_;
+  Options options_;
   client::File file_;
-  bool has_all_ranks_;
   tools::GroupReport last_result_;
   uint32_t sample_count_ = 0;
   TimePoint first_sample_time_;

@@ -22,6 +22,8 @@ struct Options {
   // How much longer the diagnosis may observe the job, if that can decide its verdict.
   Duration max_extension = std::chrono::seconds(3);
   uint32_t sample_count = 1;
+  // Takes fewer samples, but at least two, if reads that outlast the interval would lengthen the observation.
+  bool has_fixed_duration = false;
   bool shows_lines = false;
   bool shows_native_frames = false;
   bool shows_threads = false;

@@ -36,11 +36,18 @@ Json describe_diagnosis(const Report& report) {
     suspects.back()["reason"] = suspect.reason;
     suspects.back()["frames"] = suspect.frames;
   }
+  Json waits = Json::array();
+  for (const diagnosis::RankWait& wait : diagnosis.waits) {
+    waits.push_back({{"members", report.rank_names.format_set(wait.ranks)},
+                     {"waits_for", report.rank_names.format_set(wait.awaited_ranks)},
+                     {"operation", wait.operation}});
+  }
   return {{"verdict", get_verdict_name(diagnosis.verdict)},
           {"summary", diagnosis.summary},
           {"sample_count", diagnosis.sample_count},
           {"observed_ms", std::chrono::duration_cast<std::chrono::milliseconds>(diagnosis.duration).count()},
-          {"suspects", std::move(suspects)}};
+          {"suspects", std::move(suspects)},
+{"waits", std::move(waits)}};
 }
 
 Json describe_samples(const Report& report) {

@@ -86,6 +86,10 @@ class TextRenderer {
     const bool is_hung = diagnosis.verdict == diagnosis::Verdict::kHung;
     append_line(apply_color(format_verdict(diagnosis), is_hung ? kBoldRed : kBold, style_));
     append_line(escape_control_characters(diagnosis.summary));
+    for (const diagnosis::RankWait& wait : diagnosis.waits) {
+      append_line(fmt::format("  {} -> {}  {}", format_ranks(wait.ranks), format_ranks(wait.awaited_ranks),
+                              escape_control_characters(wait.operation)));
+    }
     size_t number = 0;
     for (const diagnosis::Suspect& suspect : diagnosis.suspects) {
       append_line(fmt::format("\nSuspect {}  {}", ++number, format_ranks(suspect.ranks)));

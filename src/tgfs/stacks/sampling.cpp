@@ -70,7 +70,12 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
   const RE2 cut_pattern(options.cut);
   SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
   TimePoint next_sample_time;
+  TimePoint end_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {
+    // The first read may have waited for symbols.
+    if (index == 1) end_time = Clock::now() + (options.sample_count - 1) * options.interval;
+    const Duration delay = std::max(Clock::now() - next_sample_time, Duration());
+    if (options.has_fixed_duration && index > 1 && Clock::now() + delay > end_time) break;
     std::this_thread::sleep_until(next_sample_time);
     next_sample_time = Clock::now() + options.interval;
     progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));

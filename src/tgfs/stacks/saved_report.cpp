@@ -44,6 +44,12 @@ JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
     if (const auto process = parse_representative(item.at("representative")))
       result.representatives[ranks.front()] = *process;
   }
+  for (const Json& item : document.value("waits", Json::array())) {
+    diagnosis::RankWait& wait = result.waits.emplace_back();
+    wait.ranks = parse_ranks(report, item.at("members"));
+    wait.awaited_ranks = parse_ranks(report, item.at("waits_for"));
+    item.at("operation").get_to(wait.operation);
+  }
   return result;
 }
 

@@ -182,10 +182,13 @@ void tgfs::add_diagnose_command(CommandLine& command_line) {
   const auto options = std::make_shared<stacks::Options>();
   options->shows_lines = true;
   options->sample_count = 10;
+  options->has_fixed_duration = true;
   options->interval = std::chrono::milliseconds(300);
   options->max_extension = std::chrono::seconds(30);
   CLI::App& command = stacks::add_job_command(
       command_line, "diagnose", "Tells whether a job is hung, and which ranks cause it.", options);
   command.remove_option(command.get_option("--stop"));
-  command.get_option("--samples")->check(CLI::Range(2U, stacks::kMaxSampleCount).description(""));
+  command.get_option("--samples")
+      ->check(CLI::Range(2U, stacks::kMaxSampleCount).description(""))
+      ->each([options](const std::string&) { options->has_fixed_duration = false; });
 }

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "runtime/session/private_file.h"
+#include "tgfs/stacks/elastic_launcher.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/render.h"
@@ -34,9 +35,11 @@ Result<JobDiagnosis> observe_window(client::Session& session, const WatchOptions
     if (const Status status = observer->take_sample(); !status) return forward_error(status);
     if (!observer->has_live_rank()) return make_error(ENOENT, "the job has ended");
     JobDiagnosis diagnosis = observer->diagnose(rank_names);
-    if (diagnosis.verdict == diagnosis::Verdict::kProgressing || diagnosis.duration >= options.hang_timeout)
-      return diagnosis;
-    std::this_thread::sleep_for(get_interval(options));
+    // A proof can need a few more samples.
+    const bool is_due = diagnosis.duration >= options.hang_timeout;
+    const bool is_decidable = diagnosis.decision_delay && diagnosis.duration + *diagnosis.decision_delay < options.hang_timeout + kMaxInterval;
+    if (diagnosis.verdict == diagnosis::Verdict::kProgressing || (is_due && !is_decidable)) return diagnosis;
+    std::this_thread::sleep_for(is_due ? options.interval : get_interval(options));
   }
 }
 
@@ -61,9 +64,23 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
   bool has_seen_job = false;
   TimePoint next_window_time;
   std::string last_summary;
+  std::optional<ElasticLauncher> launcher;
+  const auto find_job = [&]() -> Result<std::string> {
+    auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
+    if (job && !launcher) launcher = ElasticLauncher::find(session, *job);
+    if (job || job.error().code != ENOENT) return job;
+    const auto listing = session.list_directory("jobs");
+    if (!listing) return forward_error(listing);
+    // A restart can change the job's name.
+    for (const DirectoryEntry& entry : listing->entries) {
+      if (entry.name == requested_job || (launcher && launcher->has_started(session, entry.name))) return entry.name;
+    }
+    const bool may_continue = !listing->missing_nodes.empty() || (launcher && launcher->may_be_alive());
+    return may_continue ? make_error(EHOSTUNREACH, "the job has no visible rank") : job;
+  };
   while (true) {
     RankNames rank_names;
-    const auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
+    const auto job = find_job();
     if (job && Clock::now() < next_window_time) {
       std::this_thread::sleep_for(get_interval(options));
       continue;
@@ -76,11 +93,11 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
     if (!diagnosis) {
       const int code = diagnosis.error().code;
       if (code != ENOENT && code != EHOSTUNREACH) return forward_error(diagnosis);
-      if (code == ENOENT && has_seen_job && !awaits_later_jobs) return ExitStatus::kComplete;
+      if (!job && code == ENOENT && has_seen_job && !awaits_later_jobs) return ExitStatus::kComplete;
       std::this_thread::sleep_for(get_interval(options));
       continue;
     }
-    if (diagnosis->verdict == diagnosis::Verdict::kHung || !diagnosis->suspects.empty())
+    if (diagnosis->verdict == diagnosis::Verdict::kHung)
       return report_hang(session, options, std::move(*diagnosis));
     // Sampling slows a job, so one that advances is left alone for a while.
     if (diagnosis->verdict == diagnosis::Verdict::kProgressing)

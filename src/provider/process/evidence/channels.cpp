@@ -13,11 +13,13 @@ ChannelTable scan_channels() {
   ChannelTable table{.sockets = read_socket_table()};
   for (const pid_t pid : list_ids("/proc").value_or(std::vector<pid_t>())) {
     if (!is_owned_by_current_user(pid)) continue;
-    for (OpenFile& file : list_open_files(fmt::format("/proc/{}/fd", pid))) {
-      const auto socket = table.sockets.find(file.get_socket_inode().value_or(0));
-      if (socket != table.sockets.end())
-        table.received_byte_counts[pid] += socket->second.received_byte_count;
-      table.holders.emplace(std::move(file.target), ChannelTable::Holder{pid, file.access});
+    const std::string directory = fmt::format("/proc/{}/fd", pid);
+    for (const int descriptor : list_ids(directory.c_str()).value_or(std::vector<pid_t>())) {
+      auto file = read_open_file(fmt::format("{}/{}", directory, descriptor));
+      if (!file) continue;
+      const auto socket = table.sockets.find(file->get_socket_inode().value_or(0));
+      if (socket != table.sockets.end()) table.byte_counts[pid] += socket->second.byte_count;
+      table.holders.emplace(std::move(file->target), ChannelTable::Holder{pid, descriptor, file->access});
     }
   }
   return table;
@@ -36,15 +38,6 @@ std::optional<OpenFile> read_open_file(const std::string& link_path) {
   struct stat link_status {};
   if (error || lstat(link_path.c_str(), &link_status) != 0) return std::nullopt;
   return OpenFile{std::move(target), link_status.st_mode & (S_IRUSR | S_IWUSR)};
-}
-
-std::vector<OpenFile> list_open_files(const std::string& directory_path) {
-  std::vector<OpenFile> files;
-  for (const int descriptor : list_ids(directory_path.c_str()).value_or(std::vector<pid_t>())) {
-    if (auto file = read_open_file(fmt::format("{}/{}", directory_path, descriptor)))
-      files.push_back(std::move(*file));
-  }
-  return files;
 }
 
 std::shared_ptr<const ChannelTable> ChannelScanner::get_recent_table() {

@@ -22,18 +22,17 @@ struct OpenFile {
 
 // `link_path` is that of a descriptor under /proc. Does not wait for the descriptor's file system.
 std::optional<OpenFile> read_open_file(const std::string& link_path);
-// `directory_path` is that of a process's `fd` directory.
-std::vector<OpenFile> list_open_files(const std::string& directory_path);
 
 struct ChannelTable {
   struct Holder {
     pid_t pid = 0;
+    int descriptor = 0;
     mode_t access = 0;
   };
 
   SocketTable sockets;
   std::multimap<std::string, Holder> holders;      // By OpenFile::target, for the current user's processes.
-  std::map<pid_t, uint64_t> received_byte_counts;  // Through TCP, by process.
+  std::map<pid_t, uint64_t> byte_counts;  // Through TCP, by process.
 };
 
 // Shares one scan among the members of a group read. Thread-safe.

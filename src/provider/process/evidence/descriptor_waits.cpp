@@ -34,24 +34,23 @@ int get_closeness(const Peer& peer) {
   return peer.kind == Peer::Kind::kSelf ? 2 : peer.kind == Peer::Kind::kOtherProcess ? 1 : 0;
 }
 
-// Returns the PID that holds the lock for which `waiter_pid` waits. In /proc/locks, the lines of the waiters
-// follow that of the holder, and have `->` after the number.
-pid_t find_lock_holder(pid_t waiter_pid) {
+// Returns the description of the lock for which `waiter_pid` waits. In /proc/locks, the lines of the waiters
+// follow that of the lock, and have `->` after the number.
+std::string find_awaited_lock(pid_t waiter_pid) {
   const std::string text = read_file("/proc/locks").value_or("");
-  pid_t holder_pid = 0;
+  std::string_view lock;
   for (const std::string_view line : split_fields(text, '\n')) {
     const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ', absl::SkipEmpty());
     if (words.size() < 6) continue;
-    if (words[1] != "->") holder_pid = parse_unsigned<pid_t>(words[4]).value_or(0);
-    if (words[1] == "->" && parse_unsigned<pid_t>(words[5]) == waiter_pid) return holder_pid;
+    if (words[1] != "->") lock = line.substr(line.find(' '));
+    if (words[1] == "->" && parse_unsigned<pid_t>(words[5]) == waiter_pid) return std::string(lock);
   }
-  return 0;
+  return "";
 }
 
 }  // namespace
 
 Wait DescriptorInspector::describe_descriptors(std::span<const int> descriptors) {
-  received_byte_count_ = 0;
   std::vector<Wait> waits;
   for (const int descriptor : descriptors.first(std::min(descriptors.size(), kMaxDescriptorCount))) {
     const std::vector<int> targets = list_epoll_targets(descriptor);
@@ -64,10 +63,18 @@ Wait DescriptorInspector::describe_descriptors(std::span<const int> descriptors)
 
 Wait DescriptorInspector::describe_file_lock(int descriptor) const {
   const auto file = read_open_file(get_link_path(descriptor));
-  const pid_t holder_pid = find_lock_holder(process_.get_pid());
-  return {.kind = WaitKind::kFileLock,
-          .object = file ? escape_control_characters(file->target) : "",
-          .peer = holder_pid > 0 ? resolve_peer_(holder_pid) : Peer()};
+  Wait wait{.kind = WaitKind::kFileLock, .object = file ? escape_control_characters(file->target) : ""};
+  const std::string lock = find_awaited_lock(process_.get_pid());
+  if (!file || lock.empty()) return wait;
+  // /proc/locks names the process that took the lock. The holders are those that have its descriptor now.
+  const auto table = channels_.get_recent_table();
+  for (auto [entry, end] = table->holders.equal_range(file->target); entry != end; ++entry) {
+    const auto& holder = entry->second;
+    const auto text = read_file(fmt::format("/proc/{}/fdinfo/{}", holder.pid, holder.descriptor));
+    if (text && text->find(lock) != std::string::npos)
+      wait.peer = std::ranges::max(wait.peer, resolve_peer_(holder.pid), {}, get_closeness);
+  }
+  return wait;
 }
 
 Wait DescriptorInspector::describe_descriptor(int descriptor) {
@@ -83,8 +90,9 @@ Wait DescriptorInspector::describe_descriptor(int descriptor) {
   }
   // The cached type suffices, so this does not wait for a file server.
   struct statx status {};
-  if (statx(AT_FDCWD, link_path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) == 0 &&
-      S_ISFIFO(status.stx_mode)) {
+  if (statx(AT_FDCWD, link_path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0) return wait;
+  byte_count_ += status.stx_size;
+  if (S_ISFIFO(status.stx_mode)) {
     wait.kind = WaitKind::kPipe;
     // A holder of a FIFO that can both read and write is no evidence of a writer.
     const mode_t other_access = file->access == S_IWUSR ? S_IRUSR : S_IWUSR;
@@ -101,7 +109,7 @@ Wait DescriptorInspector::describe_socket(uint64_t inode) {
   if (socket == table->sockets.end()) return {.kind = WaitKind::kSocket};
   const SocketInfo& info = socket->second;
   if (info.is_listening) return {.kind = WaitKind::kConnection, .object = info.peer_address};
-  received_byte_count_ += info.received_byte_count;
+  byte_count_ += info.byte_count;
   const Peer peer = info.is_peer_remote
                         ? Peer{Peer::Kind::kOtherHost}
                         : find_holder(fmt::format("socket:[{}]", info.peer_inode), S_IRUSR | S_IWUSR);

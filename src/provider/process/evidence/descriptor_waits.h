@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <span>
+#include <utility>
 
 #include "base/evidence/evidence.h"
 #include "provider/process/evidence/channels.h"
@@ -23,8 +24,9 @@ class DescriptorInspector {
   // For a thread in `flock` or `fcntl`.
   evidence::Wait describe_file_lock(int descriptor) const;
 
-  // The bytes that the TCP sockets of the last call of describe_descriptors have received.
-  uint64_t get_received_byte_count() const { return received_byte_count_; }
+  // Returns the bytes that the TCP sockets have carried and that the files hold, of the descriptors that were
+  // described since the last call.
+  uint64_t take_byte_count() { return std::exchange(byte_count_, 0); }
 
  private:
   evidence::Wait describe_descriptor(int descriptor);
@@ -37,7 +39,7 @@ class DescriptorInspector {
   const Process& process_;
   ChannelScanner& channels_;
   const PeerResolver& resolve_peer_;
-  uint64_t received_byte_count_ = 0;
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace tgfs::process

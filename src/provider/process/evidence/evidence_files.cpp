@@ -164,7 +164,7 @@ std::string EvidenceReader::finish_round(QueryContext& queries) {
     child.observer.finish_round(queries);
     // A child that cannot be read may be the one that works.
     std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
-    if (child.is_readable) threads = child.observer.describe_process(/*is_child=*/true).threads;
+    if (child.is_readable) threads = child.observer.describe_process().threads;
     for (evidence::Thread& thread : threads) {
       thread.child_index = child.index;
       evidence.threads.push_back(std::move(thread));

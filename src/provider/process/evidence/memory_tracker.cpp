@@ -1,119 +1,184 @@
 #include "provider/process/evidence/memory_tracker.h"
 
-#include <algorithm>
+#include <re2/re2.h>
 
-#include "base/common/digest.h"
-#include "provider/unwind/elf_image.h"
+#include <algorithm>
+#include <utility>
+
+#include "provider/process/capture/memory_map.h"
 
 namespace tgfs::process {
 namespace {
 
-constexpr size_t kMaxPageCount = 1024;
-constexpr size_t kSampledBytesPerPage = 4096;
-// A mapping's residency is read in so many evenly spaced runs of pages.
-constexpr uint64_t kRunCount = 8;
-constexpr uint64_t kRunPageCount = 512;
-constexpr uint64_t kPresentBit = uint64_t{1} << 63;  // Of an entry of /proc/PID/pagemap.
+using Owner = MemoryBlock::Owner;
 
-uint64_t get_page_size() { return static_cast<uint64_t>(sysconf(_SC_PAGESIZE)); }
+constexpr uint64_t kPageBytes = 4096;  // Divides every page size.
+constexpr uint64_t kChunkBytes = 128 << 10;
+constexpr size_t kSampledPageCount = 1024;
+constexpr uint64_t kMaxLibraryBssBytes = 4 << 20;
+constexpr uint64_t kPartCount = 128;  // Into which a region, or a block that has changed, is split.
+constexpr uint64_t kMaxBlockBytes = 64 << 20;
+constexpr size_t kMaxVolatilePageCount = 8;
+constexpr size_t kMaxVolatilePoolCount = 48;  // An interpreter uses several for each size of object.
+constexpr uint32_t kMaxEpochCount = 8;
 
-std::vector<uint64_t> list_resident_pages(const FileDescriptor& page_map, const Mapping& mapping) {
-  const uint64_t page_size = get_page_size();
-  const uint64_t end = mapping.end / page_size;
-  const uint64_t stride = std::max(kRunPageCount, (mapping.end - mapping.start) / page_size / kRunCount);
-  std::vector<uint64_t> addresses;
-  for (uint64_t first = mapping.start / page_size; first < end; first += stride) {
-    std::vector<uint64_t> entries(std::min(kRunPageCount, end - first));
-    if (pread(page_map.get(), entries.data(), entries.size() * sizeof(uint64_t),
-              static_cast<off_t>(first * sizeof(uint64_t))) < 0) {
-      break;
-    }
-    for (size_t index = 0; index < entries.size(); ++index) {
-      if ((entries[index] & kPresentBit) != 0) addresses.push_back((first + index) * page_size);
-    }
-  }
-  return addresses;
-}
+const re2::LazyRE2 kRuntimePath{
+    "/(lib(mpi|mpich|mpi_\\w+|open-pal|uc[mpst]|fabric)\\.so|mca_|(lib)?python3\\.)[^/]*$"};
+// A read of a device's mapping can have an effect.
+const re2::LazyRE2 kMemoryDevicePath{"^/dev/(shm/|zero|hugepages/)"};
 
-bool is_resident(const FileDescriptor& page_map, uint64_t page_address) {
-  return !list_resident_pages(page_map, {.start = page_address, .end = page_address + get_page_size()})
-              .empty();
-}
-
-// Returns the end of the last page of the ELF object at `header_address`, or 0 if it is unknown.
-uint64_t find_object_end(unwind::Memory& memory, const FileDescriptor& page_map, uint64_t header_address) {
-  const auto image =
-      is_resident(page_map, header_address) ? unwind::read_elf_image(memory, header_address) : std::nullopt;
-  if (!image) return 0;
-  uint64_t end = 0;
-  for (const Elf64_Phdr& segment : image->segments) {
-    if (segment.p_type == PT_LOAD) end = std::max(end, segment.p_vaddr + segment.p_memsz);
-  }
-  const uint64_t page_size = get_page_size();
-  return (header_address + end - image->get_header_address() + page_size - 1) / page_size * page_size;
+uint64_t digest_page(CodeMemory& memory, const MemoryBlock& page) {
+  const std::vector<uint64_t> words = read_resident_words(memory, page.start, page.end);
+  return digest_values(std::span(words));
 }
 
 }  // namespace
 
-void MemoryTracker::add_round(const Process& process, unwind::Memory& memory,
-                              std::span<const uint64_t> stack_pointers) {
-  novel_page_count_ = 0;
-  const auto page_map = process.open_file("pagemap");
-  if (!page_map) return;
-  const bool is_first_round = round_count_++ == 0;
-  if (is_first_round) select_pages(process, memory, *page_map, stack_pointers);
-  std::array<char, kSampledBytesPerPage> content{};
-  for (Page& page : pages_) {
-    // The kernel may have evicted a file's page. Its read would hold the process's mmap lock during the I/O.
-    if (!is_first_round && !is_resident(*page_map, page.address)) continue;
-    const size_t size = memory.read_bytes(page.address, std::as_writable_bytes(std::span(content)));
-    const auto digest = static_cast<uint32_t>(compute_digest({content.data(), size}).low);
-    if (digest == page.digests.front()) continue;
-    has_change_ |= !is_first_round;
-    if (!is_first_round && std::ranges::count(page.digests, digest) == 0) ++novel_page_count_;
-    std::shift_right(page.digests.begin(), page.digests.end(), 1);
-    page.digests.front() = digest;
-  }
-}
-
-void MemoryTracker::select_pages(const Process& process, unwind::Memory& memory,
-                                 const FileDescriptor& page_map, std::span<const uint64_t> stack_pointers) {
-  std::vector<std::vector<uint64_t>> candidates;
-  Mapping header;  // The first mapping of the latest file.
-  for (Mapping& mapping : parse_mappings(process.read_file("maps").value_or(""))) {
-    if (!mapping.path.empty() && mapping.file_offset == 0) header = mapping;
-    // A library's zero-initialized variables follow its file's last mapping, without a name. The kernel
-    // merges them with the next anonymous mapping, which may hold a thread's own variables.
-    if (scope_ == Scope::kLibrary && mapping.path.empty()) {
-      mapping.path = header.path;
-      if (!is_in_scope(mapping)) continue;
-      mapping.end = std::clamp(find_object_end(memory, page_map, header.start), mapping.start, mapping.end);
+std::vector<MemoryBlock> list_writable_memory(const Process& process, const RangeSet& excluded_addresses) {
+  const std::string executable_path = process.read_link("exe");
+  std::vector<MemoryBlock> regions;
+  Mapping previous;
+  for (const Mapping& mapping : parse_mappings(process.read_file("maps").value_or(""))) {
+    // Zero-initialized variables follow their file, and the kernel merges them with the next anonymous
+    // mapping.
+    const bool is_bss = mapping.path.empty() && mapping.start == previous.end && !previous.is_shared &&
+                        (previous.path == executable_path || mapping.end - mapping.start <= kMaxLibraryBssBytes);
+    const std::string path = is_bss ? previous.path : mapping.path;
+    previous = mapping;
+    if (!mapping.is_writable || RE2::PartialMatch(path, *kRuntimePath) ||
+        (path.starts_with("/dev/") && !RE2::PartialMatch(path, *kMemoryDevicePath))) {
+      continue;
     }
-    const bool is_stack = std::ranges::any_of(
-        stack_pointers, [&](uint64_t address) { return address >= mapping.start && address < mapping.end; });
-    if (!is_stack && is_in_scope(mapping)) candidates.push_back(list_resident_pages(page_map, mapping));
+    Owner owner = path.find(".so") != std::string::npos ? Owner::kLibrary : Owner::kHeap;
+    if (path == executable_path) owner = Owner::kExecutable;
+    if (mapping.is_shared) owner = Owner::kShared;
+    const RangeSet addresses = RangeSet::from_range(mapping.start, mapping.end) - excluded_addresses;
+    for (const Range& range : addresses.get_ranges()) regions.push_back({range.begin, range.end, owner});
   }
-  // Small mappings, such as the program's variables, are taken whole, and large ones share what remains.
-  std::ranges::stable_sort(candidates, {}, [](const auto& addresses) { return addresses.size(); });
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const size_t count =
-        std::min(candidates[index].size(), (kMaxPageCount - pages_.size()) / (candidates.size() - index));
-    for (size_t page = 0; page < count; ++page)
-      pages_.push_back({candidates[index][page * candidates[index].size() / count]});
+  return regions;
+}
+
+std::vector<uint64_t> read_resident_words(CodeMemory& memory, uint64_t start, uint64_t end) {
+  std::vector<uint64_t> words((end - start) / sizeof(uint64_t));
+  for (auto remainder = std::as_writable_bytes(std::span(words)); !remainder.empty();) {
+    size_t size = memory.count_resident_bytes(start, remainder.size());
+    if (size > 0) memory.get_direct_memory().read_bytes(start, remainder.first(size));
+    if (size == 0) size = memory.count_untouched_bytes(start, remainder.size());
+    if (size == 0) size = std::min(remainder.size(), kPageBytes - start % kPageBytes);  // It is swapped out.
+    start += size;
+    remainder = remainder.subspan(size);
+  }
+  return words;
+}
+
+PageSample::PageSample(CodeMemory& memory, std::vector<MemoryBlock> regions) {
+  std::erase_if(regions, [](const MemoryBlock& region) { return region.owner == Owner::kLibrary; });
+  // Small regions, such as the program's variables, are taken whole, and large ones share what remains.
+  std::ranges::stable_sort(regions, {}, [](const MemoryBlock& region) { return region.end - region.start; });
+  for (size_t index = 0; index < regions.size(); ++index) {
+    const MemoryBlock& region = regions[index];
+    const uint64_t stride = (1 + (region.end - region.start) / kChunkBytes / 64) * kChunkBytes;
+    std::vector<uint64_t> addresses;
+    for (uint64_t chunk = region.start; chunk < region.end; chunk += stride) {
+      const uint64_t end = std::min(chunk + kChunkBytes, region.end);
+      for (uint64_t address = chunk; address < end;) {
+        const uint64_t resident_end = address + memory.count_resident_bytes(address, end - address);
+        for (; address < resident_end; address += kPageBytes) addresses.push_back(address);
+        if (address < end) address += std::max(kPageBytes, memory.count_untouched_bytes(address, end - address));
+      }
+    }
+    const size_t count = std::min(addresses.size(), (kSampledPageCount - pages_.size()) / (regions.size() - index));
+    for (size_t number = 0; number < count; ++number) {
+      const uint64_t address = addresses[number * addresses.size() / count];
+      Page& page = pages_.emplace_back(Page{{address, std::min(address + kPageBytes, region.end), region.owner}});
+      page.digest = page.first_digest = digest_page(memory, page);
+    }
   }
 }
 
-bool MemoryTracker::is_in_scope(const Mapping& mapping) const {
-  if (!mapping.is_writable) return false;
-  const std::string& path = mapping.path;
-  // A read of a device's mapping can have an effect.
-  if (path.starts_with("/dev/") && !path.starts_with("/dev/shm/") && !path.starts_with("/dev/zero"))
-    return false;
-  if (scope_ == Scope::kShared) return mapping.is_shared;
-  const auto has_name = [&](std::string_view name) { return path.find(name) != std::string::npos; };
-  if (scope_ == Scope::kLibrary) return has_name("/libmpi") || has_name("/libopen-pal") || has_name("/mca_");
-  // The variables of libraries are mostly their allocators' and progress engines' own state.
-  return !mapping.is_shared && !has_name(".so") && path != "[stack]";
+void PageSample::add_round(CodeMemory& memory) {
+  std::array<size_t, std::tuple_size_v<decltype(changes_)>> counts{};
+  for (Page& page : pages_) {
+    const uint64_t previous_digest = std::exchange(page.digest, digest_page(memory, page));
+    if (page.digest == previous_digest) continue;
+    changes_[static_cast<size_t>(page.owner)].has_any = true;
+    if (previous_digest != page.first_digest && page.digest != page.first_digest)
+      ++counts[static_cast<size_t>(page.owner)];
+  }
+  for (size_t index = 0; index < counts.size(); ++index) {
+    changes_[index].max_page_count = std::max(changes_[index].max_page_count, counts[index]);
+    if (counts[index] > 0) ++changes_[index].round_count;
+  }
+}
+
+uint64_t MemoryVerifier::get_min_block_bytes() const {
+  return digester_ ? python::HeapDigester::kAlignmentBytes : kPageBytes;
+}
+
+uint64_t MemoryVerifier::digest_block(CodeMemory& memory, const MemoryBlock& block) const {
+  uint64_t sum = 1;
+  for (uint64_t start = block.start, end = 0; start < block.end; start = end) {
+    end = std::min((start / kChunkBytes + 1) * kChunkBytes, block.end);
+    if (memory.count_untouched_bytes(start, end - start) == end - start) continue;
+    auto words = read_resident_words(memory, start - (digester_ ? python::HeapDigester::kPrefixBytes : 0), end);
+    sum += digester_ ? digester_->digest_range(words) : digest_values(std::span(words)) * (start | 1);
+  }
+  return sum;
+}
+
+void MemoryVerifier::append_parts(const MemoryBlock& block) {
+  const uint64_t unit = get_min_block_bytes();
+  const uint64_t size = std::clamp((block.end - block.start) / kPartCount / unit * unit, unit, kMaxBlockBytes);
+  for (uint64_t start = block.start; start < block.end; start = blocks_.back().end)
+    blocks_.push_back({start, std::min((start / size + 1) * size, block.end), block.owner});
+}
+
+void MemoryVerifier::continue_pass(CodeMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
+                                   TimePoint deadline) {
+  if (has_overflowed_) return;
+  if (regions != regions_) {
+    regions_ = std::move(regions);
+    blocks_ = volatile_blocks_ = {};
+    next_index_ = 0;
+    epoch_.reset();
+    for (const MemoryBlock& region : regions_) append_parts(region);
+  }
+  if (next_index_ == 0) pass_round_ = round;
+  size_t changed_count = volatile_blocks_.size();
+  for (; next_index_ < blocks_.size() && !has_overflowed_; ++next_index_) {
+    if (Clock::now() >= deadline) return;
+    const MemoryBlock block = blocks_[next_index_];
+    blocks_[next_index_].digest = digest_block(memory, block);
+    if (block.digest == 0 || block == blocks_[next_index_]) continue;
+    epoch_.reset();
+    blocks_[next_index_] = {};
+    has_overflowed_ = ++changed_count > (digester_ ? kMaxVolatilePoolCount : kMaxVolatilePageCount);
+    if (block.end - block.start > get_min_block_bytes()) {
+      append_parts(block);
+    } else {
+      volatile_blocks_.push_back(block);
+    }
+  }
+  next_index_ = 0;
+  verified_round_ = pass_round_;
+  if (!epoch_) has_overflowed_ |= regions_.empty() || ++epoch_count_ > kMaxEpochCount;
+  if (!epoch_ && !has_overflowed_) epoch_ = round;
+}
+
+std::vector<StateWord> MemoryVerifier::read_volatile_words(CodeMemory& memory) const {
+  std::vector<StateWord> words;
+  if (!epoch_) return words;
+  if (digester_) words.push_back({kPageBytes, false, 0});
+  for (const MemoryBlock& block : volatile_blocks_) {
+    if (digester_) {
+      words.front().value += digest_block(memory, block);
+      continue;
+    }
+    uint64_t address = block.start;
+    for (const uint64_t value : read_resident_words(memory, block.start, block.end))
+      words.push_back({std::exchange(address, address + sizeof(value)), block.owner == Owner::kHeap, value});
+  }
+  return words;
 }
 
 }  // namespace tgfs::process

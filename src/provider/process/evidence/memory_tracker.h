@@ -1,46 +1,92 @@
-// Changes in a bounded sample of a process's pages.
+// Changes in a process's writable memory. Only resident pages are read, so there is no I/O and the process
+// gets no new page.
 #pragma once
 
-#include "provider/process/capture/memory_map.h"
-#include "provider/process/process.h"
-#include "provider/unwind/machine_state.h"
+#include <optional>
+#include <vector>
+
+#include "base/sets/range_set.h"
+#include "provider/process/capture/code_memory.h"
+#include "provider/process/evidence/state_history.h"
+#include "provider/python/heap_digest.h"
 
 namespace tgfs::process {
 
-// Reads only pages that were resident at the first round and still are, so it causes no I/O and allocates no
-// page.
-class MemoryTracker {
+struct MemoryBlock {
+  enum class Owner : uint8_t { kExecutable, kLibrary, kHeap, kShared };
+
+  uint64_t start = 0;
+  uint64_t end = 0;
+  Owner owner = Owner::kHeap;
+  uint64_t digest = 0;
+
+  bool operator==(const MemoryBlock&) const = default;
+};
+
+// Returns the writable memory without `excluded_addresses`, without devices, and without the variables of
+// communication libraries and of the interpreter, which count their own polls.
+std::vector<MemoryBlock> list_writable_memory(const Process& process, const RangeSet& excluded_addresses);
+
+// A page that is not resident gives zeros.
+std::vector<uint64_t> read_resident_words(CodeMemory& memory, uint64_t start, uint64_t end);
+
+// A sample of up to 1,024 pages. It can show progress cheaply, but not its absence.
+class PageSample {
  public:
-  enum class Scope : uint8_t {
-    kData,     // Variables and heaps, without the stacks.
-    kLibrary,  // The variables of an MPI library, which every test of a request changes.
-    kShared    // Shared memory, through which the ranks of a node exchange messages.
+  struct Changes {
+    size_t max_page_count = 0;  // That got a new content in one round.
+    uint32_t round_count = 0;   // In which a page did.
+    bool has_any = false;       // Also a change back and forth.
   };
 
-  explicit MemoryTracker(Scope scope) : scope_(scope) {}
+  PageSample(CodeMemory& memory, std::vector<MemoryBlock> regions);
 
-  // `stack_pointers` identify the mappings that are stacks.
-  void add_round(const Process& process, unwind::Memory& memory, std::span<const uint64_t> stack_pointers);
-
-  bool has_change() const { return has_change_; }
-  // Returns the number of pages that got a new content, which they never had before, in the last round.
-  size_t get_novel_page_count() const { return novel_page_count_; }
+  void add_round(CodeMemory& memory);
+  const Changes& get_changes(MemoryBlock::Owner owner) const { return changes_[static_cast<size_t>(owner)]; }
+  size_t count_bytes() const { return pages_.capacity() * sizeof(Page); }
 
  private:
-  struct Page {
-    uint64_t address = 0;
-    std::array<uint32_t, 4> digests{};  // Of its latest distinct contents, the newest first.
+  struct Page : MemoryBlock {
+    uint64_t first_digest = 0;
   };
 
-  void select_pages(const Process& process, unwind::Memory& memory, const FileDescriptor& page_map,
-                    std::span<const uint64_t> stack_pointers);
-  bool is_in_scope(const Mapping& mapping) const;
-
-  Scope scope_;
   std::vector<Page> pages_;
-  uint32_t round_count_ = 0;
-  size_t novel_page_count_ = 0;
-  bool has_change_ = false;
+  std::array<Changes, 4> changes_;
+};
+
+// Compares all writable memory in successive passes. The few blocks that change become volatile: they are
+// read with each sample of a thread, and so are part of its state. Each new set of them starts an epoch.
+class MemoryVerifier {
+ public:
+  explicit MemoryVerifier(const std::optional<python::HeapDigester>& digester) : digester_(digester) {}
+
+  // Starts or continues a pass, before the samples of `round`, and pauses it at `deadline`.
+  void continue_pass(CodeMemory& memory, std::vector<MemoryBlock> regions, uint32_t round, TimePoint deadline);
+  std::vector<StateWord> read_volatile_words(CodeMemory& memory) const;
+
+  // Whether more memory has changed than can be volatile.
+  bool has_overflowed() const { return has_overflowed_; }
+  // Returns the first round of the current epoch, or nothing during the first pass.
+  std::optional<uint32_t> get_epoch() const { return epoch_; }
+  // Only volatile blocks have changed from the start of the epoch to the start of this round.
+  uint32_t get_verified_round() const { return verified_round_; }
+  size_t count_bytes() const { return (regions_.size() + 2 * blocks_.size()) * sizeof(MemoryBlock); }
+
+ private:
+  uint64_t digest_block(CodeMemory& memory, const MemoryBlock& block) const;
+  void append_parts(const MemoryBlock& block);
+  uint64_t get_min_block_bytes() const;
+
+  std::optional<python::HeapDigester> digester_;
+  std::vector<MemoryBlock> regions_;
+  std::vector<MemoryBlock> blocks_;  // A digest of 0 is not computed yet.
+  std::vector<MemoryBlock> volatile_blocks_;
+  size_t next_index_ = 0;
+  uint32_t pass_round_ = 0;
+  uint32_t verified_round_ = 0;
+  uint32_t epoch_count_ = 0;
+  std::optional<uint32_t> epoch_;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace tgfs::process

@@ -9,51 +9,34 @@ namespace tgfs::process {
 namespace {
 
 using evidence::Activity;
+using evidence::MemoryChange;
+using evidence::Volume;
 using evidence::WaitKind;
+using Owner = MemoryBlock::Owner;
 
-// A cycle of a few hundred states then recurs, and a thread that spends a tenth of its time outside a
-// communication call is seen there.
-constexpr size_t kLoopSampleCount = 48;
-constexpr size_t kCallSampleCount = 6;
+constexpr uint64_t kHistoryBudgetBytes = 48 << 20;  // For all observers of a node.
+constexpr size_t kLoopSampleCount = 32;
+constexpr size_t kCallSampleCount = 4;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
-constexpr Duration kMaxBurstDuration = std::chrono::milliseconds(60);  // For all threads of a process.
-// On a saturated core each sample waits for the scheduler. With only a few samples a round, a loop that
-// repeats its states would be seen to do so only by chance.
-constexpr Duration kStarvedSampleTime = std::chrono::milliseconds(3);
-constexpr size_t kStarvedSampleCount = 16;
-constexpr Duration kMaxStarvedReadDuration = std::chrono::milliseconds(800);
+// In one read, for all threads and children of a process. Both fit in the default interval between reads.
+constexpr Duration kMaxVerificationTime = std::chrono::milliseconds(120);
+constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
 // A stop and the return to the sleep are two voluntary context switches.
-constexpr uint64_t kSwitchesPerWake = 2;
+constexpr int64_t kSwitchesPerWake = 2;
+// The allocator of a runtime changes fewer pages than this without any progress.
+constexpr size_t kMinComputedPageCount = 8;
+constexpr size_t kMinRuntimePageCount = 64;
 
-bool has_native_program_frame(const ThreadSample& sample) {
-  const auto frame = std::find_if(
-      sample.frames.rbegin(), sample.frames.rend(),
-      [](const FrameSample& candidate) { return candidate.is_interpreted || !candidate.is_system; });
-  return frame != sample.frames.rend() && !frame->is_interpreted && !frame->is_installed;
-}
-
-std::optional<evidence::Call> find_call(const ThreadSample& sample) {
-  std::vector<std::string> lines;
-  for (const FrameSample& frame : sample.frames)
-    lines.insert(lines.end(), frame.lines.begin(), frame.lines.end());
-  return evidence::find_waiting_call(lines);
+ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
+  const std::string io = process.read_thread_file(thread_id, "io").value_or("");
+  const auto get_number = [&](std::string_view name) { return parse_leading_number(find_field(io, name).value_or("")); };
+  // The second field of each pair counts mapped files and asynchronous I/O.
+  return {read_thread_cpu_time(process, thread_id),
+          static_cast<int64_t>(read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count),
+          get_number("rchar") + get_number("read_bytes"), get_number("wchar") + get_number("write_bytes")};
 }
 
 }  // namespace
-
-ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
-  const auto read_text = [&](std::string_view name) {
-    return process.read_thread_file(thread_id, name).value_or("");
-  };
-  const auto get_number = [](const std::string& text, std::string_view name) {
-    return parse_leading_number(find_field(text, name).value_or(""));
-  };
-  const std::string io = read_text("io");
-  return {.cpu_time_ns = static_cast<uint64_t>(read_thread_cpu_time(process, thread_id).count()),
-          .wake_count = read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count,
-          .read_byte_count = get_number(io, "rchar"),
-          .written_byte_count = get_number(io, "wchar")};
-}
 
 Status ProcessObserver::start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
                                     const PeerResolver& resolve_peer, QueryContext& queries,
@@ -63,48 +46,66 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   if (!address_space) return forward_error(address_space);
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
+  CodeMemory& memory = address_space->get_code_memory();
   ThreadSampler sampler(process, *address_space, modules, channels, resolve_peer);
-  auto sampled_threads = sampler.sample_threads();
-  if (!sampled_threads) return forward_error(sampled_threads);
-  const TimePoint now = Clock::now();
-  if (round_count_ == 0) first_round_time_ = now;
-  duration_ = now - first_round_time_;
 
+  const python::Interpreter* interpreter = sampler.find_interpreter();
+  has_interpreter_ = interpreter != nullptr;
+  if (needs_memory_verification()) {
+    if (!verifier_) {
+      verifier_ = std::make_unique<MemoryVerifier>(
+          has_interpreter_ ? std::optional(python::HeapDigester(*interpreter, memory)) : std::nullopt);
+    }
+    verifier_->continue_pass(memory, list_writable_memory(process, thread_memory_), round_count_,
+                             std::max(read_time + kMaxVerificationTime, Clock::now() + kMaxVerificationTime / 8));
+    for (auto& [thread_id, observed] : threads_)
+      observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
+  }
+
+  auto sampled_threads = sampler.sample_threads(verifier_.get());
+  if (!sampled_threads) return forward_error(sampled_threads);
+  const TimePoint deadline = std::max(read_time + kMaxSamplingTime, Clock::now() + kMaxSamplingTime / 8);
   FrameNamer namer(queries);
-  std::vector<uint64_t> stack_pointers;
-  bool needs_pages = round_count_ == 0;
+  std::map<pid_t, ObservedThread> live_threads;
   for (SampledThread& thread : *sampled_threads) {
-    ObservedThread& observed = threads_[thread.thread_id];
+    ObservedThread& observed = live_threads[thread.thread_id] = std::move(threads_[thread.thread_id]);
     observed.index = thread.index;
-    observed.last_round = round_count_;
+    observed.caused_wake_count += thread.was_woken ? kSwitchesPerWake : 0;
     observed.pending_counters = read_thread_counters(process, thread.thread_id);
     observed.pending_counters.wake_count -= observed.caused_wake_count;
-    observed.pending_counters.received_byte_count = thread.received_byte_count;
     namer.name_frames(thread.sample);
     observed.pending_samples.push_back(std::move(thread.sample));
-    take_more_samples(sampler, thread.thread_id, observed, now + kMaxBurstDuration,
-                      read_time + kMaxStarvedReadDuration);
-    stack_pointers.push_back(thread.stack_pointer);
-    // The kernel writes the current CPU's number next to the thread's own variables.
-    stack_pointers.push_back(observed.thread_pointer);
-    needs_pages |= observed.tracker.needs_pages();
   }
-  std::erase_if(threads_, [&](const auto& entry) { return entry.second.last_round != round_count_; });
+  threads_ = std::move(live_threads);
+  if (!verifier_) thread_memory_ |= sampler.list_thread_memory();
 
-  if (needs_pages) {
-    data_pages_.add_round(process, address_space->get_memory(), stack_pointers);
-    library_pages_.add_round(process, address_space->get_memory(), stack_pointers);
+  // Once the main thread advances, more evidence would only slow it.
+  if (describe_thread(threads_[sampled_threads->front().thread_id]).activity != Activity::kAdvances) {
+    for (const SampledThread& thread : *sampled_threads)
+      take_more_samples(sampler, thread.thread_id, threads_[thread.thread_id], deadline);
+    if (pages_) pages_->add_round(memory);
   }
-  if (!shared_pages_.has_change())
-    shared_pages_.add_round(process, address_space->get_memory(), stack_pointers);
+  if (round_count_++ == 0) {
+    first_round_time_ = read_time;
+    pages_.emplace(memory, list_writable_memory(process, thread_memory_));
+  }
   const auto table = channels.get_recent_table();
-  if (const auto count = table->received_byte_counts.find(process.get_pid());
-      count != table->received_byte_counts.end()) {
-    if (round_count_ == 0) first_received_byte_count_ = count->second;
-    has_received_data_ |= count->second != first_received_byte_count_;
+  if (const auto count = table->byte_counts.find(process.get_pid()); count != table->byte_counts.end()) {
+    first_socket_byte_count_ = std::min(first_socket_byte_count_.value_or(UINT64_MAX), count->second);
+    socket_traffic_ = classify_volume(count->second - *first_socket_byte_count_, read_time - first_round_time_);
   }
-  ++round_count_;
-  return {};
+  return reserve_memory();
+}
+
+Status ProcessObserver::reserve_memory() {
+  static const auto budget = std::make_shared<MemoryBudget>("the evidence", kHistoryBudgetBytes);
+  if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(budget);
+  size_t byte_count = pages_->count_bytes() + (verifier_ ? verifier_->count_bytes() : 0);
+  for (const auto& [thread_id, observed] : threads_) byte_count += sizeof(observed) + observed.tracker.count_bytes();
+  if (reservation_->resize(byte_count)) return {};
+  *this = {};
+  return make_error(ENOMEM, "the histories of this node's open evidence files exceed {} MiB; close some of them",
+                    kHistoryBudgetBytes >> 20);
 }
 
 void ProcessObserver::finish_round(QueryContext& queries) {
@@ -117,76 +118,100 @@ void ProcessObserver::finish_round(QueryContext& queries) {
 
 void ProcessObserver::commit_samples() {
   for (auto& [thread_id, observed] : threads_) {
-    if (!observed.pending_samples.empty())
-      observed.tracker.add_round(std::exchange(observed.pending_samples, {}), observed.pending_counters);
+    if (observed.pending_samples.empty()) continue;
+    observed.tracker.add_round(round_count_ - 1, std::exchange(observed.pending_samples, {}), observed.pending_counters,
+                               verifier_ ? verifier_->get_epoch() : std::nullopt);
   }
 }
 
 void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
-                                        TimePoint deadline, TimePoint starvation_deadline) {
+                                        TimePoint deadline) {
   std::vector<ThreadSample>& samples = observed.pending_samples;
   const auto take_sample = [&] {
-    auto threads = sampler.sample_threads(thread_id);
+    auto threads = sampler.sample_threads(verifier_.get(), thread_id);
     if (!threads || threads->empty()) return false;
-    observed.thread_pointer = threads->front().thread_pointer;
     if (threads->front().was_woken) observed.caused_wake_count += kSwitchesPerWake;
     samples.push_back(std::move(threads->front().sample));
     return true;
   };
-  const auto call = find_call(samples.front());
-  if (samples.front().wait.kind != WaitKind::kNone) {
-    // A counter of a sleeping loop may be in a register that only a stop reveals.
-    const bool lacks_registers = !call && !samples.front().has_all_registers &&
-                                 samples.front().wait.timeout_ms && has_native_program_frame(samples.front());
-    if (lacks_registers && take_sample()) samples.erase(samples.begin());
-    return;
-  }
-  const size_t count = call && call->kind != evidence::CallKind::kPoll ? kCallSampleCount : kLoopSampleCount;
-  const TimePoint start_time = Clock::now();
-  const auto has_time = [&] {
-    const TimePoint now = Clock::now();
-    const bool is_starved = !call && samples.size() < kStarvedSampleCount &&
-                            now - start_time > kStarvedSampleTime * static_cast<int>(samples.size());
-    return now < (is_starved ? std::max(deadline, starvation_deadline) : deadline);
-  };
-  // Further samples of a thread that has gone to sleep would be equal, and would outweigh the other rounds.
-  while (samples.size() < count && samples.back().wait.kind == WaitKind::kNone && has_time()) {
+  const evidence::Thread thread = describe_thread(observed);
+  // A counter of a sleeping loop may be in a register that only a stop reveals.
+  if (samples.front().wait.kind != WaitKind::kNone && verifier_ && observed.tracker.needs_memory_verification() && take_sample())
+    samples.erase(samples.begin());
+  const bool is_waiting = evidence::find_waiting_call(samples.front().lines) || (round_count_ > 0 && !thread.is_busy);
+  // Further samples of a thread that has gone to sleep would be equal.
+  while (samples.size() < (is_waiting ? kCallSampleCount : kLoopSampleCount) &&
+         samples.back().wait.kind == WaitKind::kNone && Clock::now() < deadline) {
     std::this_thread::sleep_for(kSampleGap);
     if (!take_sample()) return;
   }
 }
 
-evidence::Evidence ProcessObserver::describe_process(bool is_child) const {
-  const auto active_count = std::ranges::count_if(
-      threads_, [](const auto& entry) { return entry.second.tracker.is_active_program_thread(); });
-  const bool has_traffic = has_received_data_ || shared_pages_.has_change();
+bool ProcessObserver::is_alone(const ObservedThread& observed) const {
+  return std::ranges::none_of(threads_, [&](const auto& entry) {
+    const ThreadTracker& tracker = entry.second.tracker;
+    return &entry.second != &observed && tracker.has_run() && !tracker.is_library_thread();
+  });
+}
+
+bool ProcessObserver::needs_memory_verification() const {
+  const std::vector<evidence::Thread> threads = describe_process().threads;
+  // A rank that advances, or that waits for other ranks, needs no proof of a loop.
+  if (threads.empty() || threads.front().activity == Activity::kAdvances || threads.front().moved_data == Volume::kBulk ||
+      (threads.front().activity == Activity::kIdle && evidence::find_waiting_call(threads.front().frames))) {
+    return false;
+  }
+  return std::ranges::any_of(threads_, [&](const auto& entry) {
+    return std::ranges::count(threads, entry.second.index, &evidence::Thread::index) > 0 &&
+           entry.second.tracker.needs_memory_verification();
+  });
+}
+
+evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed) const {
+  const bool is_only_writer = is_alone(observed);
+  evidence::Thread thread = observed.tracker.describe_thread(is_only_writer);
+  thread.index = observed.index;
+  if (thread.memory_change != MemoryChange::kUnknown && verifier_ && verifier_->has_overflowed())
+    thread.memory_change = MemoryChange::kOther;
+  if (!pages_) return thread;
+  const PageSample::Changes& variables = pages_->get_changes(Owner::kExecutable);
+  const size_t page_count = variables.max_page_count + pages_->get_changes(Owner::kHeap).max_page_count;
+  if (thread.is_busy && page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))
+    thread.activity = Activity::kAdvances;
+  // Samples in one call do not show that the call computes, or that it returns and is made again.
+  if (observed.tracker.is_spinning_in_call() && is_only_writer) {
+    if (page_count >= kMinComputedPageCount || (variables.has_any && !observed.tracker.has_static_library()))
+      thread.moved_data = std::max(thread.moved_data, page_count >= kMinRuntimePageCount ? Volume::kBulk : Volume::kLittle);
+  }
+  return thread;
+}
+
+evidence::Evidence ProcessObserver::describe_process() const {
   evidence::Evidence evidence;
-  bool has_background_activity = false;
+  if (threads_.empty()) return evidence;
+  std::set<int64_t> awaited_indexes;
   for (const auto& [thread_id, observed] : threads_) {
-    const bool is_active = observed.tracker.is_active_program_thread();
-    evidence.threads.push_back(observed.tracker.describe_thread(
-        {.duration_ns = static_cast<uint64_t>(std::chrono::nanoseconds(duration_).count()),
-         .novel_page_count = data_pages_.get_novel_page_count(),
-         .has_other_active_thread = active_count > (is_active ? 1 : 0),
-         .is_child = is_child,
-         .is_main_thread = observed.index == 0,
-         .has_traffic = has_traffic,
-         .has_library_change = library_pages_.get_novel_page_count() > 0}));
-    evidence.threads.back().index = observed.index;
-    has_background_activity |= is_active && observed.index != 0;
+    const evidence::Peer peer = evidence.threads.emplace_back(describe_thread(observed)).wait.peer;
+    if (peer.kind == evidence::Peer::Kind::kThread) awaited_indexes.insert(peer.number);
   }
   std::ranges::sort(evidence.threads, {}, &evidence::Thread::index);
-  // A heartbeat's messages are no evidence about the main thread.
-  evidence.has_traffic = has_traffic && !has_background_activity;
-
-  const std::vector<evidence::Thread> all_threads = evidence.threads;
+  awaited_indexes.insert(evidence.threads.front().index);
   std::erase_if(evidence.threads, [&](const evidence::Thread& thread) {
-    const evidence::Peer self{evidence::Peer::Kind::kThread, thread.index};
-    const bool is_awaited = std::ranges::any_of(
-        all_threads, [&](const evidence::Thread& waiter) { return waiter.wait.peer == self; });
-    const bool is_working = thread.is_busy && thread.activity >= Activity::kChanges;
-    return thread.index != all_threads.front().index && thread.location.empty() && !is_awaited && !is_working;
+    const bool is_working = (thread.is_busy && thread.activity != Activity::kRepeats) || thread.moved_data == Volume::kBulk;
+    const bool may_do_work = !thread.is_library_thread || thread.is_busy || thread.activity == Activity::kAdvances ||
+                             thread.wait.kind == WaitKind::kSleep || thread.wait.kind == WaitKind::kFile;
+    // Such as a `threading.Timer`, which has only frames of the standard library.
+    const bool is_timer = thread.has_pending_timer && std::ranges::any_of(thread.frames, evidence::is_python_frame);
+    return !awaited_indexes.contains(thread.index) && !is_working && !is_timer && (thread.location.empty() || !may_do_work);
   });
+
+  // A few bytes on a socket are a heartbeat. Another thread's messages are no evidence about the main thread.
+  const ObservedThread& main_thread =
+      std::ranges::min_element(threads_, {}, [](const auto& entry) { return entry.second.index; })->second;
+  const PageSample::Changes& shared = pages_->get_changes(Owner::kShared);
+  if (shared.has_any && main_thread.tracker.has_run())
+    evidence.traffic = shared.round_count > 1 && is_alone(main_thread) ? Volume::kBulk : Volume::kLittle;
+  if (socket_traffic_ == Volume::kBulk) evidence.traffic = Volume::kBulk;
   return evidence;
 }
 

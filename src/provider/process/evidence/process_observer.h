@@ -1,7 +1,7 @@
 // Observes one process over successive reads.
 #pragma once
 
-#include "provider/process/evidence/memory_tracker.h"
+#include "base/common/memory_budget.h"
 #include "provider/process/evidence/thread_sampler.h"
 
 namespace tgfs::process {
@@ -10,42 +10,43 @@ namespace tgfs::process {
 class ProcessObserver {
  public:
   // Takes the samples of a round. They count once finish_round has been called. `read_time` is when the read
-  // began that covers this process.
+  // began that covers this process. Returns ENOMEM, and starts afresh, if the node's observers together
+  // exceed their budget.
   Status start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
                      const PeerResolver& resolve_peer, QueryContext& queries, TimePoint read_time);
   // Does not block. Does nothing but ask while names are missing and `queries` has not expired.
   void finish_round(QueryContext& queries);
   // Of the last round, for all rounds so far. Omits the idle threads of libraries.
-  evidence::Evidence describe_process(bool is_child = false) const;
+  evidence::Evidence describe_process() const;
 
  private:
   struct ObservedThread {
     ThreadTracker tracker;
-    size_t index = 0;
-    uint64_t caused_wake_count = 0;
-    uint64_t thread_pointer = 0;
-    uint32_t last_round = 0;
+    uint32_t index = 0;
+    int64_t caused_wake_count = 0;
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
   };
 
   // Adds further samples if the one in `observed` would not show what the thread does.
-  static void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
-                                TimePoint deadline, TimePoint starvation_deadline);
+  void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed, TimePoint deadline);
   void commit_samples();
+  evidence::Thread describe_thread(const ObservedThread& observed) const;
+  // Whether no thread of the program but `observed` has run.
+  bool is_alone(const ObservedThread& observed) const;
+  bool needs_memory_verification() const;
+  Status reserve_memory();
 
   std::map<pid_t, ObservedThread> threads_;
-  MemoryTracker data_pages_{MemoryTracker::Scope::kData};
-  MemoryTracker library_pages_{MemoryTracker::Scope::kLibrary};
-  MemoryTracker shared_pages_{MemoryTracker::Scope::kShared};
+  RangeSet thread_memory_;  // As ThreadSampler::list_thread_memory, from the rounds before `verifier_`.
+  std::optional<PageSample> pages_;
+  std::unique_ptr<MemoryVerifier> verifier_;
+  std::unique_ptr<MemoryReservation> reservation_;
   uint32_t round_count_ = 0;
   TimePoint first_round_time_;
-  Duration duration_{};
-  uint64_t first_received_byte_count_ = 0;
-  bool has_received_data_ = false;
+  std::optional<uint64_t> first_socket_byte_count_;
+  evidence::Volume socket_traffic_ = evidence::Volume::kNone;
+  bool has_interpreter_ = false;
 };
-
-// Reads the counters of a thread from /proc. Those that the kernel lacks are 0.
-ThreadCounters read_thread_counters(const Process& process, pid_t thread_id);
 
 }  // namespace tgfs::process

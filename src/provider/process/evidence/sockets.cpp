@@ -82,8 +82,9 @@ void add_tcp_sockets(SocketTable& table) {
           inodes[{local, remote}] = reply.idiag_inode;
           const bool is_listening = reply.idiag_state == kListenState;
           const auto& [host, port] = is_listening ? local : remote;
+          const auto counters = decode_attribute<tcp_info>(info);
           table[reply.idiag_inode] = {port < kFirstEphemeralPort ? fmt::format("{}:{}", host, port) : host, 0,
-                                      decode_attribute<tcp_info>(info).tcpi_bytes_received, is_listening};
+                                      counters.tcpi_bytes_received + counters.tcpi_bytes_acked, is_listening};
         });
   }
   for (const auto& [endpoints, inode] : inodes) {

@@ -1,111 +1,119 @@
 #include "provider/process/evidence/state_history.h"
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <cmath>
-
-#include "base/common/digest.h"
+#include <ctime>
+#include <utility>
 
 namespace tgfs::process {
 namespace {
 
-constexpr size_t kMaxSeriesCount = 4096;
-constexpr size_t kMaxDigestCount = 4096;
-constexpr size_t kMaxEarlyValueCount = 16;
-// Random values are monotonic by chance in one of 2,520 series of 7 values.
-constexpr uint32_t kMinSampleCount = 7;
-// Indexes and addresses within an array differ by less, and the bits of unrelated results by more.
-constexpr double kLargeStep = 1U << 30;
+constexpr size_t kMaxWordCount = 8192;
+constexpr size_t kMaxDigestCount = 1024;
+// A cycle of a few hundred states recurs within this many samples.
+constexpr size_t kRecentSampleCount = 32;
+constexpr uint32_t kMaxUncomparedRoundCount = 3;
 
-double subtract_values(int64_t left, int64_t right) {
-  return static_cast<double>(
-      static_cast<int64_t>(static_cast<uint64_t>(left) - static_cast<uint64_t>(right)));
+// Returns the difference of two integers, in either half of the word or as doubles, or 0 for other values.
+int64_t subtract_counters(uint64_t later, uint64_t earlier) {
+  const auto is_whole = [](double value) {
+    return std::abs(value) >= 1 && std::abs(value) < 0x1p52 && value == std::trunc(value);
+  };
+  if (is_whole(std::bit_cast<double>(later)) && is_whole(std::bit_cast<double>(earlier)))
+    return static_cast<int64_t>(std::bit_cast<double>(later) - std::bit_cast<double>(earlier));
+  const auto step = static_cast<int64_t>(later - earlier);
+  if (static_cast<uint32_t>(step) == 0) return step >> 32;
+  return step > -(int64_t{1} << 40) && step < int64_t{1} << 40 ? step : 0;
+}
+
+// Whether the word has followed the time, in any usual unit.
+bool is_clock(uint64_t later, uint64_t earlier, double elapsed_seconds) {
+  const double real_step = std::bit_cast<double>(later) - std::bit_cast<double>(earlier);
+  const auto integer_step = static_cast<double>(static_cast<int64_t>(later - earlier));
+  return std::ranges::any_of(
+      std::array{real_step, integer_step / 1e3, integer_step / 1e6, integer_step / 1e9},
+      [&](double seconds) { return std::abs(std::abs(seconds) - elapsed_seconds) < elapsed_seconds / 3; });
+}
+
+// Whether the word is the first of a timespec or timeval near the present.
+bool is_current_second(uint64_t value) {
+  const auto uptime = std::chrono::duration_cast<std::chrono::seconds>(Clock::now().time_since_epoch());
+  return value + 60 - std::time(nullptr) <= 120 || value + 60 - uptime.count() <= 120;
+}
+
+// A register that only one of the samples knows is skipped.
+Change compare_samples(const StateSample& earlier, const StateSample& later) {
+  const double elapsed_seconds = std::chrono::duration<double>(later.time - earlier.time).count();
+  Change change = Change::kNone;
+  int64_t counter_step = 0;  // The copies of one counter have equal steps.
+  for (const StateWord& word : later.words) {
+    const auto match = std::ranges::lower_bound(earlier.words, uint64_t{word.key}, {},
+                                                [](const StateWord& other) -> uint64_t { return other.key; });
+    if (match == earlier.words.end() || match->key != word.key || match->value == word.value) continue;
+    const bool is_fraction = &word != later.words.data() && word.value < 1'000'000'000;
+    if (is_clock(word.value, match->value, elapsed_seconds) || is_current_second(word.value) ||
+        (is_fraction && is_current_second((&word - 1)->value))) {
+      change = std::max(change, Change::kClocks);
+      continue;
+    }
+    const int64_t step = subtract_counters(word.value, match->value);
+    if (!word.is_on_heap && counter_step == 0) counter_step = std::abs(step);
+    if (word.is_on_heap ? step <= 0 : step == 0 || std::abs(step) != counter_step) return Change::kOther;
+    change = Change::kCounter;
+  }
+  return change;
 }
 
 }  // namespace
 
-uint64_t combine_digests(uint64_t first, uint64_t second) {
-  const std::array words{first, second};
-  return compute_digest({reinterpret_cast<const char*>(words.data()), sizeof(words)}).low;
-}
+void StateHistory::add_sample(uint32_t round, StateSample sample) {
+  if (!first_round_) first_round_ = last_compared_round_ = round;
+  if (std::exchange(last_round_, round) != round) last_change_ = Change::kUnknown;
+  if (round != first_round_) ++later_sample_count_;
+  std::ranges::stable_sort(sample.words, {}, [](const StateWord& word) -> uint64_t { return word.key; });
 
-void StateHistory::Series::add_value(uint32_t round, int64_t value) {
-  if (sample_count++ == 0) {
-    first = last = value;
-    first_round = round;
-  }
-  last_round = round;
-  if (value == last) return;
-  ++(value > last ? increase_count : decrease_count);
-  if (std::abs(subtract_values(value, last)) >= kLargeStep) ++large_step_count;
-  if (early_values.size() < kMaxEarlyValueCount) early_values.push_back(last);
-  if (std::ranges::count(early_values, value) > 0) ++repeat_count;
-  last = value;
-}
-
-void StateHistory::add_sample(uint32_t round, const StateSample& sample) {
-  if (position_count_ == 0) first_position_ = sample.position;
-  position_count_ = std::max<size_t>(position_count_, sample.position == first_position_ ? 1 : 2);
-  uint64_t digest = sample.position;
-  for (const auto& [key, value] : sample.values) {
-    digest = combine_digests(digest, value);
-    if (series_.size() < kMaxSeriesCount || series_.contains(key))
-      series_[key].add_value(round, static_cast<int64_t>(value));
-  }
-  if (std::exchange(last_round_, round) != round) last_round_origins_.clear();
+  const uint64_t digest = digest_values(std::span(sample.words)) + sample.position;
+  if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end())
+    record_match(origin->second, Change::kNone);
   if (first_rounds_.size() < kMaxDigestCount) first_rounds_.emplace(digest, round);
-  const auto origin = first_rounds_.find(digest);
-  last_round_origins_.push_back(origin == first_rounds_.end() ? round : origin->second);
-}
 
-double StateHistory::compute_recurrence(uint32_t last_round) const {
-  if (last_round != last_round_ || last_round == 0 || last_round_origins_.empty()) return 0;
-  const auto count =
-      std::ranges::count_if(last_round_origins_, [&](uint32_t origin) { return 2 * origin < last_round; });
-  return static_cast<double>(count) / static_cast<double>(last_round_origins_.size());
-}
-
-size_t StateHistory::count_monotonic_series() const {
-  std::vector<const Series*> distinct_series;
-  for (const auto& entry : series_) {
-    const Series& series = entry.second;
-    const bool is_monotonic = (series.increase_count == 0) != (series.decrease_count == 0);
-    // A sleeping thread has one sample a round, so all of them must count.
-    const bool is_significant = series.sample_count >= kMinSampleCount ||
-                                (series.first_round == 0 && series.sample_count == last_round_ + 1);
-    if (!is_monotonic || !is_significant || series.first_round == series.last_round) continue;
-    // Copies of a counter are sampled at other times, and two counters of one loop grow equally.
-    const double change = subtract_values(series.last, series.first);
-    const bool is_copy = std::ranges::any_of(distinct_series, [&](const Series* other) {
-      const double other_change = subtract_values(other->last, other->first);
-      return std::abs(std::abs(change) - std::abs(other_change)) <= std::abs(change) / 16 ||
-             std::abs(subtract_values(series.last, other->last)) <= std::abs(other_change) / 2;
-    });
-    if (!is_copy) distinct_series.push_back(&series);
-    if (distinct_series.size() > kMaxEarlyValueCount) break;
+  if (const auto entry = references_.find(sample.position); entry != references_.end()) {
+    record_match(entry->second.round, compare_samples(entry->second.sample, sample));
+  } else if (word_count_ < kMaxWordCount) {
+    word_count_ += sample.words.size() + 1;
+    references_[sample.position] = {round, sample};
   }
-  return distinct_series.size();
 }
 
-bool StateHistory::has_varying_result() const {
-  return std::ranges::any_of(series_, [](const auto& entry) {
-    const Series& series = entry.second;
-    return series.increase_count > 0 && series.decrease_count > 0 && series.repeat_count == 0 &&
-           series.large_step_count >= 3;
-  });
+void StateHistory::record_match(uint32_t earlier_round, Change change) {
+  // Within one round, the thread may have executed nothing between two samples.
+  if (earlier_round == last_round_) return;
+  if (earlier_round == first_round_) {
+    last_change_ = std::min(last_change_, change);
+    last_compared_round_ = last_round_;
+  }
+  if (change < Change::kOther && 2 * earlier_round <= *first_round_ + last_round_)
+    match_numbers_[static_cast<size_t>(change)] = later_sample_count_;
 }
 
-bool StateHistory::has_constant_nan() const {
-  constexpr int64_t kQuietNan = 0x7ff8'0000'0000'0000;
-  return std::ranges::any_of(series_, [](const auto& entry) {
-    const Series& series = entry.second;
-    return (series.last & INT64_MAX) == kQuietNan && series.sample_count >= kMinSampleCount &&
-           series.large_step_count == 0;
-  });
+Change StateHistory::get_change(bool is_busy) const {
+  if (!is_busy) {
+    const uint32_t uncompared_count = last_round_ - last_compared_round_;
+    const bool has_left = uncompared_count >= kMaxUncomparedRoundCount && 4 * uncompared_count > last_round_;
+    return has_left ? Change::kOther : last_change_;
+  }
+  for (const Change change : {Change::kNone, Change::kClocks, Change::kCounter}) {
+    const size_t number = match_numbers_[static_cast<size_t>(change)];
+    if (number > 0 && number + 2 * kRecentSampleCount > later_sample_count_) return change;
+    if (later_sample_count_ < kRecentSampleCount) return Change::kUnknown;
+  }
+  return Change::kOther;
 }
 
-bool StateHistory::has_changed_value() const {
-  return std::ranges::any_of(series_, [](const auto& entry) { return !entry.second.early_values.empty(); });
+size_t StateHistory::count_bytes() const {
+  constexpr size_t kNodeBytes = 96;
+  return word_count_ * sizeof(StateWord) + (first_rounds_.size() + references_.size()) * kNodeBytes;
 }
 
 }  // namespace tgfs::process

@@ -1,64 +1,67 @@
-// Tells a loop that advances from one that does not, by samples of the values that it works with.
+// Compares the samples of a thread's state with its earlier ones.
 #pragma once
 
-#include <cstddef>
+#include <array>
 #include <cstdint>
-#include <unordered_map>
-#include <utility>
+#include <map>
+#include <optional>
+#include <span>
 #include <vector>
+
+#include "base/common/digest.h"
+#include "base/common/time.h"
 
 namespace tgfs::process {
 
-struct StateSample {
-  uint64_t position = 0;  // A digest of the instruction and of its callers.
-  // Registers, stack words or variables. A key identifies one of them in every sample.
-  std::vector<std::pair<uint64_t, uint64_t>> values;
+// A register, a word of memory or a Python variable.
+struct StateWord {
+  uint64_t key : 63;        // Identifies it in every sample with the same position.
+  uint64_t is_on_heap : 1;  // There it may be a library's own counter.
+  uint64_t value;
 };
 
-// The samples come in rounds, one for each read. Its memory is bounded.
+struct StateSample {
+  uint64_t position = 0;  // A digest of the instruction and of its callers.
+  TimePoint time;
+  std::vector<StateWord> words;
+};
+
+// The difference between two samples with one position.
+enum class Change : uint8_t { kNone, kClocks, kCounter, kOther, kUnknown };
+
+// Keeps a digest of each sample, and the words of the first sample at each position, up to fixed limits.
 class StateHistory {
  public:
   // `round` never decreases.
-  void add_sample(uint32_t round, const StateSample& sample);
+  void add_sample(uint32_t round, StateSample sample);
 
-  // Returns the share of the samples of `last_round` that equal a sample of the first half of the rounds. A
-  // deterministic loop that returns to a state never leaves the cycle.
-  double compute_recurrence(uint32_t last_round) const;
-  // Returns the number of independent values that have only grown or only shrunk.
-  size_t count_monotonic_series() const;
-  // Whether a value has kept changing over a wide range, as a computed result does and an index does not.
-  bool has_varying_result() const;
-  // Whether a value has been the NaN of an invalid operation in every sample.
-  bool has_constant_nan() const;
-  // Whether any value differed between two samples.
-  bool has_changed_value() const;
-  size_t get_position_count() const { return position_count_; }
+  // For a thread that mostly waits, returns the least change from the first round to the last. The samples of
+  // a busy thread are at random points of its loop, so any recent one is compared with the first half.
+  Change get_change(bool is_busy) const;
+  size_t count_bytes() const;
 
  private:
-  struct Series {
-    int64_t first = 0;
-    int64_t last = 0;
-    uint32_t first_round = 0;
-    uint32_t last_round = 0;
-    uint32_t sample_count = 0;
-    uint32_t increase_count = 0;
-    uint32_t decrease_count = 0;
-    uint32_t large_step_count = 0;
-    uint32_t repeat_count = 0;          // Changes to a value in `early_values`.
-    std::vector<int64_t> early_values;  // Empty while the value is constant.
-
-    void add_value(uint32_t round, int64_t value);
+  struct Reference {
+    uint32_t round;
+    StateSample sample;
   };
 
-  std::unordered_map<uint64_t, Series> series_;
-  std::unordered_map<uint64_t, uint32_t> first_rounds_;  // By the digest of a sample.
-  std::vector<uint32_t> last_round_origins_;  // For each sample of the last round, its first round.
+  void record_match(uint32_t earlier_round, Change change);
+
+  std::map<uint64_t, Reference> references_;   // By position.
+  std::map<uint64_t, uint32_t> first_rounds_;  // By the digest of a sample.
+  size_t word_count_ = 0;
+  std::optional<uint32_t> first_round_;
   uint32_t last_round_ = 0;
-  uint64_t first_position_ = 0;
-  size_t position_count_ = 0;  // Counts up to 2.
+  uint32_t last_compared_round_ = 0;  // The last one that had a position of the first.
+  Change last_change_ = Change::kUnknown;
+  size_t later_sample_count_ = 0;          // After the first round.
+  std::array<size_t, 3> match_numbers_{};  // By Change, `later_sample_count_` at the last such match.
 };
 
-// Combines two values into a digest that depends on their order.
-uint64_t combine_digests(uint64_t first, uint64_t second);
+template <typename Value>
+uint64_t digest_values(std::span<Value> values) {
+  return compute_digest({reinterpret_cast<const char*>(values.data()), values.size_bytes()}).low;
+}
 
 }  // namespace tgfs::process

@@ -1,5 +1,8 @@
 #include "provider/process/evidence/thread_sampler.h"
 
+#include <re2/re2.h>
+#include <sys/syscall.h>
+
 #include <algorithm>
 
 #include "provider/arch/abi.h"
@@ -9,78 +12,54 @@
 namespace tgfs::process {
 namespace {
 
-constexpr size_t kMaxStackWordCount = 4096;
-// Of each end of a frame. Its middle is usually an array.
-constexpr size_t kMaxFrameWordCount = 128;
-constexpr size_t kRedZoneWordCount = 16;  // A leaf function can keep variables below the stack pointer.
-constexpr size_t kMaxValueCount = 2048;
-constexpr size_t kMaxValueFrameCount = 16;  // Of Python, from the innermost.
+constexpr uint64_t kSampledStackBytes = 32 << 10;
+constexpr uint64_t kUnusedStackBytes = 256 << 10;  // Below the stack pointer, where earlier calls had frames.
+constexpr uint64_t kRedZoneBytes = 128;  // A leaf function can keep variables below the stack pointer.
+constexpr uint64_t kPythonStackBytes = 16 << 10;  // A chunk of interpreter frames.
+// In glibc's `struct pthread`, from the list of robust mutexes to the end of the area that rseq updates.
+constexpr uint64_t kThreadDescriptorBytes = 1632;
+constexpr size_t kMaxPythonValueCount = 1024;
+
+const re2::LazyRE2 kThreadRuntimeName{"^lib(gomp|omp|iomp5|nvomp|tbb)[.-]"};
+const re2::LazyRE2 kSystemLibraryName{
+    "^(lib(c|m|pthread|rt|gcc_s|gfortran|ifcore|ffi|(std)?c\\+\\+)[.-]|libpython|ld-|vdso|(_.*|select)\\.cpython-)"};
+const re2::LazyRE2 kInstalledLibraryPath{"/lib(64)?/.*\\.so"};
 
 bool contains_text(std::string_view text, std::string_view part) {
   return text.find(part) != std::string::npos;
 }
 
-bool is_system_library(std::string_view name) {
-  constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"libc.", "libc-", "ld-", "libm.", "libm-", "libpthread", "librt", "libstdc++", "libc++", "libgcc_s",
-       "libgomp", "libomp", "libiomp", "libgfortran", "libifcore", "libpython", "libffi", "vdso"});
-  return contains_text(name, ".cpython-") ? name.starts_with('_') || name.starts_with("select.")
-                                          : std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
-                                              return name.starts_with(prefix);
-                                            });
+CodeOrigin classify_python_file(std::string_view path) {
+  if (contains_text(path, "/site-packages/") || contains_text(path, "/dist-packages/")) return CodeOrigin::kInstalled;
+  return contains_text(path, "/python3.") || path.starts_with("<frozen") ? CodeOrigin::kSystem : CodeOrigin::kProgram;
 }
 
-bool is_installed_package(std::string_view path) {
-  return contains_text(path, "/site-packages/") || contains_text(path, "/dist-packages/");
-}
-
-bool is_condition_test(std::string_view name) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"exists", "lexists", "isfile", "isdir", "is_file", "is_dir", "FileNotFoundError", "FileExistsError",
-       "O_EXCL", "LOCK_NB", "BlockingIOError", "ConnectionRefusedError", "ConnectionError",
-       "create_connection", "connect_ex", "Empty"});
-  return std::ranges::count(kNames, name) > 0;
+CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
+  const std::string name(file.get_name());
+  if (RE2::PartialMatch(name, *kThreadRuntimeName)) return CodeOrigin::kThreadRuntime;
+  if (RE2::PartialMatch(name, *kSystemLibraryName) && !(name.starts_with('_') && contains_text(file.path, "-packages/")))
+    return CodeOrigin::kSystem;
+  return RE2::PartialMatch(file.path, *kInstalledLibraryPath) ? CodeOrigin::kInstalled : CodeOrigin::kProgram;
 }
 
 std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack) {
   std::vector<FrameSample> samples(stack.frames.size());
-  size_t value_frame_count = 0;
+  size_t value_count = 0;
   for (size_t index = samples.size(); index-- > 0;) {
     const python::Frame& frame = stack.frames[index];
-    const std::string& path = frame.code->file;
     FrameSample& sample = samples[index];
-    sample.function = frame.code->address;
-    sample.instruction = frame.instruction_offset;
+    sample.origin = classify_python_file(frame.code->file);
+    sample.instruction = frame.code->address + frame.instruction_offset;
     sample.is_interpreted = true;
-    sample.is_event_loop = contains_text(path, "/asyncio/");
-    sample.is_installed = is_installed_package(path);
-    sample.is_system =
-        !sample.is_installed && (contains_text(path, "/python3.") || path.starts_with("<frozen"));
-    if (sample.is_system || value_frame_count++ >= kMaxValueFrameCount) continue;
-    if (value_frame_count == 1)
-      sample.tests_condition = std::ranges::any_of(python::list_code_names(reader, frame), is_condition_test);
-    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame)) {
-      sample.variables.emplace_back(leaf.key, leaf.value);
-      if (leaf.kind == python::Value::Kind::kString || leaf.kind == python::Value::Kind::kSized)
-        sample.data.emplace_back(leaf.key, leaf.value);
-    }
+    sample.is_event_loop = contains_text(frame.code->file, "/asyncio/");
+    // The frames of packages leave room for those of the program.
+    const size_t max_count = kMaxPythonValueCount * (sample.origin == CodeOrigin::kProgram ? 2 : 1);
+    if (sample.origin == CodeOrigin::kSystem || value_count >= max_count) continue;
+    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame))
+      sample.variables.push_back({leaf.key + (index << 32), false, leaf.value});
+    value_count += sample.variables.size() + 1;
   }
   return samples;
-}
-
-// A page that is not in memory gives zeros. Above a thread's stack it may be a file's, whose read would keep
-// the process's mmap lock while it waits for the file system.
-std::vector<uint64_t> read_stack_words(CodeMemory& memory, uint64_t address) {
-  std::vector<uint64_t> words(kMaxStackWordCount);
-  for (auto remainder = std::as_writable_bytes(std::span(words)); !remainder.empty();) {
-    size_t size = memory.count_resident_bytes(address, remainder.size());
-    memory.get_direct_memory().read_bytes(address, remainder.first(size));
-    if (size == 0) size = memory.count_untouched_bytes(address, remainder.size());
-    if (size == 0) break;
-    address += size;
-    remainder = remainder.subspan(size);
-  }
-  return words;
 }
 
 std::vector<pid_t> list_namespace_ids(PythonCapture& python, std::vector<pid_t> thread_ids) {
@@ -124,22 +103,26 @@ void ThreadSampler::describe_wait(const std::optional<BlockedContext>& context, 
   const auto status = read_thread_status(process_, thread.thread_id);
   // The thread may have woken since, and outside a system call it has then not been waiting.
   thread.sample.wait = waits_.describe_wait(status ? status->state : 'R', call);
-  thread.received_byte_count =
-      thread.sample.wait.kind == evidence::WaitKind::kSocket ? waits_.get_received_byte_count() : 0;
+  thread.sample.awaited_byte_count = waits_.take_byte_count();
 }
 
-Result<std::vector<SampledThread>> ThreadSampler::sample_threads(std::optional<pid_t> thread_id) {
-  std::map<pid_t, ThreadCopy> copies;
+Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVerifier* verifier, std::optional<pid_t> thread_id) {
+  std::map<pid_t, ThreadSample> samples;
   const auto copy_python_values = [&](pid_t id, python::ObjectReader& reader, const python::Stack& stack) {
-    copies[id].python_frames = sample_python_frames(reader, stack);
+    samples[id].frames = sample_python_frames(reader, stack);
+    if (stack.frames.empty() || reader.get_minor_version() < 11) return;
+    const uint64_t chunk = stack.frames.front().address / python::ObjectReader::kPageBytes * python::ObjectReader::kPageBytes;
+    stack_addresses_.insert_range(chunk, chunk + kPythonStackBytes);
   };
-  const auto copy_stack = [&](const ThreadSnapshot& snapshot) {
-    ThreadCopy& copy = copies[snapshot.thread_id];
-    copy.stack_address =
-        snapshot.registers[unwind::kStackPointer].value_or(0) - kRedZoneWordCount * sizeof(uint64_t);
-    copy.stack_words = read_stack_words(address_space_.get_code_memory(), copy.stack_address);
+  const auto copy_memory = [&](const ThreadSnapshot& snapshot) {
+    ThreadSample& sample = samples[snapshot.thread_id];
+    CodeMemory& memory = address_space_.get_code_memory();
+    sample.time = Clock::now();
+    sample.stack_address = std::max(snapshot.registers[unwind::kStackPointer].value_or(0), 2 * kUnusedStackBytes) - kRedZoneBytes;
+    sample.stack_words = read_resident_words(memory, sample.stack_address, sample.stack_address + kSampledStackBytes);
+    if (verifier != nullptr) sample.memory_words = verifier->read_volatile_words(memory);
   };
-  auto captured_threads = python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_stack,
+  auto captured_threads = python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_memory,
                                                   {.thread_id = thread_id, .keeps_registers = true});
   if (!captured_threads) return forward_error(captured_threads);
 
@@ -148,78 +131,82 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(std::optional<p
     const ThreadSnapshot& snapshot = captured.snapshot;
     const size_t index = std::ranges::find(thread_ids_, snapshot.thread_id) - thread_ids_.begin();
     if (index == thread_ids_.size()) continue;  // It started during this read.
-    SampledThread& thread = threads.emplace_back(
-        SampledThread{snapshot.thread_id, index, snapshot.registers[unwind::kStackPointer].value_or(0)});
-    thread.sample.has_all_registers = snapshot.thread_pointer.has_value();
-    thread.thread_pointer = snapshot.thread_pointer.value_or(0);
+    SampledThread& thread = threads.emplace_back(SampledThread{snapshot.thread_id, index});
+    ThreadSample& sample = thread.sample = std::move(samples[snapshot.thread_id]);
     thread.was_woken = snapshot.thread_pointer && snapshot.blocked_context;
     describe_wait(snapshot.blocked_context, thread);
+    for (size_t number = 0; number < unwind::kRegisterCount; ++number)
+      sample.registers.push_back(snapshot.registers[number].value_or(0));
+    sample.registers.insert(sample.registers.end(), snapshot.vector_registers.begin(), snapshot.vector_registers.end());
+    sample.is_complete = captured.stack.is_complete;
+    // Beyond the outermost frame are the thread's descriptor, or the environment.
+    if (sample.is_complete && !captured.stack.frames.empty()) {
+      const uint64_t size = captured.stack.frames.front().stack_pointer - sample.stack_address;
+      sample.stack_words.resize(std::min(sample.stack_words.size(), size / sizeof(uint64_t)));
+      sample.stack_words.shrink_to_fit();
+    }
+    // A sample from a deeper call still includes this range.
+    const uint64_t sampled_bytes = std::min(sample.stack_words.size() * sizeof(uint64_t), kSampledStackBytes / 2);
+    stack_addresses_.insert_range(sample.stack_address, sample.stack_address + sampled_bytes);
+    stack_pointers_.insert(sample.stack_address);
     python_.insert_frames(captured);
-    thread.sample.frames = convert_frames(captured, copies[snapshot.thread_id]);
+    sample.frames = convert_frames(captured.stack, std::move(sample.frames));
   }
   return threads;
 }
 
-std::vector<FrameSample> ThreadSampler::convert_frames(const CapturedThread& thread, ThreadCopy& copy) {
-  const auto& frames = thread.stack.frames;
-  std::vector<FrameSample> samples;
-  auto python_frame = copy.python_frames.begin();
-  for (const unwind::Frame& frame : frames) {
-    if (!frame.file) {
-      const bool is_python = !frame.source_text.empty() && python_frame != copy.python_frames.end();
-      samples.push_back(is_python ? std::move(*python_frame++)
-                                  : FrameSample{.is_system = frame.text.starts_with('[')});
-      samples.back().frame = frame;
-      continue;
-    }
-    const std::string& path = frame.file->path;
-    const bool is_interpreter = python_.get_installation() && !python_.get_installation()->is_embedded &&
-                                python_.get_installation()->contains_frame(frame);
-    FrameSample& sample = samples.emplace_back(FrameSample{
-        .frame = {frame.file, frame.address, frame.function_start},
-        .function = frame.file->load_bias + frame.function_start.value_or(0),
-        .instruction = frame.address,
-        .is_system = is_interpreter || is_system_library(frame.file->get_name()),
-        .is_installed =
-            contains_text(path, ".so") && (contains_text(path, "/lib/") || contains_text(path, "/lib64/"))});
-
-    const bool is_innermost = &frame == &frames.back();
-    for (size_t number = 0; frame.registers && number < unwind::kRegisterCount; ++number) {
-      const bool is_kept = is_innermost || std::ranges::count(unwind::kCalleeSavedRegisters, number) > 0;
-      if (is_kept && (*frame.registers)[number])
-        sample.registers.emplace_back(number, *(*frame.registers)[number]);
-    }
-    for (size_t index = 0; is_innermost && index < thread.snapshot.vector_registers.size(); ++index)
-      sample.registers.emplace_back(unwind::kRegisterCount + index, thread.snapshot.vector_registers[index]);
-
-    if (frame.stack_pointer < copy.stack_address || frame.frame_address < frame.stack_pointer) continue;
-    const size_t begin = is_innermost ? 0 : (frame.stack_pointer - copy.stack_address) / sizeof(uint64_t);
-    const size_t end = (frame.frame_address - copy.stack_address) / sizeof(uint64_t);
-    for (size_t index = begin; index < std::min(end, copy.stack_words.size()); ++index) {
-      if (index - begin < kMaxFrameWordCount || end - index <= kMaxFrameWordCount)
-        sample.variables.emplace_back(end - index, copy.stack_words[index]);
-    }
+RangeSet ThreadSampler::list_thread_memory() const {
+  RangeSet addresses = stack_addresses_;
+  for (const Mapping& mapping : parse_mappings(process_.read_file("maps").value_or(""))) {
+    const auto pointer = stack_pointers_.lower_bound(mapping.start);
+    if (pointer != stack_pointers_.end() && *pointer < mapping.end)
+      addresses.insert_range(std::max(mapping.start, *pointer - kUnusedStackBytes), *pointer);
   }
-  size_t value_count = 0;
-  for (size_t index = samples.size(); index-- > 0;) {
-    FrameSample& sample = samples[index];
-    if (value_count > kMaxValueCount) sample.variables = {};
-    // The frames of a library that waits do not count, so that the program's frames keep the same values.
-    if (!sample.is_system && !sample.is_installed) value_count += sample.variables.size();
+  for (const pid_t thread_id : thread_ids_) {
+    uint64_t head = 0;
+    size_t size = 0;
+    if (syscall(SYS_get_robust_list, thread_id, &head, &size) == 0 && head % sizeof(head) == 0 && head < INT64_MAX)
+      addresses.insert_range(head, head + kThreadDescriptorBytes);
+  }
+  return addresses;
+}
+
+std::vector<FrameSample> ThreadSampler::convert_frames(const unwind::Stack& stack, std::vector<FrameSample> python_frames) const {
+  const auto& installation = python_.get_installation();
+  std::vector<FrameSample> samples;
+  auto python_frame = python_frames.begin();
+  for (const unwind::Frame& frame : stack.frames) {
+    // Generated code has registers, and a marker has none.
+    FrameSample sample{.origin = frame.registers && frame.text != "[signal frame]" ? CodeOrigin::kProgram : CodeOrigin::kSystem};
+    if (frame.file) {
+      const bool is_interpreter = installation && !installation->is_embedded && installation->contains_frame(frame);
+      sample.origin = is_interpreter ? CodeOrigin::kSystem : classify_native_file(*frame.file);
+    }
+    if (frame.registers) {
+      sample.instruction = (*frame.registers)[unwind::kProgramCounter].value_or(0);
+    } else if (!frame.source_text.empty() && python_frame != python_frames.end()) {
+      sample = std::move(*python_frame++);
+    }
+    sample.frame = frame;
+    samples.push_back(std::move(sample));
   }
   return samples;
 }
 
 void FrameNamer::name_frames(ThreadSample& sample) {
-  for (FrameSample& frame_sample : sample.frames) {
-    const unwind::Frame& frame = frame_sample.frame;
-    auto& lines = frame.file ? lines_[{frame.file->code.get(), frame.address}] : frame_sample.lines;
+  sample.lines.clear();
+  sample.frame_indexes.clear();
+  for (size_t index = 0; index < sample.frames.size(); ++index) {
+    const unwind::Frame& frame = sample.frames[index].frame;
+    std::vector<std::string> uncached_lines;
+    auto& lines = frame.file ? lines_[{frame.file->code.get(), frame.address}] : uncached_lines;
     if (lines.empty()) {
       std::string text;
       symbols::append_stack(text, {{frame}, true}, symbols::FrameStyle::kSource, "", queries_);
       for (const std::string_view line : split_fields(text, '\n')) lines.emplace_back(line);
     }
-    if (frame.file) frame_sample.lines = lines;
+    sample.lines.insert(sample.lines.end(), lines.begin(), lines.end());
+    sample.frame_indexes.resize(sample.lines.size(), index);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "provider/entry/file_query.h"
 #include "provider/process/capture/python_capture.h"
+#include "provider/process/evidence/memory_tracker.h"
 #include "provider/process/evidence/thread_tracker.h"
 #include "provider/process/evidence/wait_inspector.h"
 
@@ -11,9 +12,6 @@ namespace tgfs::process {
 struct SampledThread {
   pid_t thread_id = 0;
   size_t index = 0;
-  uint64_t stack_pointer = 0;
-  uint64_t thread_pointer = 0;  // 0 unless the thread was stopped.
-  uint64_t received_byte_count = 0;
   bool was_woken = false;  // Sampling interrupted its sleep.
   ThreadSample sample;
 };
@@ -27,18 +25,16 @@ class ThreadSampler {
   // Neither stops a thread nor reads its stack. The samples have only a wait.
   std::vector<SampledThread> sample_waits();
   // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
-  Result<std::vector<SampledThread>> sample_threads(std::optional<pid_t> thread_id = {});
+  // `verifier` may be null.
+  Result<std::vector<SampledThread>> sample_threads(const MemoryVerifier* verifier, std::optional<pid_t> thread_id = {});
+  // Returns the memory of the sampled threads that only a sample can compare, or that holds no state: the
+  // inner parts of their stacks, and the number of their CPU.
+  RangeSet list_thread_memory() const;
+  const python::Interpreter* find_interpreter() const { return python_.find_interpreter(); }
 
  private:
-  // What is copied while a thread cannot run.
-  struct ThreadCopy {
-    uint64_t stack_address = 0;
-    std::vector<uint64_t> stack_words;
-    std::vector<FrameSample> python_frames;
-  };
-
   void describe_wait(const std::optional<BlockedContext>& context, SampledThread& thread);
-  std::vector<FrameSample> convert_frames(const CapturedThread& thread, ThreadCopy& copy);
+  std::vector<FrameSample> convert_frames(const unwind::Stack& stack, std::vector<FrameSample> python_frames) const;
 
   const Process& process_;
   AddressSpace& address_space_;
@@ -47,6 +43,8 @@ class ThreadSampler {
   std::vector<pid_t> namespace_thread_ids_;
   InterpreterLock interpreter_lock_;
   WaitInspector waits_;
+  RangeSet stack_addresses_;  // That the samples so far have covered.
+  std::set<uint64_t> stack_pointers_;
 };
 
 // Sets the lines of the frames of samples, from the answers that have arrived. Does not block.

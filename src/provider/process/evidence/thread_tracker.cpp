@@ -1,272 +1,285 @@
 #include "provider/process/evidence/thread_tracker.h"
 
 #include <algorithm>
-#include <set>
+#include <utility>
 
 namespace tgfs::process {
 namespace {
 
 using evidence::Activity;
 using evidence::CallKind;
+using evidence::MemoryChange;
+using evidence::Volume;
 using evidence::WaitKind;
 
-constexpr size_t kMaxSituationCount = 64;
 constexpr size_t kMaxLoopLocationCount = 8;
-constexpr double kMinRecurrence = 0.25;
-// Less is a retry loop's messages, or its reads of a small file.
-constexpr uint64_t kMinProgressIoBytes = 16 << 10;
-constexpr uint64_t kMaxLogLineBytes = 400;
-constexpr size_t kMinNovelPageCount = 2;
-// An interpreter's reference counts and free lists change this many pages without any progress.
-constexpr size_t kMinInterpreterNovelPageCount = 64;
+constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template that only forwards the call.
+constexpr uint64_t kMinBulkBytes = 16 << 10;
+constexpr uint64_t kMinBulkBytesPerSecond = 1 << 10;
+// The stops of one round cost a thread less.
+constexpr Duration kMinIterationCpuTime = std::chrono::milliseconds(5);
 
-bool is_program_line(const FrameSample& frame, std::string_view line) {
-  return !frame.is_system && !evidence::is_standard_library_frame(line) && line != "_start" &&
-         !line.starts_with("[truncated") && !line.starts_with("[inferred") && !line.starts_with("[signal");
+// Whether the thread spins until another thread of its process acts.
+bool is_spinning_in_runtime(const ThreadSample& sample) {
+  for (size_t index = sample.lines.size(); index-- > 0;) {
+    const CodeOrigin origin = sample.frames[sample.frame_indexes[index]].origin;
+    const std::string_view name = evidence::get_function_name(sample.lines[index]);
+    if (origin != CodeOrigin::kSystem) return origin == CodeOrigin::kThreadRuntime;
+    if (name.ends_with("sched_yield") || name.ends_with("pthread_spin_lock")) return true;
+  }
+  return false;
+}
+
+// A function of the program that the library calls back, such as a reduction, is no part of the wait.
+std::optional<evidence::Call> find_call(const ThreadSample& sample) {
+  auto call = evidence::find_waiting_call(sample.lines);
+  if (!call) return call;
+  const std::span frames = std::span(sample.frames).subspan(sample.frame_indexes[call->frame_index]);
+  const auto is_callback = [&](const FrameSample& inner) {
+    return inner.origin == CodeOrigin::kProgram && inner.frame.file != frames.front().frame.file &&
+           (inner.is_interpreted || inner.frame.file == sample.frames.front().frame.file);
+  };
+  return std::ranges::any_of(frames, is_callback) ? std::nullopt : call;
+}
+
+// Sets the locations of `thread` from the first `line_count` lines. Returns the number of frames up to the
+// innermost location.
+size_t find_locations(const ThreadSample& sample, size_t line_count, evidence::Thread& thread) {
+  size_t frame_count = 0;
+  std::string unnamed_location;
+  thread.is_library_thread = true;
+  for (size_t index = line_count; index-- > 0 && thread.location.empty();) {
+    const std::string& line = sample.lines[index];
+    const CodeOrigin origin = sample.frames[sample.frame_indexes[index]].origin;
+    if (origin >= CodeOrigin::kSystem || evidence::is_standard_library_frame(line) || line == "_start") continue;
+    if (frame_count == 0) unnamed_location = line;
+    frame_count = std::max(frame_count, sample.frame_indexes[index] + 1);
+    thread.is_library_thread &= origin == CodeOrigin::kInstalled;
+    if (line.starts_with('[')) continue;
+    if (origin == CodeOrigin::kProgram) {
+      thread.location = line;
+    } else if (thread.library_location.empty() && line.size() <= kMaxLibraryNameLength) {
+      thread.library_location = line;
+    }
+  }
+  if (thread.location.empty()) thread.location = std::exchange(thread.library_location, "");
+  if (thread.location.empty()) thread.location = unnamed_location;
+  return frame_count;
+}
+
+// Returns the state of the first `frame_count` frames. The frames of a library that waits hold its own
+// counters and deadlines, and the native frames between interpreted ones hold only temporary objects.
+StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool has_registers) {
+  StateSample state{.time = sample.time};
+  std::vector<uint64_t> instructions;
+  size_t first_native_index = 0;
+  for (size_t index = 0; index < frame_count; ++index) {
+    const FrameSample& frame = sample.frames[index];
+    if (frame.instruction != 0) instructions.push_back(frame.instruction);
+    if (frame.is_interpreted) first_native_index = index + 1;
+    state.words.insert(state.words.end(), frame.variables.begin(), frame.variables.end());
+  }
+  state.position = digest_values(std::span(instructions));
+  if (has_registers) {
+    for (size_t index = 0; index < sample.registers.size(); ++index)
+      state.words.push_back({index, false, sample.registers[index]});
+  }
+  if (first_native_index == frame_count) return state;
+
+  const unwind::Frame& innermost = sample.frames[frame_count - 1].frame;
+  for (const size_t number : unwind::kCalleeSavedRegisters) {
+    if (!has_registers && innermost.registers && (*innermost.registers)[number])
+      state.words.push_back({number, false, *(*innermost.registers)[number]});
+  }
+  const uint64_t end = first_native_index > 0 ? sample.frames[first_native_index].frame.frame_address : 0;
+  for (size_t index = 0; index < sample.stack_words.size(); ++index) {
+    const uint64_t address = sample.stack_address + index * sizeof(uint64_t);
+    if ((has_registers || address >= innermost.stack_pointer) && (end == 0 || address < end))
+      state.words.push_back({address, false, sample.stack_words[index]});
+  }
+  return state;
+}
+
+bool knows_registers(const FrameSample& sample) {
+  return sample.is_interpreted || std::ranges::all_of(unwind::kCalleeSavedRegisters, [&](size_t number) {
+           return sample.frame.registers && (*sample.frame.registers)[number];
+         });
+}
+
+TimePoint get_timer_expiry(const ThreadSample& sample) {
+  return sample.time + std::chrono::milliseconds(sample.wait.timeout_ms.value_or(0));
 }
 
 }  // namespace
 
-void ThreadTracker::add_round(std::span<const ThreadSample> samples, const ThreadCounters& counters) {
-  if (round_count_ == 0) first_counters_ = counters;
-  if (round_count_ > 0 && last_counters_.received_byte_count > 0 &&
-      counters.received_byte_count > last_counters_.received_byte_count) {
-    ++receiving_round_count_;
-  }
-  last_counters_ = counters;
-  const WaitKind first_wait = samples.front().wait.kind;
-  stopped_round_count_ = first_wait == WaitKind::kStopped ? stopped_round_count_ + 1 : 0;
-  if (first_wait == WaitKind::kNone) ++running_round_count_;
-  for (const ThreadSample& sample : samples) add_sample(sample);
-  ++round_count_;
+Volume classify_volume(uint64_t byte_count, Duration duration) {
+  const auto seconds = static_cast<uint64_t>(duration / std::chrono::seconds(1));
+  if (byte_count >= std::max(kMinBulkBytes, seconds * kMinBulkBytesPerSecond)) return Volume::kBulk;
+  return byte_count > 0 ? Volume::kLittle : Volume::kNone;
 }
 
-void ThreadTracker::add_sample(const ThreadSample& sample) {
-  evidence::Thread thread{.wait = sample.wait};
-  std::vector<size_t> frame_indexes;  // By line.
-  for (size_t index = 0; index < sample.frames.size(); ++index) {
-    const auto& lines = sample.frames[index].lines;
-    thread.frames.insert(thread.frames.end(), lines.begin(), lines.end());
-    frame_indexes.resize(thread.frames.size(), index);
+void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samples,
+                              const ThreadCounters& counters, std::optional<uint32_t> memory_epoch) {
+  const ThreadSample& last_sample = samples.back();
+  if (round_count_++ == 0) {
+    first_counters_ = counters_ = counters;
+    first_time_ = last_sample.time;
+    timer_expiry_ = get_timer_expiry(last_sample);
   }
-  const auto call = evidence::find_waiting_call(thread.frames);
-  const bool is_in_blocking_call = call && call->kind != CallKind::kPoll;
+  if (std::exchange(memory_epoch_, memory_epoch) != memory_epoch) {
+    full_history_ = {};
+    unverified_changes_.clear();
+    verified_change_ = Change::kUnknown;
+    epoch_timer_expiry_ = get_timer_expiry(last_sample);
+    epoch_cpu_time_ = counters.cpu_time + kMinIterationCpuTime;
+  }
+  if (last_sample.wait.kind == WaitKind::kStopped) ++stopped_round_count_;
+  record_transfer(last_sample, counters);
+  counters_ = counters;
+  last_time_ = last_sample.time;
+  for (const ThreadSample& sample : samples) add_sample(round, sample);
+  const bool has_iterated = last_time_ > epoch_timer_expiry_ && (!is_busy() || counters.cpu_time > epoch_cpu_time_);
+  // The epoch covers at least half of the observation.
+  if (memory_epoch && has_iterated && round + 2 >= 2 * *memory_epoch)
+    unverified_changes_[round] = get_change(full_history_);
+}
+
+void ThreadTracker::verify_memory(std::optional<uint32_t> memory_epoch, uint32_t round) {
+  while (memory_epoch == memory_epoch_ && !unverified_changes_.empty() && unverified_changes_.begin()->first < round) {
+    const Change change = unverified_changes_.extract(unverified_changes_.begin()).mapped();
+    if (change != Change::kUnknown) verified_change_ = change;
+  }
+}
+
+void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCounters& counters) {
+  evidence::Wait wait = sample.wait;
+  const bool has_timeout = std::exchange(wait.timeout_ms, std::nullopt).has_value();
+  const bool is_transfer = wait.kind == WaitKind::kFile || wait.kind == WaitKind::kPipe || wait.kind == WaitKind::kSocket;
+  // The kernel counts a call's bytes only when it returns, and wakes the thread for each part until then.
+  const bool has_woken_in_call = !has_timeout && counters.wake_count > counters_.wake_count &&
+                                 counters.read_byte_count == counters_.read_byte_count &&
+                                 counters.written_byte_count == counters_.written_byte_count &&
+                                 (wait.kind != WaitKind::kSocket || sample.awaited_byte_count == 0);
+  if (is_transfer && wait == last_wait_ && (has_woken_in_call || sample.awaited_byte_count > last_awaited_byte_count_))
+    ++transfer_round_count_;
+  last_wait_ = std::move(wait);
+  last_awaited_byte_count_ = sample.awaited_byte_count;
+}
+
+void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
+  const auto call = find_call(sample);
+  // The callers are missing, so the sample would seem to be in another call.
+  if (call && !sample.is_complete && first_position_) return;
+  const bool is_poll = call && call->kind == CallKind::kPoll;
   const bool is_running = sample.wait.kind == WaitKind::kNone;
-  const std::span inner_lines = std::span(thread.frames).last(std::min<size_t>(thread.frames.size(), 3));
-  const bool reads_clock = std::ranges::any_of(inner_lines, evidence::is_clock_frame);
+  evidence::Thread thread{.wait = sample.wait, .frames = sample.lines};
+  if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
+  const bool is_computing = !call && thread.wait.kind == WaitKind::kNone;
+  const std::span inner_lines = std::span(sample.lines).last(std::min<size_t>(sample.lines.size(), 2));
+  const bool reads_clock = is_computing && std::ranges::any_of(inner_lines, evidence::is_clock_frame);
 
   ++sample_count_;
+  running_count_ += is_running ? 1 : 0;
+  computing_count_ += is_computing && !(reads_clock && poll_count_ > 0) ? 1 : 0;
+  has_read_clock_ |= reads_clock;
   if (call) {
-    ++(is_in_blocking_call ? blocking_call_count_ : poll_call_count_);
-    if (is_running && std::ranges::any_of(inner_lines, evidence::is_transfer_frame)) ++transfer_count_;
-  } else if (is_running) {
-    ++(reads_clock ? clock_count_ : computing_count_);
-  } else if (sample.wait.kind == WaitKind::kGil) {
-    ++gil_wait_count_;
-  } else {
-    ++(sample.wait.timeout_ms || sample.wait.kind == WaitKind::kSleep ? timed_wait_count_
-                                                                      : untimed_wait_count_);
-  }
-
-  size_t program_line_count = call ? call->frame_index : thread.frames.size();
-  while (program_line_count > 0 && !is_program_line(sample.frames[frame_indexes[program_line_count - 1]],
-                                                    thread.frames[program_line_count - 1])) {
-    --program_line_count;
-  }
-  for (size_t index = program_line_count; index-- > 0;) {
-    const FrameSample& frame = sample.frames[frame_indexes[index]];
-    if (!is_program_line(frame, thread.frames[index])) continue;
-    if (thread.location.empty() || !frame.is_installed) thread.location = thread.frames[index];
-    if (!frame.is_installed) break;
-  }
-  // The frames of a library that waits hold its own counters and deadlines.
-  const size_t program_frame_count = program_line_count == 0 ? 0 : frame_indexes[program_line_count - 1] + 1;
-  record_state(sample, is_running && !call ? sample.frames.size() : program_frame_count, is_in_blocking_call);
-
-  if (call) {
+    ++(is_poll ? poll_count_ : blocking_call_count_);
+    copying_count_ += is_running && evidence::is_transfer_frame(sample.lines.back()) ? 1 : 0;
+    has_static_library_ |= sample.frames[sample.frame_indexes[call->frame_index]].origin == CodeOrigin::kProgram;
     thread.frames.resize(call->frame_index + 1);
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
-    // How the library waits differs from sample to sample.
-    if (thread.wait.kind != WaitKind::kStopped && thread.wait.kind != WaitKind::kFile) thread.wait = {};
+    // How the library waits for other ranks differs from sample to sample.
+    const WaitKind kind = thread.wait.kind;
+    if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock) thread.wait = {};
   }
-  const std::string key =
-      fmt::format("{}\n{}", static_cast<int>(thread.wait.kind), fmt::join(thread.frames, "\n"));
-  if (situations_.size() >= kMaxSituationCount && !situations_.contains(key) && !call && is_running) return;
-  if (situations_.size() >= 2 * kMaxSituationCount && !situations_.contains(key))
-    situations_.erase(situations_.begin());
-  Situation& situation = situations_[key];
-  if (situation.sample_count++ == 0 || situation.last_round != round_count_) ++situation.round_count;
-  situation.last_round = round_count_;
-  situation.is_in_call = call.has_value();
-  situation.thread = std::move(thread);
-}
 
-void ThreadTracker::record_state(const ThreadSample& sample, size_t frame_count, bool is_in_blocking_call) {
-  const std::span frames = std::span(sample.frames).first(frame_count);
-  size_t first_native_index = 0;  // The native frames between interpreted ones hold only temporary objects.
-  for (size_t index = 0; index < frames.size(); ++index) {
-    if (frames[index].is_interpreted) first_native_index = index + 1;
+  const size_t own_frame_count = find_locations(sample, call ? call->frame_index : sample.lines.size(), thread);
+  const size_t frame_count = is_computing ? sample.frames.size() : own_frame_count;
+  const FrameSample* own_frame = own_frame_count > 0 ? &sample.frames[own_frame_count - 1] : nullptr;
+  // The interpreter's own registers are no variables of the program, but a proof needs them.
+  const bool is_interpreting = own_frame != nullptr && own_frame->is_interpreted;
+  StateSample state = extract_state(sample, is_interpreting ? own_frame_count : frame_count, is_computing && !is_interpreting);
+  if (sample.is_complete && !first_position_) first_position_ = state.position;
+  has_other_position_ |= sample.is_complete && state.position != first_position_;
+  frame_history_.add_sample(round, std::move(state));
+  if (memory_epoch_ && !thread.location.empty()) {
+    has_unknown_registers_ = !is_computing && !knows_registers(*own_frame);
+    state = extract_state(sample, frame_count, is_computing);
+    state.words.insert(state.words.end(), sample.memory_words.begin(), sample.memory_words.end());
+    if (!has_unknown_registers_) full_history_.add_sample(round, std::move(state));
   }
-  is_interpreted_ |= first_native_index > 0;
-  has_hidden_state_ |= (!sample.has_all_registers && first_native_index < frames.size()) ||
-                       std::ranges::any_of(sample.frames, &FrameSample::is_event_loop);
 
-  StateSample state;
-  StateSample registers;
-  StateSample data;
-  uint64_t callers = 0;  // A variable is the same only under the same callers.
-  for (size_t index = 0; index < frames.size(); ++index) {
-    const FrameSample& frame = frames[index];
-    callers = combine_digests(callers, frame.function);
-    state.position = combine_digests(combine_digests(state.position, frame.function), frame.instruction);
-    if (index < first_native_index && !frame.is_interpreted) continue;
-    for (const auto& [key, value] : frame.variables) state.values.emplace_back(callers + 2 * key, value);
-    for (const auto& [key, value] : frame.data) data.values.emplace_back(callers + key, value);
-    tests_condition_ |= frame.tests_condition;
-    for (const auto& [key, value] : frame.registers) {
-      state.values.emplace_back(callers + 2 * key + 1, value);
-      registers.values.emplace_back(state.position + key, value);
-    }
-  }
-  history_.add_sample(round_count_, state);
-  data_history_.add_sample(round_count_, data);
-  if (is_in_blocking_call) register_history_.add_sample(round_count_, registers);
+  const bool is_package_wait = is_interpreting && own_frame->origin == CodeOrigin::kInstalled &&
+                               sample.wait.timeout_ms && sample.wait.kind != WaitKind::kSleep &&
+                               std::ranges::none_of(sample.frames, &FrameSample::is_event_loop);
+  is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
+  if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
+  // A loop is shown where it polls or waits.
+  const bool is_typical = poll_count_ > 0 ? is_poll : !is_computing;
+  if (is_typical || is_busy() || thread.wait.kind == WaitKind::kStopped) shown_thread_ = std::move(thread);
 }
 
-bool ThreadTracker::has_run() const {
-  return running_round_count_ > 0 || last_counters_.wake_count != first_counters_.wake_count ||
-         history_.get_position_count() > 1;
+Change ThreadTracker::get_change(const StateHistory& history) const {
+  const Change change = history.get_change(is_busy());
+  if (change > Change::kClocks || (change == Change::kNone && !has_read_clock_)) return change;
+  const WaitKind kind = shown_thread_.wait.kind;
+  return kind == WaitKind::kNone || kind == WaitKind::kSleep ? Change::kCounter : Change::kNone;
 }
 
-bool ThreadTracker::is_active_program_thread() const {
-  return has_run() && std::ranges::any_of(situations_, [](const auto& entry) {
-           return !entry.second.thread.location.empty();
-         });
-}
-
-bool ThreadTracker::is_busy(const ProcessActivity& process) const {
-  return 2 * running_round_count_ > round_count_ ||
-         4 * (last_counters_.cpu_time_ns - first_counters_.cpu_time_ns) > process.duration_ns;
-}
-
-bool ThreadTracker::is_sleeping_poller(const ProcessActivity& process) const {
-  return process.is_main_thread && process.has_library_change && !process.has_traffic &&
-         blocking_call_count_ + poll_call_count_ + untimed_wait_count_ == 0 &&
-         last_counters_.wake_count > first_counters_.wake_count && !is_busy(process);
-}
-
-bool ThreadTracker::has_moved_data(const ProcessActivity& process) const {
-  const uint64_t read_count = last_counters_.read_byte_count - first_counters_.read_byte_count;
-  const uint64_t written_count = last_counters_.written_byte_count - first_counters_.written_byte_count;
-  if (receiving_round_count_ > 1 || read_count + written_count >= kMinProgressIoBytes) return true;
-  if (tests_condition_ || written_count == 0 || last_counters_.wake_count <= first_counters_.wake_count)
-    return false;
-  // A worker process takes a task and returns a result.
-  return (process.is_child && read_count > 0) ||
-         written_count / (last_counters_.wake_count - first_counters_.wake_count) > kMaxLogLineBytes;
-}
-
-bool ThreadTracker::has_recurred() const {
-  return history_.compute_recurrence(round_count_ - 1) >= kMinRecurrence;
-}
-
-Activity ThreadTracker::classify_activity(const ProcessActivity& process) const {
+Activity ThreadTracker::classify_activity(bool is_alone) const {
   if (round_count_ < 2) return Activity::kUnknown;
-  if (stopped_round_count_ > 0) return stopped_round_count_ > 1 ? Activity::kIdle : Activity::kChanges;
-  // A thread that waits for the GIL wakes every few milliseconds.
-  if (!has_run() || (2 * gil_wait_count_ > sample_count_ && history_.get_position_count() == 1))
-    return Activity::kIdle;
-  if (blocking_call_count_ > 0) return classify_blocking_calls(process);
-
-  const bool has_data = has_moved_data(process);
-  if (has_data && !has_recurred()) return Activity::kAdvances;
-  // A loop around a test of a request waits, although it may count its attempts.
-  if (is_sleeping_poller(process)) return Activity::kRepeats;
-  if (poll_call_count_ > 0 && 2 * computing_count_ < sample_count_ && untimed_wait_count_ == 0 &&
-      process.novel_page_count < kMinInterpreterNovelPageCount) {
-    return Activity::kRepeats;
+  if (stopped_round_count_ == round_count_ || (!has_run() && !has_other_position_)) return Activity::kIdle;
+  const Change change = get_change(frame_history_);
+  if (blocking_call_count_ > 0 && has_other_position_)
+    return change == Change::kNone ? Activity::kChanges : Activity::kAdvances;
+  // Only an event ends such a wait, so a counter around it counts events and not retries.
+  const bool is_in_call = blocking_call_count_ == sample_count_;
+  const bool awaits_event = is_in_call || (running_count_ == 0 && !shown_thread_.wait.timeout_ms);
+  switch (change) {
+    case Change::kUnknown:
+      return Activity::kUnknown;
+    case Change::kOther:
+      return is_in_call && !is_alone ? Activity::kChanges : Activity::kAdvances;
+    case Change::kCounter:
+      return awaits_event && is_alone ? Activity::kAdvances : Activity::kChanges;
+    default:
+      if (stopped_round_count_ > 0) return Activity::kChanges;
+      return is_in_call || (is_in_library_wait_ && 2 * running_count_ < sample_count_) ? Activity::kIdle : Activity::kRepeats;
   }
-  const Activity activity = is_busy(process) ? classify_busy_loop(process) : classify_sleeping_loop(process);
-  return activity == Activity::kRepeats && has_data ? Activity::kChanges : activity;
 }
 
-Activity ThreadTracker::classify_blocking_calls(const ProcessActivity& process) const {
-  if (register_history_.has_changed_value()) return Activity::kAdvances;
-  if (history_.get_position_count() > 1)
-    return has_recurred() && history_.count_monotonic_series() == 0 ? Activity::kChanges
-                                                                    : Activity::kAdvances;
-  if (history_.has_changed_value() && !process.has_other_active_thread) return Activity::kAdvances;
-  return 2 * transfer_count_ > sample_count_ ? Activity::kChanges : Activity::kIdle;
+bool ThreadTracker::needs_memory_verification() const {
+  const Activity activity = classify_activity(true);
+  const bool is_polling = poll_count_ > 0 && blocking_call_count_ == 0 && !is_busy();
+  return !shown_thread_.location.empty() && (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling));
 }
 
-Activity ThreadTracker::classify_busy_loop(const ProcessActivity& process) const {
-  // It is runnable, but got no CPU time.
-  if (last_counters_.cpu_time_ns == first_counters_.cpu_time_ns) return Activity::kChanges;
-  const bool has_novel_pages =
-      process.novel_page_count >= (is_interpreted_ ? kMinInterpreterNovelPageCount : kMinNovelPageCount);
-  if (has_recurred() && clock_count_ == 0) {
-    // An interpreter's variables do not show the state of a built-in function or of an array.
-    const bool has_hidden_state = is_interpreted_ && (has_novel_pages || history_.get_position_count() == 1);
-    return has_hidden_state ? Activity::kChanges : Activity::kRepeats;
-  }
-  if (has_novel_pages && !process.has_other_active_thread) return Activity::kAdvances;
-  // A counter alone is no progress, and neither is the time that a loop reads from a clock.
-  const size_t series_count = history_.count_monotonic_series();
-  const size_t result_count = series_count + (history_.has_varying_result() || has_novel_pages ? 1 : 0);
-  // Every comparison with a NaN is false, so a loop whose only other change is its counter cannot converge.
-  if (result_count == 1 && !has_novel_pages && clock_count_ == 0 && history_.has_constant_nan())
-    return Activity::kRepeats;
-  const size_t min_result_count = 4 * clock_count_ > sample_count_ ? 5 : 2;
-  return series_count > 0 && result_count >= min_result_count ? Activity::kAdvances : Activity::kChanges;
-}
+evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
+  evidence::Thread thread = shown_thread_;
+  thread.activity = classify_activity(is_alone);
+  thread.is_busy = is_busy();
+  // A library that waits for data renews its timeout.
+  const bool awaits_data = thread.wait.kind == WaitKind::kPipe || thread.wait.kind == WaitKind::kSocket;
+  thread.has_pending_timer = thread.wait.timeout_ms && last_time_ <= timer_expiry_ && !(awaits_data && is_in_library_wait_);
 
-Activity ThreadTracker::classify_sleeping_loop(const ProcessActivity& process) const {
-  const bool has_changed = history_.has_changed_value() || history_.get_position_count() > 1;
-  if (untimed_wait_count_ > timed_wait_count_) {
-    // Only an event ends a wait without a timeout.
-    if (has_changed && !has_recurred()) return Activity::kAdvances;
-    const bool awaits_data = std::ranges::any_of(situations_, [](const auto& entry) {
-      return entry.second.thread.wait.kind == WaitKind::kPipe ||
-             entry.second.thread.wait.kind == WaitKind::kSocket;
-    });
-    return awaits_data || has_changed ? Activity::kChanges : Activity::kRepeats;
-  }
-  const bool has_novel_pages =
-      !process.has_other_active_thread &&
-      process.novel_page_count >= (is_interpreted_ ? kMinInterpreterNovelPageCount : 1);
-  // A loop that sleeps, moves no data and tests a condition is waiting, whatever it counts.
-  const bool has_new_data = data_history_.has_changed_value();
-  if (tests_condition_ && !has_new_data && !has_novel_pages && !has_hidden_state_ && !process.has_traffic)
-    return Activity::kRepeats;
-  if (!tests_condition_ && has_new_data && !process.has_other_active_thread && process.is_main_thread &&
-      history_.count_monotonic_series() > 0) {
-    return Activity::kAdvances;
-  }
-  const bool repeats = has_recurred() && history_.count_monotonic_series() == 0;
-  return repeats && !has_novel_pages && !has_hidden_state_ ? Activity::kRepeats : Activity::kChanges;
-}
+  // A loop that reads, and keeps its state, may read the same data again.
+  const uint64_t read_count = counters_.read_byte_count - first_counters_.read_byte_count;
+  const uint64_t byte_count = counters_.written_byte_count - first_counters_.written_byte_count +
+                              (thread.activity == Activity::kRepeats ? std::min<uint64_t>(read_count, 1) : read_count);
+  const bool is_copying = round_count_ > 1 && stopped_round_count_ == 0 && 2 * copying_count_ > sample_count_;
+  thread.moved_data = transfer_round_count_ > 1 || is_copying
+                          ? Volume::kBulk
+                          : classify_volume(byte_count + transfer_round_count_, last_time_ - first_time_);
 
-evidence::Thread ThreadTracker::describe_thread(const ProcessActivity& process) const {
-  if (situations_.empty()) return {};
-  const auto get_weight = [&](const auto& entry) {
-    const Situation& situation = entry.second;
-    const bool is_stopped = situation.thread.wait.kind == WaitKind::kStopped;
-    return std::tuple(is_stopped == (stopped_round_count_ > 0), situation.is_in_call, situation.round_count,
-                      situation.sample_count);
-  };
-  evidence::Thread thread = std::ranges::max_element(situations_, {}, get_weight)->second.thread;
-  thread.activity = classify_activity(process);
-  thread.is_busy = blocking_call_count_ + poll_call_count_ < sample_count_ / 2 + 1 && is_busy(process);
-  if (thread.activity == Activity::kRepeats && is_sleeping_poller(process)) {
-    thread.frames.emplace_back(evidence::kUnseenPollFrame);
-  } else if (thread.activity == Activity::kRepeats && poll_call_count_ == 0) {
-    std::set<std::string> locations;
-    for (const auto& [key, situation] : situations_) {
-      const std::string& location = situation.thread.location;
-      if (locations.size() < kMaxLoopLocationCount && !location.empty() && location != thread.location)
-        locations.insert(location);
-    }
-    thread.loop_locations.assign(locations.begin(), locations.end());
+  if (!needs_memory_verification()) return thread;
+  // A change since the last verified round counts as well.
+  const Change last_change = unverified_changes_.empty() ? Change::kUnknown : unverified_changes_.rbegin()->second;
+  const Change change = std::max(verified_change_, last_change == Change::kUnknown ? Change::kNone : last_change);
+  constexpr std::array kMemoryChanges{MemoryChange::kNone, MemoryChange::kCounters, MemoryChange::kCounters,
+                                      MemoryChange::kOther, MemoryChange::kPending};
+  if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
+  for (const std::string& location : locations_) {
+    if (poll_count_ == 0 && location != thread.location && !location.empty()) thread.loop_locations.push_back(location);
   }
   return thread;
 }

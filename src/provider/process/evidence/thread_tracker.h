@@ -1,7 +1,7 @@
-// Derives what a thread does from its samples. Does no I/O.
+// Derives the facts about a thread from its samples. Does no I/O.
 #pragma once
 
-#include <map>
+#include <set>
 #include <span>
 
 #include "base/evidence/calls.h"
@@ -11,109 +11,112 @@
 
 namespace tgfs::process {
 
+enum class CodeOrigin : uint8_t {
+  kProgram,        // Also generated code.
+  kInstalled,      // A library or package that the user did not write.
+  kSystem,         // The C library, or the runtime or standard library of a language.
+  kThreadRuntime,  // OpenMP or TBB, whose threads spin while they wait.
+};
+
 struct FrameSample {
   unwind::Frame frame;
-  std::vector<std::string> lines;  // Its function, and then the calls that are inlined into it.
-  uint64_t function = 0;           // A digest that identifies the function.
+  CodeOrigin origin = CodeOrigin::kProgram;
   uint64_t instruction = 0;
-  bool is_system = false;     // In the C library or the runtime of a language.
-  bool is_installed = false;  // In another library or package, which the user did not write.
   bool is_interpreted = false;
-  bool tests_condition = false;  // Its code tests for a file, a server or a lock.
-  bool is_event_loop = false;    // It runs coroutines, whose variables are on no stack while they wait.
-  // The keys need only differ within the frame. No other thread can change a register.
-  std::vector<std::pair<uint64_t, uint64_t>> registers;
-  std::vector<std::pair<uint64_t, uint64_t>> variables;
-  std::vector<std::pair<uint64_t, uint64_t>> data;  // Those variables that are strings or containers.
+  bool is_event_loop = false;        // It runs coroutines, whose variables are on no stack while they wait.
+  std::vector<StateWord> variables;  // Of an interpreted frame.
 };
 
 struct ThreadSample {
+  TimePoint time;
   std::vector<FrameSample> frames;  // Outermost first.
+  // The names of the frames and of their inlined calls, and the index in `frames` of each.
+  std::vector<std::string> lines;
+  std::vector<size_t> frame_indexes;
+  bool is_complete = false;
   evidence::Wait wait;
-  bool has_all_registers = false;
+  uint64_t awaited_byte_count = 0;  // As DescriptorInspector::take_byte_count.
+  uint64_t stack_address = 0;
+  std::vector<uint64_t> stack_words;
+  std::vector<uint64_t> registers;      // All of them, if the thread was running.
+  std::vector<StateWord> memory_words;  // As MemoryVerifier::read_volatile_words.
 };
 
 // The cumulative counters of a thread.
 struct ThreadCounters {
-  uint64_t cpu_time_ns = 0;
-  uint64_t wake_count = 0;  // Its voluntary context switches, without those that sampling caused.
+  Duration cpu_time{};
+  int64_t wake_count = 0;  // Its voluntary context switches, without those that tgfs caused.
   uint64_t read_byte_count = 0;
   uint64_t written_byte_count = 0;
-  uint64_t received_byte_count = 0;  // Of the sockets that it waits for.
 };
 
-// What the rest of the process did during the observation.
-struct ProcessActivity {
-  uint64_t duration_ns = 0;
-  size_t novel_page_count = 0;
-  bool has_other_active_thread = false;  // It may have changed the variables and pages.
-  bool is_child = false;
-  bool is_main_thread = false;
-  bool has_traffic = false;
-  bool has_library_change = false;  // In the variables of an MPI library.
-};
+// Returns kBulk for more bytes in `duration` than the messages of a retry loop or a heartbeat have.
+evidence::Volume classify_volume(uint64_t byte_count, Duration duration);
 
 class ThreadTracker {
  public:
-  // `samples` is not empty.
-  void add_round(std::span<const ThreadSample> samples, const ThreadCounters& counters);
+  // `samples` is not empty. `memory_epoch` is that of the MemoryVerifier when they were taken.
+  void add_round(uint32_t round, std::span<const ThreadSample> samples, const ThreadCounters& counters,
+                 std::optional<uint32_t> memory_epoch);
+  // Records that only volatile memory has changed from the start of `memory_epoch` to that of `round`.
+  void verify_memory(std::optional<uint32_t> memory_epoch, uint32_t round);
 
-  // Whether the thread has code of the program on its stack, and has run.
-  bool is_active_program_thread() const;
-  // Whether the thread's activity may depend on ProcessActivity::novel_page_count.
-  bool needs_pages() const {
-    return sample_count_ == 0 || (blocking_call_count_ < sample_count_ && is_active_program_thread()) ||
-           round_count_ == 1;
-  }
-  evidence::Thread describe_thread(const ProcessActivity& process) const;
+  // With `is_alone`, no other thread of the program has run, and can have changed this thread's variables.
+  evidence::Thread describe_thread(bool is_alone) const;
+  // Whether its frames repeat, or only count polls, so that the rest of the memory decides what it does.
+  bool needs_memory_verification() const;
+  bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
+  bool is_spinning_in_call() const { return blocking_call_count_ == sample_count_ && running_count_ > 0; }
+  bool is_library_thread() const { return shown_thread_.is_library_thread; }
+  // Whether the communication library is linked into the executable, and so has its variables there.
+  bool has_static_library() const { return has_static_library_; }
+  size_t count_bytes() const { return frame_history_.count_bytes() + full_history_.count_bytes(); }
 
  private:
-  // The samples with the same visible frames and kind of wait.
-  struct Situation {
-    evidence::Thread thread;
-    uint64_t sample_count = 0;
-    uint32_t round_count = 0;
-    uint32_t last_round = 0;
-    bool is_in_call = false;
-  };
-
-  void add_sample(const ThreadSample& sample);
-  void record_state(const ThreadSample& sample, size_t frame_count, bool is_in_blocking_call);
-  evidence::Activity classify_activity(const ProcessActivity& process) const;
-  evidence::Activity classify_blocking_calls(const ProcessActivity& process) const;
-  evidence::Activity classify_busy_loop(const ProcessActivity& process) const;
-  evidence::Activity classify_sleeping_loop(const ProcessActivity& process) const;
-  bool is_busy(const ProcessActivity& process) const;
-  // Whether it sleeps between calls of a communication library that are too brief to be sampled.
-  bool is_sleeping_poller(const ProcessActivity& process) const;
-  bool has_moved_data(const ProcessActivity& process) const;
-  bool has_run() const;
-  bool has_recurred() const;
+  void add_sample(uint32_t round, const ThreadSample& sample);
+  void record_transfer(const ThreadSample& sample, const ThreadCounters& counters);
+  evidence::Activity classify_activity(bool is_alone) const;
+  bool is_busy() const { return 2 * computing_count_ > sample_count_; }
+  // Returns kNone for clocks that are the deadline of a wait, and kCounter for other clocks.
+  Change get_change(const StateHistory& history) const;
 
   uint32_t round_count_ = 0;
+  uint32_t stopped_round_count_ = 0;
+  uint32_t transfer_round_count_ = 0;  // In which data moved within one call.
+  TimePoint first_time_;
+  TimePoint last_time_;
+  TimePoint timer_expiry_;  // Of the first wait that was seen.
   ThreadCounters first_counters_;
-  ThreadCounters last_counters_;
-  uint32_t receiving_round_count_ = 0;
-  uint32_t stopped_round_count_ = 0;  // Up to the last round, without a gap.
-  std::map<std::string, Situation> situations_;
-  StateHistory history_;
-  StateHistory data_history_;
-  StateHistory register_history_;  // Only of the samples in blocking calls.
+  ThreadCounters counters_;
+  evidence::Wait last_wait_;
+  uint64_t last_awaited_byte_count_ = 0;
+  evidence::Thread shown_thread_;
+  std::set<std::string> locations_;
+  StateHistory frame_history_;
+
+  // The same with all other state of the process, in one epoch of its memory.
+  StateHistory full_history_;
+  std::optional<uint32_t> memory_epoch_;
+  // The thread has completed an iteration in the epoch once both of these have passed.
+  TimePoint epoch_timer_expiry_;
+  Duration epoch_cpu_time_{};
+  std::map<uint32_t, Change> unverified_changes_;  // By round.
+  Change verified_change_ = Change::kUnknown;
 
   // Counts of samples.
   uint64_t sample_count_ = 0;
+  uint64_t running_count_ = 0;
+  uint64_t computing_count_ = 0;  // Running outside any wait.
   uint64_t blocking_call_count_ = 0;
-  uint64_t poll_call_count_ = 0;
-  uint64_t transfer_count_ = 0;
-  uint64_t clock_count_ = 0;
-  uint64_t computing_count_ = 0;  // Runnable outside any call.
-  uint64_t timed_wait_count_ = 0;
-  uint64_t untimed_wait_count_ = 0;
-  uint64_t gil_wait_count_ = 0;
-  uint32_t running_round_count_ = 0;
-  bool is_interpreted_ = false;
-  bool tests_condition_ = false;
-  bool has_hidden_state_ = false;  // In registers or coroutines that no sample shows.
+  uint64_t poll_count_ = 0;
+  uint64_t copying_count_ = 0;  // In a call that moves data at that instant.
+
+  std::optional<uint64_t> first_position_;
+  bool has_other_position_ = false;
+  bool has_read_clock_ = false;
+  bool has_unknown_registers_ = false;
+  bool has_static_library_ = false;
+  bool is_in_library_wait_ = true;  // In every sample, in a wait that a library renews after each timeout.
 };
 
 }  // namespace tgfs::process

@@ -36,8 +36,8 @@ class WaitInspector {
 
   // `state` is the thread's letter in /proc. `call` is empty outside a system call.
   evidence::Wait describe_wait(char state, const std::optional<SystemCall>& call);
-  // The bytes that the sockets of the last described wait have received.
-  uint64_t get_received_byte_count() const { return descriptors_.get_received_byte_count(); }
+  // As DescriptorInspector::take_byte_count.
+  uint64_t take_byte_count() { return descriptors_.take_byte_count(); }
 
  private:
   evidence::Wait describe_system_call(const SystemCall& call);

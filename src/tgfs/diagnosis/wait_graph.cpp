@@ -1,0 +1,240 @@
+#include "tgfs/diagnosis/wait_graph.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/sets/name_set.h"
+
+namespace tgfs::diagnosis {
+namespace {
+
+using evidence::MessagePeer;
+using evidence::Operation;
+using evidence::OperationKind;
+
+// They bound the time for a job whose ranks have no common pattern.
+constexpr size_t kMaxTrimCount = 64;
+constexpr size_t kMaxTrimmedRangeCount = 1 << 20;
+constexpr size_t kMaxSearchStepCount = 1 << 22;
+constexpr size_t kMaxChainLength = 8;
+
+// A rank can have posted more operations than its call waits for.
+bool is_awaited(const Operation& operation, const RankGroup& group) {
+  if (operation.kind == OperationKind::kUnmatched) return false;
+  const std::string& call = group.finding.call->name;
+  if (call == "MPI_Send" || call == "MPI_Ssend") return operation.kind == OperationKind::kSend;
+  if (call == "MPI_Recv" || call == "MPI_Probe") return operation.kind == OperationKind::kReceive;
+  return operation.kind == OperationKind::kCollective || !group.is_in_collective();
+}
+
+std::string describe_operation(const WaitGraph::Edge& edge) {
+  const Operation& operation = edge.operation;
+  if (!edge.group->finding.call || !operation.call.empty()) return operation.call;
+  std::string text = edge.group->finding.call->name;
+  if (operation.kind == OperationKind::kCollective) return text;
+  text += operation.kind == OperationKind::kSend ? " (send" : " (receive";
+  if (operation.tag >= 0) text += fmt::format(", tag {}", *operation.tag);
+  return text + ")";
+}
+
+}  // namespace
+
+bool WaitGraph::Edge::awaits_peer() const {
+  return (operation.kind == OperationKind::kSend || operation.kind == OperationKind::kReceive) &&
+         operation.peer.kind >= MessagePeer::Kind::kRelative;
+}
+
+WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup>& groups) {
+  const bool has_calls = std::ranges::any_of(groups, [](const RankGroup& group) { return group.finding.call.has_value(); });
+  std::vector<CommunicationClass> communications;
+  if (has_calls && observation.read_communications) communications = observation.read_communications();
+  for (const RankGroup& group : groups) {
+    all_ranks_ |= group.ranks;
+    if (group.finding.awaits_ranks()) add_edges(group, communications);
+  }
+  world_size_ = static_cast<int64_t>(all_ranks_.get_ranges().back().end);
+
+  // A rank on a cycle waits for such a rank, and is awaited by one.
+  size_t range_count = 1;
+  for (const Edge& edge : edges_) {
+    if (!edge.awaits_peer()) continue;
+    cycle_ranks_ |= edge.ranks;
+    range_count += edge.ranks.get_ranges().size();
+  }
+  for (size_t count = 0; count < std::min(kMaxTrimCount, kMaxTrimmedRangeCount / range_count); ++count) {
+    const RangeSet previous = std::exchange(cycle_ranks_, find_intermediate_ranks(cycle_ranks_, cycle_ranks_));
+    if (previous == cycle_ranks_) return;
+  }
+  // A long chain loses only its two ends each time.
+  RangeSet ranks;
+  for (const RankWait& wait : find_cycle(cycle_ranks_)) ranks |= wait.ranks;
+  cycle_ranks_ = ranks | find_intermediate_ranks(ranks, cycle_ranks_);
+}
+
+void WaitGraph::add_edges(const RankGroup& group, std::span<const CommunicationClass> communications) {
+  RangeSet known_ranks;
+  for (const auto& [ranks, wait] : group.peer_waits) {
+    const bool is_relative = wait.peer.kind == evidence::Peer::Kind::kRelativeRank;
+    const MessagePeer peer{is_relative ? MessagePeer::Kind::kRelative : MessagePeer::Kind::kAbsolute, wait.peer.number};
+    edges_.push_back({ranks, {.kind = OperationKind::kReceive, .call = wait.system_call, .peer = peer}, &group});
+    known_ranks |= ranks;
+  }
+  for (const auto& [class_ranks, communication] : communications) {
+    const RangeSet ranks = group.finding.call && !communication.operations.empty() ? class_ranks & group.ranks : RangeSet();
+    if (ranks.empty()) continue;
+    std::optional<bool> has_known_peers;
+    for (const Operation& operation : communication.operations) {
+      if (operation.kind != OperationKind::kUnmatched && !is_awaited(operation, group)) continue;
+      const Edge& edge = edges_.emplace_back(Edge{ranks, operation, &group, communication.total_collective_count});
+      const bool has_members = operation.kind == OperationKind::kCollective && operation.communicator &&
+                               !operation.communicator->members.empty();
+      if (operation.kind != OperationKind::kUnmatched)
+        has_known_peers = has_known_peers.value_or(true) && (has_members || edge.awaits_peer());
+    }
+    if (has_known_peers == true) known_ranks |= ranks;
+  }
+  ranks_with_unknown_peers_ |= group.ranks - known_ranks;
+}
+
+RangeSet WaitGraph::shift_ranks(const RangeSet& ranks, int64_t offset) const {
+  const auto size = static_cast<uint64_t>(world_size_);
+  const auto distance = static_cast<uint64_t>((offset % world_size_ + world_size_) % world_size_);
+  RangeSet wrapped;
+  RangeSet shifted;
+  for (const Range& range : ranks.get_ranges()) {
+    const uint64_t begin = range.begin + distance;
+    const uint64_t end = range.end + distance;
+    if (begin < size) shifted.insert_range(begin, std::min(end, size));
+    if (end > size) wrapped.insert_range(std::max(begin, size) - size, end - size);
+  }
+  return wrapped | shifted;
+}
+
+RangeSet WaitGraph::find_peers(const Edge& edge, const RangeSet& ranks) const {
+  const MessagePeer& peer = edge.operation.peer;
+  const RangeSet waiters = peer.kind >= MessagePeer::Kind::kRelative ? ranks & edge.ranks : RangeSet();
+  if (waiters.empty()) return {};
+  return peer.kind == MessagePeer::Kind::kAbsolute ? RangeSet::from_value(peer.number) : shift_ranks(waiters, peer.number);
+}
+
+RangeSet WaitGraph::find_ranks_with_peer(const Edge& edge, const RangeSet& peers) const {
+  const MessagePeer& peer = edge.operation.peer;
+  if (peer.kind == MessagePeer::Kind::kRelative)
+    return shift_ranks(shift_ranks(edge.ranks, peer.number) & peers, -peer.number);
+  return peer.kind == MessagePeer::Kind::kAbsolute && peers.contains(peer.number) ? edge.ranks : RangeSet();
+}
+
+std::optional<RangeSet> WaitGraph::find_awaited_ranks(const RangeSet& ranks) const {
+  if (!(ranks & ranks_with_unknown_peers_).empty()) return std::nullopt;
+  RangeSet awaited;
+  // A collective waits for the members that are not in it.
+  std::map<std::pair<const RankGroup*, evidence::Communicator>, RangeSet> participants;
+  for (const Edge& edge : edges_) {
+    if (edge.awaits_peer()) awaited |= find_peers(edge, ranks);
+    if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator)
+      participants[{edge.group, *edge.operation.communicator}] |= edge.ranks;
+  }
+  for (const auto& [collective, members] : participants) {
+    if (!(members & ranks).empty()) awaited |= parse_range_list(collective.second.members).value_or(all_ranks_) - members;
+  }
+  return awaited & all_ranks_;
+}
+
+RangeSet WaitGraph::find_intermediate_ranks(const RangeSet& ranks, const RangeSet& candidates) const {
+  RangeSet awaited;
+  RangeSet waiting;
+  for (const Edge& edge : edges_) {
+    if (!edge.awaits_peer()) continue;
+    awaited |= find_peers(edge, ranks);
+    waiting |= find_ranks_with_peer(edge, ranks);
+  }
+  return awaited & waiting & candidates;
+}
+
+// A depth-first search. One step follows an edge as long as it stays within one range of its ranks.
+std::vector<RankWait> WaitGraph::find_cycle(const RangeSet& candidates) const {
+  struct Step {
+    uint64_t rank;
+    size_t edge_count = 0;  // That were tried.
+    uint64_t hop_count = 1;
+  };
+  std::vector<Edge> edges;
+  for (const Edge& edge : edges_) {
+    if (edge.awaits_peer()) edges.push_back({edge.ranks & candidates, edge.operation, edge.group});
+  }
+  std::erase_if(edges, [](const Edge& edge) { return edge.ranks.empty(); });
+  const auto make_wait = [&](const Step& step) {
+    const Edge& edge = edges[step.edge_count - 1];
+    const int64_t offset = edge.operation.peer.number;
+    const uint64_t lowest = offset < 0 ? step.rank + offset * (step.hop_count - 1) : step.rank;
+    RangeSet ranks;
+    for (uint64_t hop = 0; hop < step.hop_count; ++hop) ranks.insert(lowest + hop * std::abs(offset));
+    return RankWait{ranks, find_peers(edge, ranks), describe_operation(edge)};
+  };
+
+  std::map<uint64_t, size_t> depths;  // By rank. SIZE_MAX once it is finished.
+  size_t step_count = 0;
+  for (const Edge& first_edge : edges) {
+    std::vector<Step> path;
+    if (depths.emplace(first_edge.ranks.front(), 0).second) path.push_back({first_edge.ranks.front()});
+    while (!path.empty()) {
+      if (++step_count > kMaxSearchStepCount) return {};
+      Step& step = path.back();
+      if (step.edge_count == edges.size()) {
+        depths[step.rank] = SIZE_MAX;
+        path.pop_back();
+        continue;
+      }
+      const Edge& edge = edges[step.edge_count++];
+      if (!edge.ranks.contains(step.rank)) continue;
+      const Range& range = *std::ranges::upper_bound(edge.ranks.get_ranges(), step.rank, {}, &Range::end);
+      const MessagePeer& peer = edge.operation.peer;
+      const int64_t offset = peer.kind == MessagePeer::Kind::kRelative ? peer.number : 0;
+      step.hop_count = offset == 0 ? 1 : 1 + (offset > 0 ? range.end - 1 - step.rank : step.rank - range.begin) / std::abs(offset);
+      const uint64_t next = find_peers(edge, RangeSet::from_value(step.rank + offset * (step.hop_count - 1))).front();
+      const auto [entry, is_new] = depths.emplace(next, path.size());
+      if (is_new) path.push_back({next});
+      if (is_new || entry->second == SIZE_MAX) continue;
+      std::vector<RankWait> cycle;
+      for (const Step& member : std::span(path).subspan(entry->second)) cycle.push_back(make_wait(member));
+      return cycle;
+    }
+  }
+  return {};
+}
+
+std::vector<RankWait> WaitGraph::list_waits(const RangeSet& suspects) const {
+  std::vector<RankWait> waits;
+  if (!(suspects & cycle_ranks_).empty()) waits = find_cycle(cycle_ranks_);
+  if (!waits.empty() && waits.size() <= kMaxChainLength) return waits;
+
+  waits.clear();
+  RangeSet listed_ranks;
+  for (RangeSet targets = suspects; !targets.empty() && waits.size() < kMaxChainLength;) {
+    std::map<std::string, RankWait> level;  // By operation.
+    for (const Edge& edge : edges_) {
+      RankWait part;
+      if (edge.awaits_peer()) {
+        part.ranks = find_ranks_with_peer(edge, targets) - listed_ranks;
+        part.awaited_ranks = find_peers(edge, part.ranks);
+      } else if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator) {
+        const RangeSet absent = targets - (targets == suspects ? edge.ranks : edge.group->ranks);
+        part = {edge.ranks - listed_ranks, parse_range_list(edge.operation.communicator->members).value_or(RangeSet()) & absent};
+      }
+      if (part.ranks.empty() || part.awaited_ranks.empty()) continue;
+      RankWait& wait = level[describe_operation(edge)];
+      wait.ranks |= part.ranks;
+      wait.awaited_ranks |= part.awaited_ranks;
+    }
+    targets = {};
+    for (const auto& [operation, wait] : level) {
+      if (waits.size() < kMaxChainLength) waits.push_back({wait.ranks, wait.awaited_ranks, operation});
+      targets |= wait.ranks;
+    }
+    listed_ranks |= targets;
+  }
+  std::ranges::reverse(waits);
+  return waits;
+}
+
+}  // namespace tgfs::diagnosis

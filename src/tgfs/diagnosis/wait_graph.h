@@ -1,0 +1,53 @@
+// Which ranks wait for which. An edge stands for all ranks of a class, and every query works on their ranges.
+#pragma once
+
+#include "tgfs/diagnosis/rank_groups.h"
+
+namespace tgfs::diagnosis {
+
+class WaitGraph {
+ public:
+  // An operation that each of `ranks` has pending. A lock, pipe or socket is a receive without a communicator.
+  struct Edge {
+    RangeSet ranks;
+    evidence::Operation operation;
+    const RankGroup* group = nullptr;
+    std::optional<int64_t> total_collective_count;
+
+    bool awaits_peer() const;  // Whether it is a send or receive with one known peer.
+  };
+
+  // The arguments outlive it.
+  WaitGraph(const Observation& observation, const std::vector<RankGroup>& groups);
+
+  const std::vector<Edge>& get_edges() const { return edges_; }
+  const RangeSet& get_all_ranks() const { return all_ranks_; }
+  bool has_unknown_peers() const { return !ranks_with_unknown_peers_.empty(); }
+
+  // Adds `offset` to each rank, modulo the size of the world.
+  RangeSet shift_ranks(const RangeSet& ranks, int64_t offset) const;
+  // Returns the peers that `edge` has for those of `ranks` that it covers.
+  RangeSet find_peers(const Edge& edge, const RangeSet& ranks) const;
+  // Returns the ranks of `edge` whose peer is one of `peers`.
+  RangeSet find_ranks_with_peer(const Edge& edge, const RangeSet& peers) const;
+  // Returns the ranks that `ranks` wait for, or nothing if that is unknown.
+  std::optional<RangeSet> find_awaited_ranks(const RangeSet& ranks) const;
+  // The ranks on cycles of messages or locks.
+  const RangeSet& get_cycle_ranks() const { return cycle_ranks_; }
+  // Returns a cycle if `suspects` are on one, or else the waits that lead to them, the nearest last.
+  std::vector<RankWait> list_waits(const RangeSet& suspects) const;
+
+ private:
+  void add_edges(const RankGroup& group, std::span<const CommunicationClass> communications);
+  // Returns the ranks of `candidates` that both wait for one of `ranks` and are awaited by one.
+  RangeSet find_intermediate_ranks(const RangeSet& ranks, const RangeSet& candidates) const;
+  std::vector<RankWait> find_cycle(const RangeSet& candidates) const;
+
+  std::vector<Edge> edges_;
+  RangeSet all_ranks_;
+  RangeSet ranks_with_unknown_peers_;
+  RangeSet cycle_ranks_;
+  int64_t world_size_ = 0;
+};
+
+}  // namespace tgfs::diagnosis

@@ -1,0 +1,44 @@
+#include "tgfs/stacks/elastic_launcher.h"
+
+#include <re2/re2.h>
+
+#include "base/common/lines.h"
+
+namespace tgfs::stacks {
+namespace {
+
+constexpr int kMaxWrapperCount = 8;
+
+// The programs that run PyTorch's elastic agent.
+const re2::LazyRE2 kLauncherCommand{
+    "^\\S*python\\S* (-\\S+ )*(torch\\.distributed\\.(run|launch)|"
+    "(\\S*/)?(torchrun|ft_launcher|accelerate(-launch)?|deepspeed))\\s"};
+
+}  // namespace
+
+std::optional<ElasticLauncher> ElasticLauncher::find(client::Session& session, const std::string& job) {
+  if (!job.starts_with("torch-")) return std::nullopt;
+  std::string path = fmt::format("jobs/{}/0", job);
+  for (int count = 0; count <= kMaxWrapperCount; ++count) {
+    const auto status = session.read_file(path + "/status");
+    if (!status) break;
+    path = fmt::format("nodes/{}/proc/{}", find_field(status->data, "node").value_or(""),
+                       find_field(status->data, "parent_pid").value_or(""));
+    const auto command = session.read_file(path + "/cmdline");
+    if (!command || !RE2::PartialMatch(command->data, *kLauncherCommand)) continue;
+    if (auto file = session.open_file(path + "/status")) return ElasticLauncher(path, std::move(*file));
+  }
+  return std::nullopt;
+}
+
+bool ElasticLauncher::has_started(client::Session& session, const std::string& job) const {
+  const auto launcher = find(session, job);
+  return launcher && launcher->path_ == path_;
+}
+
+bool ElasticLauncher::may_be_alive() {
+  const auto status = status_file_.read_all();
+  return status ? find_field(*status, "state") != "zombie" : status.error().code != ESRCH;
+}
+
+}  // namespace tgfs::stacks
