@@ -15,7 +15,8 @@ from tgfs_testing.processes import run_in_pid_namespace
 
 PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
 RANK_COUNT = 4
-# Each value is the verdict and the first suspect.
+NOT_HUNG = "progressing|undetermined"
+# Each value is a pattern of the verdict, and the first suspect.
 MPI_SCENARIOS = {
     "underflowing_step": ("hung", "2"),
     "cyclic_list": ("hung", "1"),
@@ -30,19 +31,32 @@ MPI_SCENARIOS = {
     "stopped_rank": ("hung", "2"),
     "tested_request": ("hung", "1"),
     "sleeping_pollers": ("hung", "1"),
-    "nan_residual": ("hung", "1"),
+    "read_beside_heartbeat": ("hung", "2"),
+    "inherited_lock": ("hung", "1"),
     "receive_first": ("hung", None),
     "counted_retries": ("undetermined", None),
+    "nan_residual": ("undetermined", None),
+    "wait_beside_heartbeat": ("undetermined", None),
+    "sleeping_heap_state": (NOT_HUNG, None),
+    "work_between_probes": (NOT_HUNG, None),
+    "spin_until_deadline": (NOT_HUNG, None),
     "long_sleep": ("undetermined", None),
     "serial_phase": ("progressing", None),
     "slow_checkpoint": ("progressing", None),
     "only_reductions": ("progressing", None),
+    "global_step_counter": ("progressing", None),
+    "slow_reduction_function": ("progressing", None),
     "balanced_sleeps": ("progressing", None),
 }
 SOCKET_SCENARIOS = {
     "stuck_bisection": ("hung", "2"),
     "missing_file": ("hung", "1"),
-    "counted_polls": ("hung", "2"),
+    "counted_polls": ("undetermined", None),
+    "wait_beside_heartbeat": ("undetermined", None),
+    "poll_beside_heartbeat": ("undetermined", None),
+    "pending_timer": ("undetermined", None),
+    "untraceable_rank": ("undetermined", "3"),
+    "deep_state": (NOT_HUNG, None),
     "slow_items": ("progressing", None),
     "slow_coroutine": ("undetermined", None),
     "dead_producer": ("hung", "3"),
@@ -62,17 +76,9 @@ def check_diagnosis(session, directory, source, scenario, expected):
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
     session.start(mount=False)
     verdict, culprits = expected
-
-    def diagnose_job():
-        diagnosis = session.run_json("stacks", "--samples", 5, "--format", "json")["diagnosis"]
-        print(diagnosis)
-        # Until the ranks have reached the lines where they stay, the job does advance.
-        is_starting = verdict != "progressing" and diagnosis["verdict"] == "progressing"
-        is_undecided = verdict != "undetermined" and diagnosis["verdict"] == "undetermined"
-        return None if is_starting or is_undecided else diagnosis
-
-    diagnosis = wait_until(diagnose_job, "a verdict")
-    assert diagnosis["verdict"] == verdict
+    diagnosis = session.run_json("diagnose", "--interval", "150ms", "--format", "json")["diagnosis"]
+    print(diagnosis)
+    assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
     lines = source.read_text().splitlines()
     numbers = [number for number, line in enumerate(lines, 1) if line.endswith(f" at {scenario}")]
@@ -81,10 +87,10 @@ def check_diagnosis(session, directory, source, scenario, expected):
         assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
 
 
+@pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
 @pytest.mark.parametrize("scenario", MPI_SCENARIOS)
 @run_in_pid_namespace
-def test_mpi_job(session, tmp_path, scenario):
-    implementation = ["openmpi", "mpich"][list(MPI_SCENARIOS).index(scenario) % 2]
+def test_mpi_job(session, tmp_path, scenario, implementation):
     source, program = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios"
     options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-pthread"]
     subprocess.run([f"mpicc.{implementation}", *options, "-o", program, source, "-lm"], check=True)

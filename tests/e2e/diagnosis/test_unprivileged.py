@@ -5,7 +5,6 @@ import sys
 
 import pytest
 
-from tgfs_testing import wait_until
 from tgfs_testing.processes import run_in_pid_namespace, run_target
 from tgfs_testing.unprivileged import AS_NOBODY, start_unprivileged_session
 
@@ -13,20 +12,25 @@ RANK_COUNT = 3
 CULPRIT_RANK = 1
 PROGRAM = """
 import ctypes, fcntl, os, socket, subprocess, sys
-def read_pipe(): os.read(os.pipe()[0], 1)
-def wait_for_child(): os.wait() if os.fork() else read_pipe()
-def wait_for_subcommand(): subprocess.run(["cat"])
-def lock_mutex_twice(): [ctypes.CDLL(None).pthread_mutex_lock(mutex) for _ in range(2)]
-def lock_file_twice(): [fcntl.flock(os.open("lock", os.O_CREAT), fcntl.LOCK_EX) for _ in range(2)]
+def signal_ready(): print(flush=True)
+def read_pipe(): signal_ready(); os.read(os.pipe()[0], 1)
+def wait_for_child(): subprocess.run(["sh", "-c", "echo; read line"])
+def lock_twice(lock): lock(); signal_ready(); lock()
+def lock_mutex_twice(): lock_twice(lambda: ctypes.CDLL(None).pthread_mutex_lock(mutex))
+def lock_file_twice(): lock_twice(lambda: fcntl.flock(os.open("lock", os.O_CREAT), fcntl.LOCK_EX))
 def repeat_states(value=0):
+    signal_ready()
     while value < 2: value = 1 - value
 def compute_sum(total=0.0):
+    signal_ready()
     for index in range(1 << 60): total += index**0.5
-def receive_message(): socket.create_connection(server.getsockname()).recv(1)
+def receive_message():
+    connection = socket.create_connection(server.getsockname())
+    signal_ready()
+    connection.recv(1)
 mutex = ctypes.create_string_buffer(64)
 server = socket.create_server(("127.0.0.1", 0))
 os.chdir(sys.argv[2])
-print(flush=True)
 globals()[sys.argv[1]]()
 """
 
@@ -43,13 +47,10 @@ def run_unprivileged_job(directory, culprit_function):
         yield session
 
 
-def wait_for_verdict(session, verdict):
-    def diagnose_job():
-        diagnosis = session.run_json("stacks", "--lines", "--samples", 5, "--format", "json")["diagnosis"]
-        print(diagnosis)
-        return diagnosis if diagnosis["verdict"] == verdict else None
-
-    return wait_until(diagnose_job, f"the verdict {verdict}")
+def diagnose_job(session, expected_verdict):
+    diagnosis = session.run_json("diagnose", "--interval", "150ms", "--format", "json")["diagnosis"]
+    assert diagnosis["verdict"] == expected_verdict, diagnosis
+    return diagnosis
 
 
 @pytest.mark.parametrize(
@@ -66,7 +67,7 @@ def wait_for_verdict(session, verdict):
 @run_in_pid_namespace
 def test_culprit_is_named_without_root(session, function, expected_wait):
     with run_unprivileged_job(session.directory, function) as unprivileged:
-        suspect = wait_for_verdict(unprivileged, "hung")["suspects"][0]
+        suspect = diagnose_job(unprivileged, "hung")["suspects"][0]
         assert suspect["members"] == str(CULPRIT_RANK)
         assert any(frame.startswith(f"{function} at <string>:") for frame in suspect["frames"])
         assert (
@@ -78,4 +79,4 @@ def test_culprit_is_named_without_root(session, function, expected_wait):
 @run_in_pid_namespace
 def test_progress_is_seen_without_root(session):
     with run_unprivileged_job(session.directory, "compute_sum") as unprivileged:
-        assert wait_for_verdict(unprivileged, "progressing")["suspects"] == []
+        assert diagnose_job(unprivileged, "progressing")["suspects"] == []

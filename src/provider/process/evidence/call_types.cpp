@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace tgfs::process {
 namespace {
@@ -96,13 +97,8 @@ uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
   return SYS_nanosleep;
 }
 
-// Ranks start their waits at different times, so a few steps keep their text equal.
 uint64_t round_up_timeout_ms(double milliseconds) {
-  uint64_t bound = 1000;
-  for (const uint64_t next : {3'000, 10'000, 60'000, 3'600'000, 86'400'000, 2'000'000'000}) {
-    if (milliseconds > static_cast<double>(bound)) bound = next;
-  }
-  return bound;
+  return static_cast<uint64_t>(std::ceil(std::clamp(milliseconds, 0.0, 1e12)));
 }
 
 }  // namespace
@@ -129,7 +125,7 @@ std::optional<uint64_t> read_call_timeout_ms(unwind::Memory& memory, const CallT
     return round_up_timeout_ms(static_cast<int>(timeout));
   if (type.timeout_unit == TimeoutUnit::kTimeval) {
     if (const auto time = memory.read_value<timeval>(timeout))
-      return round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec + 1));
+      return round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec) + 1e-3 * static_cast<double>(time->tv_usec));
   }
   if (type.timeout_unit != TimeoutUnit::kTimespec) return std::nullopt;
   const bool is_deadline = type.number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;

@@ -14,7 +14,6 @@ using evidence::Volume;
 using evidence::WaitKind;
 using Owner = MemoryBlock::Owner;
 
-constexpr uint64_t kHistoryBudgetBytes = 48 << 20;  // For all observers of a node.
 constexpr size_t kLoopSampleCount = 32;
 constexpr size_t kCallSampleCount = 4;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
@@ -98,14 +97,12 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
 }
 
 Status ProcessObserver::reserve_memory() {
-  static const auto budget = std::make_shared<MemoryBudget>("the evidence", kHistoryBudgetBytes);
-  if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(budget);
+  if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
   size_t byte_count = pages_->count_bytes() + (verifier_ ? verifier_->count_bytes() : 0);
   for (const auto& [thread_id, observed] : threads_) byte_count += sizeof(observed) + observed.tracker.count_bytes();
-  if (reservation_->resize(byte_count)) return {};
-  *this = {};
-  return make_error(ENOMEM, "the histories of this node's open evidence files exceed {} MiB; close some of them",
-                    kHistoryBudgetBytes >> 20);
+  Status status = reservation_->resize(byte_count);
+  if (!status) *this = {};
+  return status;
 }
 
 void ProcessObserver::finish_round(QueryContext& queries) {

@@ -10,8 +10,8 @@ namespace tgfs::process {
 class ProcessObserver {
  public:
   // Takes the samples of a round. They count once finish_round has been called. `read_time` is when the read
-  // began that covers this process. Returns ENOMEM, and starts afresh, if the node's observers together
-  // exceed their budget.
+  // began that covers this process. Returns ENOMEM, and starts afresh, if its history
+  // exceeds the daemon's memory budget.
   Status start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
                      const PeerResolver& resolve_peer, QueryContext& queries, TimePoint read_time);
   // Does not block. Does nothing but ask while names are missing and `queries` has not expired.

@@ -194,6 +194,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   }
 
   const size_t own_frame_count = find_locations(sample, call ? call->frame_index : sample.lines.size(), thread);
+  // Between Python and a communication call there are only bindings.
+  if (call && evidence::is_python_frame(thread.location)) thread.library_location.clear();
   const size_t frame_count = is_computing ? sample.frames.size() : own_frame_count;
   const FrameSample* own_frame = own_frame_count > 0 ? &sample.frames[own_frame_count - 1] : nullptr;
   // The interpreter's own registers are no variables of the program, but a proof needs them.

@@ -1,5 +1,5 @@
 // MPI jobs that hang or only seem to. The argument selects the scenario. A comment `at SCENARIO` marks a line
-// that the diagnosis must show.
+// that the diagnosis must show. Each rank signals when it enters the wait or the loop in which it stays.
 #include <fcntl.h>
 #include <math.h>
 #include <mpi.h>
@@ -11,11 +11,24 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 static int rank;
 static int rank_count;
 static volatile double sink;
+
+static void signal_if(int is_in_place) {
+  char path[32];
+  snprintf(path, sizeof path, "ready.%d", rank);
+  if (is_in_place) close(creat(path, 0600));
+}
+
+// Returns whether this rank is `culprit`, which then signals.
+static int enter_if_rank(int culprit) {
+  signal_if(rank == culprit);
+  return rank == culprit;
+}
 
 static double sum_values(double value) {
   MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
@@ -28,13 +41,13 @@ static void* count_heartbeats(void* counter) {
 }
 
 static void run_underflowing_step(void) {
-  volatile double step = rank == 2 ? 1e-300 : 0.5;
+  volatile double step = enter_if_rank(2) ? 1e-300 : 0.5;
   for (double time = 1; time < 2; time += step) sink = sin(time);  // at underflowing_step
 }
 
 static void run_nan_residual(void) {
   long count = 0;
-  for (double value = rank == 1 ? -1 : 1, old = 0; !(fabs(value - old) < 1e-9); ++count) {
+  for (double value = enter_if_rank(1) ? -1 : 1, old = 0; !(fabs(value - old) < 1e-9); ++count) {
     old = value;
     value = sqrt(value) + 1;
   }
@@ -44,35 +57,38 @@ static void run_nan_residual(void) {
 static void run_cyclic_list(void) {
   static volatile int successors[40];
   for (int index = 0; index < 40; ++index) successors[index] = index + 1;
-  successors[39] = rank == 1 ? 3 : -1;
+  successors[39] = enter_if_rank(1) ? 3 : -1;
   for (int index = 0; index >= 0;) index = successors[index];  // at cyclic_list
 }
 
 static void run_missing_file(void) {
+  signal_if(rank == 3);
   while (rank == 3 && access("absent", F_OK) != 0) usleep(50000);  // at missing_file
 }
 
 static void run_counted_retries(void) {
   long count = 0;
+  signal_if(rank == 3);
   while (rank == 3 && access("absent", F_OK) != 0 && ++count < 1000000000) usleep(50000);
   sink = (double)count;
 }
 
 static void run_long_sleep(void) {
-  if (rank == 1) sleep(600);
+  if (enter_if_rank(1)) sleep(600);
 }
 
 static void run_file_lock(void) {
   const int descriptor = open("lock", O_CREAT | O_RDWR, 0600);
   if (rank == 2) flock(descriptor, LOCK_EX);
   MPI_Barrier(MPI_COMM_WORLD);
+  signal_if(1);
   if (rank != 2) flock(descriptor, LOCK_EX);
   MPI_Barrier(MPI_COMM_WORLD);  // at file_lock
 }
 
 static void run_blocked_child(void) {
   mkfifo("input", 0600);
-  if (rank == 1) sink = system("cat input");  // at blocked_child
+  if (rank == 1) sink = system(": > ready.1; read line < input");  // at blocked_child
 }
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
@@ -87,41 +103,70 @@ static void run_leaked_mutex(void) {
   if (rank != 3) return;
   pthread_create(&thread, NULL, leak_mutex, NULL);
   pthread_join(thread, NULL);
+  signal_if(1);
   pthread_mutex_lock(&mutex);  // at leaked_mutex
 }
 
 static void* wait_for_semaphore(void* semaphore) {
+  signal_if(rank == 2);
   sem_wait(semaphore);  // at lost_wakeup
   return NULL;
 }
 
 static void run_lost_wakeup(void) {
-  long heartbeat_count = 0;
   pthread_t thread;
   sem_t semaphore;
-  pthread_create(&thread, NULL, count_heartbeats, &heartbeat_count);
   sem_init(&semaphore, 0, rank != 2);
   pthread_create(&thread, NULL, wait_for_semaphore, &semaphore);
   pthread_join(thread, NULL);
+}
+
+static void run_wait_beside_heartbeat(void) {
+  long heartbeat_count = 0;
+  pthread_t thread;
+  pthread_create(&thread, NULL, count_heartbeats, &heartbeat_count);
+  run_lost_wakeup();
+  signal_if(1);
   sink = sum_values(1);
+}
+
+static void run_read_beside_heartbeat(void) {
+  static long heartbeat_count;
+  pthread_t thread;
+  pthread_create(&thread, NULL, count_heartbeats, &heartbeat_count);
+  mkfifo("input", 0600);
+  if (enter_if_rank(2)) sink = open("input", O_RDONLY);  // at read_beside_heartbeat
+}
+
+// Rank 2 took the lock, but only a process outside the job holds it.
+static void run_inherited_lock(void) {
+  int descriptor = open("lock", O_CREAT | O_RDWR, 0600);
+  if (rank == 2) flock(descriptor, LOCK_EX);
+  if (rank == 2) sink = system("env -i setsid -f sleep 600");
+  close(descriptor);
+  MPI_Barrier(MPI_COMM_WORLD);
+  descriptor = open("lock", O_RDWR);
+  if (enter_if_rank(1)) flock(descriptor, LOCK_EX);  // at inherited_lock
 }
 
 static void run_wrong_tag(void) {
   int value = 0;
   if (rank == 0) MPI_Send(&value, 1, MPI_INT, 2, 7, MPI_COMM_WORLD);
+  signal_if(1);
   if (rank == 2) MPI_Recv(&value, 1, MPI_INT, 0, 8, MPI_COMM_WORLD, MPI_STATUS_IGNORE);  // at wrong_tag
 }
 
 static void run_early_finalize(void) {
-  if (rank == 1) exit(MPI_Finalize());  // at early_finalize
+  if (enter_if_rank(1)) exit(MPI_Finalize());  // at early_finalize
 }
 
 static void run_extra_collective(void) {
-  if (rank == 3) MPI_Barrier(MPI_COMM_WORLD);  // at extra_collective
+  if (enter_if_rank(3)) MPI_Barrier(MPI_COMM_WORLD);  // at extra_collective
 }
 
 static void run_receive_first(void) {
   int value = 0;
+  signal_if(1);
   if (rank == 0) {
     MPI_Recv(&value, 1, MPI_INT, rank_count - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     sink = value;
@@ -131,22 +176,24 @@ static void run_receive_first(void) {
 }
 
 static void run_stopped_rank(void) {
-  if (rank == 2) raise(SIGSTOP);  // at stopped_rank
+  if (enter_if_rank(2)) raise(SIGSTOP);  // at stopped_rank
 }
 
 static void run_tested_request(void) {
   MPI_Request request;
   int is_done = 0;
-  if (rank == 1) pause();  // at tested_request
+  if (enter_if_rank(1)) pause();  // at tested_request
   MPI_Ibarrier(MPI_COMM_WORLD, &request);
+  signal_if(1);
   for (long count = 0; !is_done; sink = (double)++count) MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
 }
 
 static void run_sleeping_pollers(void) {
   MPI_Request request;
   int is_done = 0;
-  if (rank == 1) MPI_Barrier(MPI_COMM_WORLD);  // at sleeping_pollers
+  if (enter_if_rank(1)) MPI_Barrier(MPI_COMM_WORLD);  // at sleeping_pollers
   MPI_Irecv(&is_done, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+  signal_if(1);
   for (long count = 0; !is_done; sink = (double)++count, usleep(5000))
     MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
 }
@@ -154,6 +201,7 @@ static void run_sleeping_pollers(void) {
 static void run_serial_phase(void) {
   unsigned long state = 1;
   long hit_count = 0;
+  signal_if(1);
   for (long index = 0; rank == 0 && index < (1L << 60); ++index) {
     state = state * 6364136223846793005UL + 1442695040888963407UL;
     hit_count += state >> 62 == 0;
@@ -164,16 +212,55 @@ static void run_serial_phase(void) {
 static void run_slow_checkpoint(void) {
   static char block[1 << 15];
   const int descriptor = open("/dev/null", O_WRONLY);
+  signal_if(1);
   for (long index = 0; rank == 0 && index < 1000000; ++index, usleep(50000))
     sink = (double)write(descriptor, block, sizeof block);
 }
 
 static void run_only_reductions(void) {
+  signal_if(1);
   for (long step = 0; step < (1L << 60); ++step) sink = sum_values((double)step);
 }
 
 static void run_balanced_sleeps(void) {
+  signal_if(1);
   for (long step = 0; step < (1L << 60); ++step, usleep(150000)) sink = sum_values((double)step);
+}
+
+// No register and no word of the stack differs between two calls.
+static void run_global_step_counter(void) {
+  static volatile long step;
+  for (signal_if(1); step < (1L << 60); ++step) MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static void run_sleeping_heap_state(void) {
+  enum { kCellCount = 1 << 22 };
+  volatile double* cells = memset(malloc(kCellCount * sizeof *cells), 1, kCellCount * sizeof *cells);
+  for (signal_if(1); rank == 0 && cells[kCellCount / 3] < 1e9; usleep(50000)) cells[kCellCount / 3] += 0.37;
+}
+
+static void run_work_between_probes(void) {
+  volatile unsigned long* state = calloc(1, sizeof *state);
+  int has_message = 0;
+  for (signal_if(1); rank == 0 && !has_message; *state = *state * 6364136223846793005UL + 1)
+    MPI_Iprobe(1, 0, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE);
+}
+
+static void run_spin_until_deadline(void) {
+  const time_t deadline = time(NULL) + (enter_if_rank(0) ? 600 : 0);
+  while (time(NULL) < deadline) continue;
+}
+
+static void reduce_slowly(void* input, void* output, int* count, MPI_Datatype* type) {
+  for (long index = 1; index < (1L << 60); ++index) sink = sqrt(sink + (double)index);
+}
+
+static void run_slow_reduction_function(void) {
+  MPI_Op operation;
+  int value = 0;
+  MPI_Op_create(reduce_slowly, 1, &operation);
+  signal_if(1);
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT, operation, MPI_COMM_WORLD);
 }
 
 #define SCENARIO(name) \
@@ -187,20 +274,18 @@ static const struct {
                  SCENARIO(lost_wakeup),       SCENARIO(wrong_tag),        SCENARIO(early_finalize),
                  SCENARIO(extra_collective),  SCENARIO(receive_first),    SCENARIO(stopped_rank),
                  SCENARIO(tested_request),    SCENARIO(sleeping_pollers), SCENARIO(serial_phase),
-                 SCENARIO(slow_checkpoint),   SCENARIO(only_reductions),  SCENARIO(balanced_sleeps)};
+                 SCENARIO(slow_checkpoint),   SCENARIO(only_reductions),  SCENARIO(balanced_sleeps), SCENARIO(wait_beside_heartbeat), SCENARIO(read_beside_heartbeat), SCENARIO(inherited_lock), SCENARIO(global_step_counter), SCENARIO(sleeping_heap_state), SCENARIO(work_between_probes), SCENARIO(spin_until_deadline), SCENARIO(slow_reduction_function)};
 
 int main(int argument_count, char** arguments) {
-  char path[32];
   MPI_Init(&argument_count, &arguments);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   if (chdir(arguments[2]) != 0) return 1;
   MPI_Barrier(MPI_COMM_WORLD);
-  snprintf(path, sizeof path, "ready.%d", rank);
-  close(creat(path, 0600));
   for (size_t index = 0; index < sizeof scenarios / sizeof *scenarios; ++index) {
     if (strcmp(scenarios[index].name, arguments[1]) == 0) scenarios[index].run();
   }
+  signal_if(1);
   sink = sum_values(1);
   return MPI_Finalize();
 }

@@ -1,15 +1,17 @@
 """Python jobs that hang or only seem to. The arguments are the scenario and the working directory.
 
 Rank 0 sums a value of each rank through sockets. A comment `at SCENARIO` marks a line that the diagnosis must
-show.
+show. Each rank signals when it enters the wait or the loop in which it stays.
 """
 
 import asyncio
+import fcntl
 import multiprocessing
 import os
 import queue
 import subprocess
 import sys
+import termios
 import threading
 import time
 from multiprocessing.connection import Client, Listener
@@ -27,6 +29,12 @@ def connect_ranks():
     while not Path("listening").exists():
         time.sleep(0.01)
     return [Client("socket")]
+
+
+def signal_if(is_in_place):
+    if is_in_place:
+        os.mknod(f"ready.{RANK}")
+    return is_in_place
 
 
 def sum_values(value):
@@ -51,26 +59,29 @@ def start_heartbeat():
 
 def run_stuck_bisection():
     low, high = 1.0, 2.0
+    signal_if(RANK == 2)
     while high - low > (1e-20 if RANK == 2 else 1e-6):  # at stuck_bisection
         middle = (low + high) / 2  # at stuck_bisection
         low, high = (middle, high) if middle * middle < 2 else (low, middle)  # at stuck_bisection
 
 
 def run_missing_file():
-    start_heartbeat()
+    signal_if(RANK == 1)
     while RANK == 1 and not Path("absent").exists():
         time.sleep(0.1)  # at missing_file
 
 
 def run_counted_polls():
     count = 0
+    signal_if(RANK == 2)
     while RANK == 2 and not Path("absent").exists():
         count += 1
-        time.sleep(0.1)  # at counted_polls
+        time.sleep(0.1)
 
 
 def run_slow_items():
     results = {}
+    signal_if(RANK == 0)
     for name in map(str, range(10**9 if RANK == 0 else 0)):
         time.sleep(0.1)
         results[name] = len(name)
@@ -78,6 +89,7 @@ def run_slow_items():
 
 def run_slow_coroutine():
     async def count_steps():
+        signal_if(RANK == 1)
         for _ in range(10**9 if RANK == 1 else 0):
             await asyncio.sleep(0.1)
 
@@ -85,16 +97,43 @@ def run_slow_coroutine():
 
 
 def run_dead_producer():
-    start_heartbeat()
     items = queue.Queue()
-    threading.Thread(target=lambda: RANK == 3 or items.put(1)).start()
+    producer = threading.Thread(target=lambda: RANK == 3 or items.put(1))
+    producer.start()
+    producer.join()
+    signal_if(RANK == 3)
     items.get()  # at dead_producer
+
+
+def run_wait_beside_heartbeat():
+    start_heartbeat()
+    run_dead_producer()
+
+
+def run_poll_beside_heartbeat():
+    start_heartbeat()
+    run_missing_file()
+
+
+def run_deep_state():
+    state = [[[[[{"residual": 1000.0}]]]]]
+    signal_if(RANK == 1)
+    while RANK == 1 and state[0][0][0][0][0]["residual"] > 1:
+        state[0][0][0][0][0]["residual"] *= 0.9999
+        time.sleep(0.05)
+
+
+def run_pending_timer():
+    event = threading.Event()
+    threading.Timer(600 if RANK == 1 else 0, event.set).start()
+    signal_if(RANK == 1)
+    event.wait()
 
 
 def run_lock_order():
     def lock_both(first, second):
         with first:
-            barrier.wait()
+            signal_if(barrier.wait() == 0)
             second.acquire()  # at lock_order
 
     if RANK == 1:
@@ -106,14 +145,19 @@ def run_lock_order():
 
 
 def run_full_pipe():
-    command = ["head", "-c", "1000000", "/dev/zero"]
+    command = ["cat", "/dev/zero"]
     if RANK == 2:
         child = subprocess.Popen(command, stdout=subprocess.PIPE)
+        capacity = fcntl.fcntl(child.stdout, fcntl.F_GETPIPE_SZ)
+        while int.from_bytes(fcntl.ioctl(child.stdout, termios.FIONREAD, bytes(4)), sys.byteorder) < capacity:
+            time.sleep(0.01)
+        signal_if(True)
         child.wait()  # at full_pipe
 
 
 def run_forked_lock():
     def write_log():
+        signal_if(RANK == 3)
         lock.acquire()  # at forked_lock
 
     lock = threading.Lock()
@@ -125,24 +169,34 @@ def run_forked_lock():
 
 
 def run_prompt():
-    if RANK == 0:
+    if signal_if(RANK == 0):
         input()  # at prompt
 
 
 def run_unset_event():
+    async def wait_for_event():
+        signal_if(True)
+        await asyncio.Event().wait()
+
     if RANK == 2:
-        asyncio.run(asyncio.Event().wait())  # at unset_event
+        asyncio.run(wait_for_event())  # at unset_event
 
 
-def run_exited_rank():
+def run_exited_rank(child_environment=None):
     if RANK == 3:
         # The child keeps the connection open, as a data loader's worker would.
-        subprocess.Popen(["sleep", "600"], pass_fds=[PEERS[0].fileno()], env={})
+        subprocess.Popen(["sleep", "600"], pass_fds=[PEERS[0].fileno()], env=child_environment)
+        signal_if(True)
         os._exit(0)
+
+
+def run_untraceable_rank():
+    run_exited_rank(child_environment={})
 
 
 def run_serial_phase():
     total = 0.0
+    signal_if(RANK == 0)
     for index in range(10**12 if RANK == 0 else 0):
         total += index**0.5
 
@@ -154,6 +208,7 @@ def run_working_child():
 
 
 def run_slow_steps():
+    signal_if(True)
     for step in range(10**9):
         time.sleep(0.3 if RANK == 1 else 0)
         sum_values(step)
@@ -162,6 +217,6 @@ def run_slow_steps():
 os.chdir(sys.argv[2])
 PEERS = connect_ranks()
 sum_values(0)
-Path(f"ready.{RANK}").touch()
 globals()[f"run_{sys.argv[1]}"]()
+signal_if(True)
 sum_values(0)
