@@ -46,6 +46,7 @@ const re2::LazyRE2 kCollectiveCall{
 const re2::LazyRE2 kDeviceCall{"^(cu|cuda|hip|ze)\\w*(Synchronize|Memcpy)|^cl(Finish|WaitForEvents)"};
 const re2::LazyRE2 kClockFrame{
     "(?i)clock_?gettime|gettimeofday|wtime|_clock::now|system_clock|vdso|^(time|clock)\\b"};
+const re2::LazyRE2 kWaitFrame{"sleep|futex|poll|select|wait|syscall_cancel"};
 const re2::LazyRE2 kTransferFrame{
     "mem(cpy|move|set)|process_vm_|sort|^ompi_op_|^MPIR_(SUM|MAX|MIN|PROD)|^ADIOI?_|_(un)?pack|romio|ompio|"
     "fcoll"};
@@ -131,6 +132,8 @@ std::optional<Call> find_waiting_call(std::span<const std::string> frames) {
 bool is_python_frame(std::string_view frame) { return frame.find(".py:") != std::string_view::npos; }
 
 bool is_clock_frame(std::string_view frame) { return contains_match(get_function_name(frame), kClockFrame); }
+
+bool is_wait_frame(std::string_view frame) { return contains_match(get_function_name(frame), kWaitFrame); }
 
 bool is_transfer_frame(std::string_view frame) { return contains_match(frame, kTransferFrame); }
 

@@ -33,6 +33,8 @@ std::optional<Call> find_waiting_call(std::span<const std::string> frames);
 bool is_python_frame(std::string_view frame);
 // Whether `frame` reads a clock. A loop that does so may end at a deadline although its state repeats.
 bool is_clock_frame(std::string_view frame);
+// Whether `frame`, a function of the C library, makes a system call that waits.
+bool is_wait_frame(std::string_view frame);
 // Whether `frame` copies, reduces or rearranges data in a communication library, in contrast to waiting.
 bool is_transfer_frame(std::string_view frame);
 // Whether `frame` is a template of the C++ library, which is compiled into the program.

@@ -203,6 +203,7 @@ Bytes SimulatedProcess::read_evidence(std::optional<uint64_t> first_step_count) 
   thread.is_busy = !is_in_call && !is_stopped();
   if (first_step_count == step_count_) {
     thread.activity = thread.is_busy ? evidence::Activity::kRepeats : evidence::Activity::kIdle;
+    if (thread.is_busy) thread.memory_change = evidence::MemoryChange::kNone;
   } else if (first_step_count) {
     thread.activity = evidence::Activity::kAdvances;
   }

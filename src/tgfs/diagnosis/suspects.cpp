@@ -27,7 +27,7 @@ Groups list_sinks(const Groups& groups, const WaitGraph& graph, const RangeSet& 
   Groups sinks;
   std::ranges::copy_if(groups, std::back_inserter(sinks), [&](const RankGroup& group) {
     return group.finding.state >= State::kDeadlocked && !group.finding.awaits_ranks() &&
-           (group.finding.state <= State::kStopped || !awaited_ranks || !(*awaited_ranks & group.ranks).empty());
+           (group.finding.state <= State::kStopped || group.has_exited() || !awaited_ranks || !(*awaited_ranks & group.ranks).empty());
   });
   std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
     const State state = group.finding.state;

@@ -14,7 +14,8 @@ PROGRAM = """
 import ctypes, fcntl, os, socket, subprocess, sys
 def signal_ready(): print(flush=True)
 def read_pipe(): signal_ready(); os.read(os.pipe()[0], 1)
-def wait_for_child(): subprocess.run(["sh", "-c", "echo; read line"])
+def wait_for_child(): os.wait() if os.fork() else read_pipe()
+def wait_for_subcommand(): subprocess.run(["sh", "-c", "echo; read line"])
 def lock_twice(lock): lock(); signal_ready(); lock()
 def lock_mutex_twice(): lock_twice(lambda: ctypes.CDLL(None).pthread_mutex_lock(mutex))
 def lock_file_twice(): lock_twice(lambda: fcntl.flock(os.open("lock", os.O_CREAT), fcntl.LOCK_EX))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "provider/process/stop_state.h"
 #include "provider/symbols/queried_rules.h"
 
 namespace tgfs::process {
@@ -21,7 +22,7 @@ constexpr Duration kSampleGap = std::chrono::microseconds(100);
 constexpr Duration kMaxVerificationTime = std::chrono::milliseconds(120);
 constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
 // A stop and the return to the sleep are two voluntary context switches.
-constexpr int64_t kSwitchesPerWake = 2;
+constexpr uint64_t kSwitchesPerStop = 2;
 // The allocator of a runtime changes fewer pages than this without any progress.
 constexpr size_t kMinComputedPageCount = 8;
 constexpr size_t kMinRuntimePageCount = 64;
@@ -29,10 +30,11 @@ constexpr size_t kMinRuntimePageCount = 64;
 ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
   const std::string io = process.read_thread_file(thread_id, "io").value_or("");
   const auto get_number = [&](std::string_view name) { return parse_leading_number(find_field(io, name).value_or("")); };
-  // The second field of each pair counts mapped files and asynchronous I/O.
+  // Read first, so that a concurrent stop is never taken for a wake.
+  const uint64_t sleep_count = read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count;
   return {read_thread_cpu_time(process, thread_id),
-          static_cast<int64_t>(read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count),
-          get_number("rchar") + get_number("read_bytes"), get_number("wchar") + get_number("write_bytes")};
+          static_cast<int64_t>(sleep_count - kSwitchesPerStop * count_interrupted_sleeps(thread_id)),
+          get_number("rchar"), get_number("wchar"), get_number("read_bytes") + get_number("write_bytes")};
 }
 
 }  // namespace
@@ -61,6 +63,9 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
       observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
   }
 
+  // Before the samples, whose stops the threads take a while to return from.
+  for (const pid_t thread_id : sampler.get_thread_ids())
+    threads_[thread_id].pending_counters = read_thread_counters(process, thread_id);
   auto sampled_threads = sampler.sample_threads(verifier_.get());
   if (!sampled_threads) return forward_error(sampled_threads);
   const TimePoint deadline = std::max(read_time + kMaxSamplingTime, Clock::now() + kMaxSamplingTime / 8);
@@ -69,9 +74,6 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   for (SampledThread& thread : *sampled_threads) {
     ObservedThread& observed = live_threads[thread.thread_id] = std::move(threads_[thread.thread_id]);
     observed.index = thread.index;
-    observed.caused_wake_count += thread.was_woken ? kSwitchesPerWake : 0;
-    observed.pending_counters = read_thread_counters(process, thread.thread_id);
-    observed.pending_counters.wake_count -= observed.caused_wake_count;
     namer.name_frames(thread.sample);
     observed.pending_samples.push_back(std::move(thread.sample));
   }
@@ -127,7 +129,6 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   const auto take_sample = [&] {
     auto threads = sampler.sample_threads(verifier_.get(), thread_id);
     if (!threads || threads->empty()) return false;
-    if (threads->front().was_woken) observed.caused_wake_count += kSwitchesPerWake;
     samples.push_back(std::move(threads->front().sample));
     return true;
   };
@@ -136,9 +137,10 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   if (samples.front().wait.kind != WaitKind::kNone && verifier_ && observed.tracker.needs_memory_verification() && take_sample())
     samples.erase(samples.begin());
   const bool is_waiting = evidence::find_waiting_call(samples.front().lines) || (round_count_ > 0 && !thread.is_busy);
-  // Further samples of a thread that has gone to sleep would be equal.
+  // Further samples of one sleep would be equal.
+  const auto has_run = [](const evidence::Wait& wait) { return wait.kind == WaitKind::kNone || wait.timeout_ms == 1; };
   while (samples.size() < (is_waiting ? kCallSampleCount : kLoopSampleCount) &&
-         samples.back().wait.kind == WaitKind::kNone && Clock::now() < deadline) {
+         has_run(samples.back().wait) && Clock::now() < deadline) {
     std::this_thread::sleep_for(kSampleGap);
     if (!take_sample()) return;
   }
@@ -185,7 +187,7 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
 
 evidence::Evidence ProcessObserver::describe_process() const {
   evidence::Evidence evidence;
-  if (threads_.empty()) return evidence;
+  if (!pages_) return evidence;
   std::set<int64_t> awaited_indexes;
   for (const auto& [thread_id, observed] : threads_) {
     const evidence::Peer peer = evidence.threads.emplace_back(describe_thread(observed)).wait.peer;

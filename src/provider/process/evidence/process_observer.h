@@ -23,7 +23,6 @@ class ProcessObserver {
   struct ObservedThread {
     ThreadTracker tracker;
     uint32_t index = 0;
-    int64_t caused_wake_count = 0;
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
   };

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "provider/arch/abi.h"
+#include "provider/process/stop_state.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
 
@@ -100,7 +101,7 @@ void ThreadSampler::describe_wait(const std::optional<BlockedContext>& context, 
   if (context->system_call) call = {*context->system_call, {}};
   for (size_t index = 0; call && index < arch::kArgumentRegisters.size(); ++index)
     call->arguments[index] = context->registers[arch::kArgumentRegisters[index]].value_or(0);
-  const auto status = read_thread_status(process_, thread.thread_id);
+  const auto status = read_settled_status(process_, thread.thread_id);
   // The thread may have woken since, and outside a system call it has then not been waiting.
   thread.sample.wait = waits_.describe_wait(status ? status->state : 'R', call);
   thread.sample.awaited_byte_count = waits_.take_byte_count();
@@ -133,7 +134,6 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
     if (index == thread_ids_.size()) continue;  // It started during this read.
     SampledThread& thread = threads.emplace_back(SampledThread{snapshot.thread_id, index});
     ThreadSample& sample = thread.sample = std::move(samples[snapshot.thread_id]);
-    thread.was_woken = snapshot.thread_pointer && snapshot.blocked_context;
     describe_wait(snapshot.blocked_context, thread);
     for (size_t number = 0; number < unwind::kRegisterCount; ++number)
       sample.registers.push_back(snapshot.registers[number].value_or(0));

@@ -12,7 +12,6 @@ namespace tgfs::process {
 struct SampledThread {
   pid_t thread_id = 0;
   size_t index = 0;
-  bool was_woken = false;  // Sampling interrupted its sleep.
   ThreadSample sample;
 };
 
@@ -30,6 +29,7 @@ class ThreadSampler {
   // Returns the memory of the sampled threads that only a sample can compare, or that holds no state: the
   // inner parts of their stacks, and the number of their CPU.
   RangeSet list_thread_memory() const;
+  const std::vector<pid_t>& get_thread_ids() const { return thread_ids_; }
   const python::Interpreter* find_interpreter() const { return python_.find_interpreter(); }
 
  private:

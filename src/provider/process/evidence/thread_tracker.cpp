@@ -174,20 +174,23 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const bool is_running = sample.wait.kind == WaitKind::kNone;
   evidence::Thread thread{.wait = sample.wait, .frames = sample.lines};
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
-  const bool is_computing = !call && thread.wait.kind == WaitKind::kNone;
+  const bool is_waking = is_running && !call && !sample.lines.empty() && sample.frames.back().origin == CodeOrigin::kSystem &&
+                         evidence::is_wait_frame(sample.lines.back());
+  const bool is_computing = !call && !is_waking && thread.wait.kind == WaitKind::kNone;
   const std::span inner_lines = std::span(sample.lines).last(std::min<size_t>(sample.lines.size(), 2));
   const bool reads_clock = is_computing && std::ranges::any_of(inner_lines, evidence::is_clock_frame);
 
   ++sample_count_;
   running_count_ += is_running ? 1 : 0;
-  computing_count_ += is_computing && !(reads_clock && poll_count_ > 0) ? 1 : 0;
+  computing_count_ += is_computing && (!reads_clock || poll_frame_.empty()) ? 1 : 0;
   has_read_clock_ |= reads_clock;
   if (call) {
-    ++(is_poll ? poll_count_ : blocking_call_count_);
+    blocking_call_count_ += is_poll ? 0 : 1;
     copying_count_ += is_running && evidence::is_transfer_frame(sample.lines.back()) ? 1 : 0;
     has_static_library_ |= sample.frames[sample.frame_indexes[call->frame_index]].origin == CodeOrigin::kProgram;
     thread.frames.resize(call->frame_index + 1);
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
+    if (is_poll) poll_frame_ = thread.frames.back();
     // How the library waits for other ranks differs from sample to sample.
     const WaitKind kind = thread.wait.kind;
     if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock) thread.wait = {};
@@ -198,9 +201,11 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (call && evidence::is_python_frame(thread.location)) thread.library_location.clear();
   const size_t frame_count = is_computing ? sample.frames.size() : own_frame_count;
   const FrameSample* own_frame = own_frame_count > 0 ? &sample.frames[own_frame_count - 1] : nullptr;
-  // The interpreter's own registers are no variables of the program, but a proof needs them.
   const bool is_interpreting = own_frame != nullptr && own_frame->is_interpreted;
-  StateSample state = extract_state(sample, is_interpreting ? own_frame_count : frame_count, is_computing && !is_interpreting);
+  // The registers of an interpreter or of the C library are no variables of the program, but a proof needs them.
+  StateSample state = own_frame == nullptr || (!is_interpreting && own_frame_count == frame_count)
+                          ? extract_state(sample, frame_count, is_computing)
+                          : extract_state(sample, own_frame_count, false);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
   frame_history_.add_sample(round, std::move(state));
@@ -217,8 +222,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
   // A loop is shown where it polls or waits.
-  const bool is_typical = poll_count_ > 0 ? is_poll : !is_computing;
-  if (is_typical || is_busy() || thread.wait.kind == WaitKind::kStopped) shown_thread_ = std::move(thread);
+  if ((!is_computing && !is_waking) || is_busy() || shown_thread_.frames.empty()) shown_thread_ = std::move(thread);
 }
 
 Change ThreadTracker::get_change(const StateHistory& history) const {
@@ -236,7 +240,7 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
     return change == Change::kNone ? Activity::kChanges : Activity::kAdvances;
   // Only an event ends such a wait, so a counter around it counts events and not retries.
   const bool is_in_call = blocking_call_count_ == sample_count_;
-  const bool awaits_event = is_in_call || (running_count_ == 0 && !shown_thread_.wait.timeout_ms);
+  const bool awaits_event = is_in_call || (!is_busy() && !shown_thread_.wait.system_call.empty() && !shown_thread_.wait.timeout_ms);
   switch (change) {
     case Change::kUnknown:
       return Activity::kUnknown;
@@ -252,7 +256,7 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
 
 bool ThreadTracker::needs_memory_verification() const {
   const Activity activity = classify_activity(true);
-  const bool is_polling = poll_count_ > 0 && blocking_call_count_ == 0 && !is_busy();
+  const bool is_polling = !poll_frame_.empty() && blocking_call_count_ == 0 && !is_busy();
   return !shown_thread_.location.empty() && (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling));
 }
 
@@ -268,11 +272,17 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   const uint64_t read_count = counters_.read_byte_count - first_counters_.read_byte_count;
   const uint64_t byte_count = counters_.written_byte_count - first_counters_.written_byte_count +
                               (thread.activity == Activity::kRepeats ? std::min<uint64_t>(read_count, 1) : read_count);
+  const uint64_t storage_count = counters_.storage_byte_count - first_counters_.storage_byte_count;
   const bool is_copying = round_count_ > 1 && stopped_round_count_ == 0 && 2 * copying_count_ > sample_count_;
   thread.moved_data = transfer_round_count_ > 1 || is_copying
                           ? Volume::kBulk
-                          : classify_volume(byte_count + transfer_round_count_, last_time_ - first_time_);
+                          : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count), last_time_ - first_time_);
 
+  if (!poll_frame_.empty() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
+    thread.frames.erase(std::find(thread.frames.rbegin(), thread.frames.rend(), thread.location).base(), thread.frames.end());
+    thread.frames.push_back(poll_frame_);
+    thread.wait = {};
+  }
   if (!needs_memory_verification()) return thread;
   // A change since the last verified round counts as well.
   const Change last_change = unverified_changes_.empty() ? Change::kUnknown : unverified_changes_.rbegin()->second;
@@ -281,7 +291,7 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
                                       MemoryChange::kOther, MemoryChange::kPending};
   if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
   for (const std::string& location : locations_) {
-    if (poll_count_ == 0 && location != thread.location && !location.empty()) thread.loop_locations.push_back(location);
+    if (poll_frame_.empty() && location != thread.location && !location.empty()) thread.loop_locations.push_back(location);
   }
   return thread;
 }

@@ -48,6 +48,7 @@ struct ThreadCounters {
   int64_t wake_count = 0;  // Its voluntary context switches, without those that tgfs caused.
   uint64_t read_byte_count = 0;
   uint64_t written_byte_count = 0;
+  uint64_t storage_byte_count = 0;  // In whole pages, also of mapped files and asynchronous I/O.
 };
 
 // Returns kBulk for more bytes in `duration` than the messages of a retry loop or a heartbeat have.
@@ -91,6 +92,7 @@ class ThreadTracker {
   evidence::Wait last_wait_;
   uint64_t last_awaited_byte_count_ = 0;
   evidence::Thread shown_thread_;
+  std::string poll_frame_;  // The call with which it was last seen to poll.
   std::set<std::string> locations_;
   StateHistory frame_history_;
 
@@ -108,7 +110,6 @@ class ThreadTracker {
   uint64_t running_count_ = 0;
   uint64_t computing_count_ = 0;  // Running outside any wait.
   uint64_t blocking_call_count_ = 0;
-  uint64_t poll_count_ = 0;
   uint64_t copying_count_ = 0;  // In a call that moves data at that instant.
 
   std::optional<uint64_t> first_position_;

@@ -79,7 +79,7 @@ Wait WaitInspector::describe_system_call(const SystemCall& call) {
   }
   wait.system_call = type->name;
 
-  wait.timeout_ms = read_call_timeout_ms(memory_, *type, arguments);
+  if (!wait.timeout_ms) wait.timeout_ms = read_call_timeout_ms(memory_, *type, arguments);
   if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
     wait.kind = WaitKind::kSignal;
   return wait;
@@ -158,10 +158,9 @@ std::string WaitInspector::read_path(uint64_t address) {
   return escape_control_characters({path.data(), strnlen(path.data(), size)});
 }
 
-// The last field of `stat` holds the signal until the parent has collected it.
+// The signal is known until the parent has collected it.
 std::string WaitInspector::read_stop_signal() const {
-  const std::string text = process_.read_file("stat").value_or("");
-  switch (parse_leading_number(std::string_view(text).substr(text.rfind(' ') + 1))) {
+  switch (process_.read_stat().value_or(ProcessStat()).exit_code) {
     case SIGSTOP:
       return "SIGSTOP";
     case SIGTSTP:
