@@ -14,7 +14,6 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 FORMATS = ["text", "json", "dot", "folded", "html"]
 EXIT_HUNG = 4
-RELEASED_REPORT = Path(__file__).parent / "report_0.1.0.json"
 SPINNING_RANK = 8 * 32 * 5 // 13
 
 
@@ -62,9 +61,13 @@ def test_saved_report_renders_as_the_job_did(simulation, tmp_path, output_format
     assert (loaded.stdout, loaded.stderr, loaded.returncode) == (live.stdout, live.stderr, 3)
 
 
-def test_report_of_the_first_release_opens_whole(session):
-    saved = json.loads(RELEASED_REPORT.read_text())
-    loaded = session.run_json("stacks", "--load", RELEASED_REPORT, "--format", "json")
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_report_of_a_release_opens_whole(session, release):
+    path = Path(__file__).parent / f"report_{release}.json"
+    saved = json.loads(path.read_text())
+    loaded = session.run_json("stacks", "--load", path, "--format", "json")
+    if "diagnosis" in saved:
+        assert loaded["diagnosis"].pop("waits") == []
     assert {key: loaded[key] for key in saved} == saved
 
 

@@ -13,6 +13,7 @@ constexpr size_t kMaxWordCount = 8192;
 constexpr size_t kMaxDigestCount = 1024;
 // A cycle of a few hundred states recurs within this many samples.
 constexpr size_t kRecentSampleCount = 32;
+constexpr uint64_t kMaxClockLagSeconds = 10;
 constexpr uint32_t kMaxUncomparedRoundCount = 3;
 
 // Returns the difference of two integers, in either half of the word or as doubles, or 0 for other values.
@@ -36,16 +37,20 @@ bool is_clock(uint64_t later, uint64_t earlier, double elapsed_seconds) {
       [&](double seconds) { return std::abs(std::abs(seconds) - elapsed_seconds) < elapsed_seconds / 3; });
 }
 
-// Whether the word is the first of a timespec or timeval near the present.
+// Whether the word is the first of a timespec or timeval with the time of day, the uptime, or their difference.
 bool is_current_second(uint64_t value) {
-  const auto uptime = std::chrono::duration_cast<std::chrono::seconds>(Clock::now().time_since_epoch());
-  return value + 60 - std::time(nullptr) <= 120 || value + 60 - uptime.count() <= 120;
+  const auto now = static_cast<uint64_t>(std::time(nullptr));
+  const auto uptime = static_cast<uint64_t>(Clock::now().time_since_epoch() / std::chrono::seconds(1));
+  return std::ranges::any_of(std::array{now, uptime, now - uptime}, [&](uint64_t time) {
+    return value + kMaxClockLagSeconds - time <= 2 * kMaxClockLagSeconds;
+  });
 }
 
 // A register that only one of the samples knows is skipped.
 Change compare_samples(const StateSample& earlier, const StateSample& later) {
   const double elapsed_seconds = std::chrono::duration<double>(later.time - earlier.time).count();
   Change change = Change::kNone;
+  bool has_wrapped = false;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
   for (const StateWord& word : later.words) {
     const auto match = std::ranges::lower_bound(earlier.words, uint64_t{word.key}, {},
@@ -59,7 +64,9 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     }
     const int64_t step = subtract_counters(word.value, match->value);
     if (!word.is_on_heap && counter_step == 0) counter_step = std::abs(step);
-    if (word.is_on_heap ? step <= 0 : step == 0 || std::abs(step) != counter_step) return Change::kOther;
+    // On the heap, any counter may grow and one may wrap, as the microseconds in libevent's cache do.
+    const bool is_counter = word.is_on_heap ? step > 0 || (is_fraction && !std::exchange(has_wrapped, true)) : std::abs(step) == counter_step;
+    if (step == 0 || !is_counter) return Change::kOther;
     change = Change::kCounter;
   }
   return change;

@@ -1,47 +1,79 @@
 #include "provider/process/evidence/memory_tracker.h"
 
-#include <elf.h>
 #include <gtest/gtest.h>
-#include <sys/mman.h>
 
-#include <cstring>
+#include <bit>
 
-#include "provider/process/capture/remote_memory.h"
+#include "provider/process/capture/thread_capture.h"
 
 namespace tgfs::process {
 namespace {
 
-// The first page is the file, the second its zero-initialized variables, and the third is unrelated.
-TEST(MemoryTrackerTest, AnonymousMappingAfterALibraryIsNotItsVariables) {
-  const auto page_size = static_cast<size_t>(getpagesize());
-  const FileDescriptor file(memfd_create("/libmpi.so", MFD_CLOEXEC));
-  ASSERT_EQ(ftruncate(file.get(), static_cast<off_t>(page_size)), 0);
-  constexpr int kAccess = PROT_READ | PROT_WRITE;
-  auto* pages = static_cast<char*>(mmap(nullptr, 3 * page_size, kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-  ASSERT_EQ(mmap(pages, page_size, kAccess, MAP_PRIVATE | MAP_FIXED, file.get(), 0), pages);
-  const Elf64_Ehdr header{.e_ident = {ELFMAG0, ELFMAG1, ELFMAG2, ELFMAG3, ELFCLASS64, ELFDATA2LSB},
-                          .e_type = ET_DYN,
-                          .e_phoff = sizeof(Elf64_Ehdr),
-                          .e_phentsize = sizeof(Elf64_Phdr),
-                          .e_phnum = 1};
-  const Elf64_Phdr segment{.p_type = PT_LOAD, .p_filesz = page_size, .p_memsz = page_size + 1};
-  std::memset(pages, 1, 3 * page_size);
-  std::memcpy(pages, &header, sizeof(header));
-  std::memcpy(pages + sizeof(header), &segment, sizeof(segment));
+class MemoryVerifierTest : public testing::Test {
+ protected:
+  void run_pass(TimePoint deadline = TimePoint::max()) {
+    const auto start = reinterpret_cast<uint64_t>(words_.data());
+    verifier_.continue_pass(address_space_.get_code_memory(), {{start, start + words_.size() * sizeof(uint64_t)}}, ++round_, deadline);
+  }
 
-  const ProcessPointer process = Process::open(getpid()).value();
-  RemoteMemory memory(process->open_file("mem").value());
-  MemoryTracker tracker(MemoryTracker::Scope::kLibrary);
-  const auto count_novel_pages = [&] {
-    tracker.add_round(*process, memory, {});
-    return tracker.get_novel_page_count();
-  };
-  EXPECT_EQ(count_novel_pages(), 0);
-  pages[2 * page_size] = 2;
-  EXPECT_EQ(count_novel_pages(), 0);
-  pages[page_size] = 2;
-  EXPECT_EQ(count_novel_pages(), 1);
-  munmap(pages, 3 * page_size);
+  std::vector<uint64_t> words_ = std::vector<uint64_t>(1 << 21, 1);
+  ProcessPointer process_ = Process::open(getpid()).value();
+  ModuleCache modules_;
+  AddressSpace address_space_ = open_address_space(*process_, modules_).value();
+  MemoryVerifier verifier_{std::nullopt};
+  uint32_t round_ = 0;
+};
+
+TEST_F(MemoryVerifierTest, OneChangingWordOfALargeArrayBecomesPartOfTheState) {
+  constexpr uint64_t kMarker = 1000;
+  for (uint64_t value = kMarker - 6; value <= kMarker; ++value) {
+    words_[words_.size() / 3] = value;
+    run_pass();
+  }
+  EXPECT_LT(verifier_.get_epoch().value(), round_);
+  EXPECT_EQ(verifier_.get_verified_round(), round_);
+  EXPECT_EQ(std::ranges::count(verifier_.read_volatile_words(address_space_.get_code_memory()), kMarker, &StateWord::value), 1);
+  EXPECT_LT(verifier_.count_bytes(), 64 << 10);
+}
+
+TEST_F(MemoryVerifierTest, UnfinishedPassVerifiesNothing) {
+  run_pass();
+  run_pass(TimePoint());
+  EXPECT_LT(verifier_.get_verified_round(), round_);
+}
+
+TEST_F(MemoryVerifierTest, ChangeOfManyPagesOverflows) {
+  run_pass();
+  std::ranges::fill(words_, 2);
+  run_pass();
+  EXPECT_TRUE(verifier_.has_overflowed());
+}
+
+// The samples are one second apart.
+Change compare_words(std::array<uint64_t, 2> earlier, std::array<uint64_t, 2> later) {
+  StateHistory history;
+  history.add_sample(0, {1, {}, {{1, false, earlier[0]}, {2, false, earlier[1]}}});
+  history.add_sample(1, {1, TimePoint(std::chrono::seconds(1)), {{1, false, later[0]}, {2, false, later[1]}}});
+  return history.get_change(/*is_busy=*/false);
+}
+
+TEST(StateHistoryTest, TellsCountersAndClocksFromResults) {
+  const auto get_bits = [](double value) { return std::bit_cast<uint64_t>(value); };
+  constexpr uint64_t kCount = uint64_t{1} << 35;
+  EXPECT_EQ(compare_words({kCount, 8}, {kCount, 8}), Change::kNone);
+  EXPECT_EQ(compare_words({kCount, get_bits(0.25)}, {kCount, get_bits(1.26)}), Change::kClocks);
+  EXPECT_EQ(compare_words({kCount, get_bits(7)}, {kCount + 20, get_bits(27)}), Change::kCounter);
+  EXPECT_EQ(compare_words({kCount, kCount}, {kCount + 20, kCount + 3}), Change::kOther);
+  EXPECT_EQ(compare_words({kCount, get_bits(0.9)}, {kCount, get_bits(0.8)}), Change::kOther);
+}
+
+// On a saturated core, a round has few samples, between which the thread may not have run.
+TEST(StateHistoryTest, FewSamplesOfABusyThreadProveNothing) {
+  StateHistory history;
+  for (const uint32_t round : {0, 0, 1, 1, 2, 2}) history.add_sample(round, {.position = round});
+  EXPECT_EQ(history.get_change(/*is_busy=*/true), Change::kUnknown);
+  history.add_sample(3, {.position = 0});
+  EXPECT_EQ(history.get_change(/*is_busy=*/true), Change::kNone);
 }
 
 }  // namespace
