@@ -40,9 +40,11 @@ constexpr auto kMpiFunctions = std::to_array<std::pair<CallKind, std::string_vie
 
 // The operations of OpenSHMEM, NCCL and PyTorch.
 const re2::LazyRE2 kPollCall{"_test(_all|_any|_some|_lock)?$|::isCompleted$|Store::check$"};
-const re2::LazyRE2 kPointToPointCall{"(?i)(send|recv)(_object_list)?$|_wait(_until\\w*)?$|_set_lock$|Store::"};
+const re2::LazyRE2 kPointToPointCall{
+    "(?i)(send|recv)(_object_list)?$|_wait(_until\\w*)?$|_set_lock$|Store::"};
 const re2::LazyRE2 kCollectiveCall{
-    "(?i)^[a-z0-9_]*(barrier|broadcast|reduce|gather|scatter|all_?to_?all|collect|_to_all|_sync|_group)\\w*$"};
+    "(?i)^[a-z0-9_]*(barrier|broadcast|reduce|gather|scatter|all_?to_?all|collect|_to_all|_sync|_group)\\w*"
+    "$"};
 const re2::LazyRE2 kDeviceCall{"^(cu|cuda|hip|ze)\\w*(Synchronize|Memcpy)|^cl(Finish|WaitForEvents)"};
 const re2::LazyRE2 kClockFrame{
     "(?i)clock_?gettime|gettimeofday|wtime|_clock::now|system_clock|vdso|^(time|clock)\\b"};
@@ -98,8 +100,8 @@ std::optional<Call> classify_call(std::span<const std::string> frames, size_t in
   // PyTorch waits for every operation in the same native function, so the Python caller names the operation.
   const auto callers = frames.first(index);
   const auto caller = std::find_if(callers.rbegin(), callers.rend(), is_python_frame);
-  if (name.starts_with("c10d::") && name.find("Store") == std::string_view::npos && caller != callers.rend() &&
-      caller->find(" at distributed_c10d.py:") != std::string::npos) {
+  if (name.starts_with("c10d::") && name.find("Store") == std::string_view::npos &&
+      caller != callers.rend() && caller->find(" at distributed_c10d.py:") != std::string::npos) {
     name = get_function_name(*caller);
   }
   Call call{index, std::string(name), CallKind::kInternal};

@@ -102,7 +102,8 @@ void append_wait(std::string& text, const Wait& wait) {
   append_field(text, "system_call", wait.system_call);
   append_field(text, "object", wait.object);
   if (wait.peer.kind != Peer::Kind::kUnknown) append_field(text, "peer", format_peer(wait.peer));
-  if (wait.timeout_ms) append_field(text, "timeout_ms", std::to_string(round_up_timeout_ms(*wait.timeout_ms)));
+  if (wait.timeout_ms)
+    append_field(text, "timeout_ms", std::to_string(round_up_timeout_ms(*wait.timeout_ms)));
 }
 
 void append_frame(std::string& text, std::string_view frame) { append_field(text, "frame", frame); }

@@ -34,20 +34,25 @@ uint64_t digest_words(std::span<const uint64_t> words) {
 
 }  // namespace
 
-HeapDigester::HeapDigester(const Interpreter& interpreter, unwind::Memory& memory) : interpreter_(interpreter) {
-  const uint64_t dict = memory.read_value<uint64_t>(interpreter.code_type_address + kTypeDictOffset).value_or(0);
-  dict_type_address_ = memory.read_value<uint64_t>(dict + interpreter.layout.object_type).value_or(UINT64_MAX);
+HeapDigester::HeapDigester(const Interpreter& interpreter, unwind::Memory& memory)
+    : interpreter_(interpreter) {
+  const uint64_t dict =
+      memory.read_value<uint64_t>(interpreter.code_type_address + kTypeDictOffset).value_or(0);
+  dict_type_address_ =
+      memory.read_value<uint64_t>(dict + interpreter.layout.object_type).value_or(UINT64_MAX);
 }
 
 void HeapDigester::mask_words(std::span<uint64_t> words) const {
   for (size_t index = 0; index < words.size(); ++index) {
     const uint64_t word = words[index];
-    const std::span fields = words.subspan(index + 1);  // If `word` is an object's type.
+    const std::span fields = words.subspan(index + 1);                   // If `word` is an object's type.
     if (word == dict_type_address_ && fields.size() > 1) fields[1] = 0;  // `ma_version_tag`.
     if (word == interpreter_.code_type_address && !fields.empty()) {
       // From 3.11 on, the length counts the instructions and their caches, which have 2 bytes each.
-      const uint64_t size = interpreter_.layout.code_bytecode + 2 * std::min<uint64_t>(fields[0], kPrefixBytes);
-      std::fill_n(fields.begin(), std::min(fields.size(), (std::max(size, 2 * kWordBytes) - 1) / kWordBytes - 1), 0);
+      const uint64_t size =
+          interpreter_.layout.code_bytecode + 2 * std::min<uint64_t>(fields[0], kPrefixBytes);
+      std::fill_n(fields.begin(),
+                  std::min(fields.size(), (std::max(size, 2 * kWordBytes) - 1) / kWordBytes - 1), 0);
     }
     const bool is_static = word >= interpreter_.file_start_address && word < interpreter_.file_end_address;
     if (word >= kMinHeapAddress && word < kMaxHeapAddress && !is_static) words[index] = kMinHeapAddress;
@@ -59,7 +64,8 @@ uint64_t HeapDigester::consume_pool(std::span<uint64_t> words) const {
   std::memcpy(&header, words.data(), std::min(sizeof(header), words.size_bytes()));
   const size_t block_bytes = 16 * (size_t{header.size_class} + 1);
   const size_t pool_bytes = header.max_next_offset + block_bytes;
-  if ((pool_bytes != kMinPoolBytes && pool_bytes != kAlignmentBytes) || pool_bytes > words.size_bytes()) return 0;
+  if ((pool_bytes != kMinPoolBytes && pool_bytes != kAlignmentBytes) || pool_bytes > words.size_bytes())
+    return 0;
 
   std::bitset<kAlignmentBytes> is_free;  // By offset.
   for (uint64_t block = header.free_block; block != 0 && !is_free[block % pool_bytes];

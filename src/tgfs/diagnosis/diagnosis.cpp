@@ -39,7 +39,8 @@ class VerdictBuilder {
     const auto group = std::ranges::find_if(groups_, [&](const RankGroup& candidate) {
       return candidate.finding.state >= State::kDeadlocked && candidate.finding.state <= max_state;
     });
-    return (group == groups_.end() ? "" : " " + explainer_.describe_group(*group) + ".") + describe_unanswered();
+    return (group == groups_.end() ? "" : " " + explainer_.describe_group(*group) + ".") +
+           describe_unanswered();
   }
 
   Diagnosis report_active_ranks(const RankGroup& group) const {
@@ -51,8 +52,10 @@ class VerdictBuilder {
     if (state <= State::kAwaitsTimer)
       diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
     diagnosis.summary +=
-        state == State::kNeedsSamples ? ", and too few samples are comparable. A longer observation would decide it."
-        : state == State::kAwaitsTimer ? ", which may end by itself. An observation that outlasts this wait would decide it."
+        state == State::kNeedsSamples
+            ? ", and too few samples are comparable. A longer observation would decide it."
+        : state == State::kAwaitsTimer
+            ? ", which may end by itself. An observation that outlasts this wait would decide it."
         : state == State::kChanges
             ? " without clear progress: slow work and a loop that only counts its retries look the same. The "
               "file `variables` would decide it."
@@ -86,12 +89,14 @@ class VerdictBuilder {
       diagnosis.summary = "Some ranks still run, but a deadlock keeps the job from ending.";
     const bool names_no_part = suspects.empty() || suspects.front().ranks.includes(graph.get_all_ranks());
     if (names_no_part && graph.has_unknown_peers()) {
-      diagnosis.summary += " The ranks wait for each other, and the peers or arguments of their calls are unknown.";
+      diagnosis.summary +=
+          " The ranks wait for each other, and the peers or arguments of their calls are unknown.";
     } else if (names_no_part && graph.get_all_ranks().size() > 1) {
       diagnosis.summary += " The evidence distinguishes no rank from the others.";
     }
     if (suspects.size() > kMaxSuspectCount)
-      diagnosis.summary += fmt::format(" The first {} of {} suspects follow.", kMaxSuspectCount, suspects.size());
+      diagnosis.summary +=
+          fmt::format(" The first {} of {} suspects follow.", kMaxSuspectCount, suspects.size());
     diagnosis.summary += describe_unanswered();
     return diagnosis;
   }

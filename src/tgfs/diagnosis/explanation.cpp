@@ -106,8 +106,7 @@ std::string Explainer::describe_group(const RankGroup& group) const {
   const auto start_clause = [&](std::string_view singular, std::string_view plural) {
     return format_subject(group.ranks, singular, plural);
   };
-  if (group.has_exited())
-    return start_clause("has exited", "have exited");
+  if (group.has_exited()) return start_clause("has exited", "have exited");
   const Finding& finding = group.finding;
   const Thread& thread = finding.get_last_thread();
   const std::string location = describe_location(thread);
@@ -164,13 +163,14 @@ std::string Explainer::describe_mismatch(const Mismatch& mismatch) const {
   std::string other = format_subject(mismatch.other_ranks, "uses", "use");
   other.front() = 'r';
   if (!mismatch.is_message) {
-    return fmt::format("{} {}, but {} {}", format_subject(mismatch.ranks, "uses", "use"), mismatch.value, other,
-                       mismatch.other_value);
+    return fmt::format("{} {}, but {} {}", format_subject(mismatch.ranks, "uses", "use"), mismatch.value,
+                       other, mismatch.other_value);
   }
   const bool is_one_receiver = mismatch.other_ranks.size() == 1;
-  return fmt::format("{} {} to rank{} {}, which receive{} {} from {}", format_subject(mismatch.ranks, "sends", "send"),
-                     mismatch.value, is_one_receiver ? "" : "s", format_set_(mismatch.other_ranks),
-                     is_one_receiver ? "s" : "", mismatch.other_value, mismatch.ranks.size() == 1 ? "it" : "them");
+  return fmt::format(
+      "{} {} to rank{} {}, which receive{} {} from {}", format_subject(mismatch.ranks, "sends", "send"),
+      mismatch.value, is_one_receiver ? "" : "s", format_set_(mismatch.other_ranks),
+      is_one_receiver ? "s" : "", mismatch.other_value, mismatch.ranks.size() == 1 ? "it" : "them");
 }
 
 Suspect Explainer::explain_suspect(const Culprits& culprits) const {
@@ -180,11 +180,13 @@ Suspect Explainer::explain_suspect(const Culprits& culprits) const {
   std::string reason = describe_group(group) + describe_other_ranks(group) + ".";
   const auto prepend_clause = [&](const std::string& clause) { reason = clause + ". " + reason; };
   if (culprits.mismatch) prepend_clause(describe_mismatch(*culprits.mismatch));
-  if (culprits.role == Role::kLockOwner) prepend_clause(format_subject(culprits.ranks, "holds", "hold") + " a lock");
+  if (culprits.role == Role::kLockOwner)
+    prepend_clause(format_subject(culprits.ranks, "holds", "hold") + " a lock");
   if (culprits.role == Role::kCycle)
     prepend_clause(format_subject(culprits.ranks, "waits for itself", "wait for each other in a cycle"));
   if (culprits.role == Role::kAwaitedPeer)
-    prepend_clause(format_subject(culprits.ranks, "has", "have") + " omitted a message for which other ranks wait");
+    prepend_clause(format_subject(culprits.ranks, "has", "have") +
+                   " omitted a message for which other ranks wait");
   return {culprits.ranks, reason, list_frames(group.finding)};
 }
 

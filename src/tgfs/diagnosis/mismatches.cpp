@@ -40,7 +40,9 @@ std::string format_size(const Operation& operation) {
 }
 
 std::string format_sequence_number(const Operation& operation) {
-  return operation.collective_count ? fmt::format("the communicator's collective number {}", *operation.collective_count) : "";
+  return operation.collective_count
+             ? fmt::format("the communicator's collective number {}", *operation.collective_count)
+             : "";
 }
 
 // Returns the ranks that chose the arguments of `edge`.
@@ -78,21 +80,25 @@ std::vector<Mismatch> list_unmatched_pairs(const WaitGraph& graph, ArgumentForma
       const MessagePeer& source = receive.operation.peer;
       const MessagePeer& peer = message.operation.peer;
       if (source.kind == MessagePeer::Kind::kRelative && peer.kind == source.kind &&
-          graph.shift_ranks(RangeSet::from_value(0), source.number + (is_send ? peer.number : -peer.number)).front() != 0) {
+          graph.shift_ranks(RangeSet::from_value(0), source.number + (is_send ? peer.number : -peer.number))
+                  .front() != 0) {
         continue;
       }
       RangeSet receivers = destinations & receive.ranks;
       if (receivers.empty()) continue;
-      const RangeSet senders = graph.find_peers(receive, receivers) &
-                               (is_send ? graph.find_ranks_with_peer(message, receivers) : graph.find_peers(message, receivers));
-      receivers = graph.find_ranks_with_peer(receive, senders) &
-                  (is_send ? graph.find_peers(message, senders) : graph.find_ranks_with_peer(message, senders));
+      const RangeSet senders =
+          graph.find_peers(receive, receivers) &
+          (is_send ? graph.find_ranks_with_peer(message, receivers) : graph.find_peers(message, receivers));
+      receivers =
+          graph.find_ranks_with_peer(receive, senders) &
+          (is_send ? graph.find_peers(message, senders) : graph.find_ranks_with_peer(message, senders));
       const std::string other_value = format_argument(receive.operation);
       if (other_value == value || other_value.empty()) matching_receivers |= receivers;
       candidates.push_back({senders, value, receivers, other_value, true});
     }
-    std::ranges::copy_if(candidates, std::back_inserter(pairs),
-                         [&](const Mismatch& pair) { return !matching_receivers.includes(pair.other_ranks); });
+    std::ranges::copy_if(candidates, std::back_inserter(pairs), [&](const Mismatch& pair) {
+      return !matching_receivers.includes(pair.other_ranks);
+    });
   }
   return pairs;
 }
@@ -101,12 +107,13 @@ std::vector<Mismatch> list_unmatched_pairs(const WaitGraph& graph, ArgumentForma
 std::optional<Culprits> find_peer_mismatch(const WaitGraph& graph) {
   std::map<int64_t, RangeSet> receivers_by_offset;
   for (const Edge& edge : graph.get_edges()) {
-    if (edge.operation.kind == OperationKind::kReceive && edge.operation.peer.kind == MessagePeer::Kind::kRelative)
+    if (edge.operation.kind == OperationKind::kReceive &&
+        edge.operation.peer.kind == MessagePeer::Kind::kRelative)
       receivers_by_offset[edge.operation.peer.number] |= edge.ranks;
   }
   if (receivers_by_offset.empty()) return std::nullopt;
-  auto [offset, followers] =
-      *std::ranges::max_element(receivers_by_offset, {}, [](const auto& entry) { return entry.second.size(); });
+  auto [offset, followers] = *std::ranges::max_element(receivers_by_offset, {},
+                                                       [](const auto& entry) { return entry.second.size(); });
 
   Culprits culprits;
   for (const Edge& edge : graph.get_edges()) {
@@ -125,7 +132,9 @@ std::optional<Culprits> find_peer_mismatch(const WaitGraph& graph) {
     if (is_unmatched) std::swap(caller, other);
     const bool is_receive = edge.operation.kind == OperationKind::kReceive;
     const std::string_view argument = is_receive ? "source" : "destination";
-    culprits.mismatch = {caller, fmt::format("{} {}", argument, other.front()), {},
+    culprits.mismatch = {caller,
+                         fmt::format("{} {}", argument, other.front()),
+                         {},
                          fmt::format("the {} at offset {:+}", argument, is_receive ? offset : -offset)};
   }
   followers -= culprits.ranks;
@@ -146,11 +155,13 @@ std::optional<Culprits> find_message_mismatch(const WaitGraph& graph) {
       involved_users[pair.other_value] |= pair.other_ranks;
     }
     RanksByValue all_users;
-    for (const Edge& edge : graph.get_edges()) all_users[format_argument(edge.operation)] |= find_callers(graph, edge);
+    for (const Edge& edge : graph.get_edges())
+      all_users[format_argument(edge.operation)] |= find_callers(graph, edge);
     const auto is_exception = [&](const std::string& value, const std::string& other) {
       const uint64_t count = involved_users[value].size();
       const uint64_t other_count = involved_users[other].size();
-      return count != other_count ? count < other_count : kRuleFactor * all_users[value].size() <= all_users[other].size();
+      return count != other_count ? count < other_count
+                                  : kRuleFactor * all_users[value].size() <= all_users[other].size();
     };
     // If neither value is the exception, either side may be at fault.
     Culprits culprits{.mismatch = pairs.front()};
@@ -169,11 +180,13 @@ std::optional<Culprits> find_message_mismatch(const WaitGraph& graph) {
 
 std::optional<Culprits> find_cycle_mismatch(const WaitGraph& graph) {
   const RangeSet& cycle_ranks = graph.get_cycle_ranks();
-  if (auto culprits = find_peer_mismatch(graph); culprits && cycle_ranks.includes(culprits->ranks)) return culprits;
+  if (auto culprits = find_peer_mismatch(graph); culprits && cycle_ranks.includes(culprits->ranks))
+    return culprits;
   for (const ArgumentFormatter format_argument : {format_communicator, format_tag}) {
     RanksByValue ranks_by_value;
     for (const Edge& edge : graph.get_edges()) {
-      const RangeSet ranks = edge.awaits_peer() ? graph.find_ranks_with_peer(edge, cycle_ranks) & cycle_ranks : RangeSet();
+      const RangeSet ranks =
+          edge.awaits_peer() ? graph.find_ranks_with_peer(edge, cycle_ranks) & cycle_ranks : RangeSet();
       if (!ranks.empty()) ranks_by_value[format_argument(edge.operation)] |= ranks;
     }
     // Tags can differ by design, so the majority must wait only for the minority.
@@ -189,7 +202,8 @@ std::optional<Culprits> find_collective_mismatch(const WaitGraph& graph) {
   // By call site and communicator.
   std::map<std::pair<const RankGroup*, evidence::Communicator>, std::vector<const Edge*>> collectives;
   for (const Edge& edge : graph.get_edges()) {
-    if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator && edge.group->is_in_collective())
+    if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator &&
+        edge.group->is_in_collective())
       collectives[{edge.group, *edge.operation.communicator}].push_back(&edge);
   }
   size_t pair_count = 0;

@@ -13,7 +13,9 @@ struct RankGroup {
   std::vector<std::pair<RangeSet, evidence::Wait>> peer_waits;
 
   bool has_exited() const { return finding.chain.empty(); }
-  bool is_in_collective() const { return finding.call && finding.call->kind == evidence::CallKind::kCollective; }
+  bool is_in_collective() const {
+    return finding.call && finding.call->kind == evidence::CallKind::kCollective;
+  }
 };
 
 // In ascending order of state, and then the ranks that exited. The result points into `observation`.

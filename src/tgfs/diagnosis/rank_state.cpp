@@ -33,7 +33,8 @@ std::string make_thread_key(const Thread& thread) {
 }
 
 // For a thread that is proven to make no progress.
-State classify_wait(const Thread& thread, const std::optional<evidence::Call>& call, const JobContext& context) {
+State classify_wait(const Thread& thread, const std::optional<evidence::Call>& call,
+                    const JobContext& context) {
   const Wait& wait = thread.wait;
   switch (wait.kind) {
     case WaitKind::kNone:
@@ -74,11 +75,13 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
   const bool is_polling = call && call->kind == CallKind::kPoll && !thread.is_busy;
   const bool recurs = is_polling ? memory == MemoryChange::kNone || memory == MemoryChange::kCounters
                                  : activity == Activity::kRepeats && memory == MemoryChange::kNone;
-  const Volume data = std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);
+  const Volume data =
+      std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);
   const std::initializer_list<std::pair<bool, State>> rows = {
       {is_idle && thread.wait.kind == WaitKind::kStopped, State::kStopped},
       {data == Volume::kBulk, State::kAdvances},
-      {activity == Activity::kAdvances, is_polling && data == Volume::kNone ? State::kChanges : State::kAdvances},
+      {activity == Activity::kAdvances,
+       is_polling && data == Volume::kNone ? State::kChanges : State::kAdvances},
       {activity == Activity::kUnknown, State::kNeedsSamples},
       {data == Volume::kLittle, State::kChanges},
       {thread.has_pending_timer && thread.wait.timeout_ms <= kMaxTimerMs, State::kAwaitsTimer},
@@ -125,10 +128,12 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
   if ((thread.is_busy || thread.moved_data == Volume::kBulk) && other.state < State::kDeadlocked) {
     // The work of a thread that the rank does not wait for excludes a proof, but need not help the job.
     const bool is_dispatcher = own.call && own.call->kind != CallKind::kCollective;
-    return may_wait_for_it || is_dispatcher || other.state != State::kAdvances ? other.state : State::kChanges;
+    return may_wait_for_it || is_dispatcher || other.state != State::kAdvances ? other.state
+                                                                               : State::kChanges;
   }
   if (!may_wait_for_it || (awaits_child && !thread.child_index && thread.is_library_thread))
-    return other.state == State::kAdvances && !thread.is_library_thread ? std::optional(State::kChanges) : std::nullopt;
+    return other.state == State::kAdvances && !thread.is_library_thread ? std::optional(State::kChanges)
+                                                                        : std::nullopt;
   const bool is_background = context.is_background_thread(thread);
   if (other.state == State::kAdvances && (is_background || (thread.is_library_thread && thread.index != 0)))
     return State::kChanges;
@@ -167,8 +172,7 @@ void JobContext::add_rank(const Evidence& evidence) {
   if (finding.state != State::kCommunicates) return;
   has_library_calls_ |= finding.call.has_value();
   for (const Thread& thread : evidence.threads) {
-    if (std::ranges::count(finding.chain, &thread) == 0)
-      background_threads_.insert(make_thread_key(thread));
+    if (std::ranges::count(finding.chain, &thread) == 0) background_threads_.insert(make_thread_key(thread));
   }
 }
 

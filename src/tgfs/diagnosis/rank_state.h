@@ -1,5 +1,5 @@
-// The decision table: the state of a thread from its facts, and of a rank from the threads that its main thread
-// may wait for.
+// The decision table: the state of a thread from its facts, and of a rank from the threads that its main
+// thread may wait for.
 #pragma once
 
 #include <set>

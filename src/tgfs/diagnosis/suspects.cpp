@@ -16,7 +16,8 @@ bool is_only_rank_zero(const RangeSet& ranks) { return ranks == RangeSet::from_v
 
 // A monitor polls by design, a manager waits for its threads, and a majority that has exited has finished.
 bool may_be_idle_by_design(const RankGroup& group, uint64_t rank_count) {
-  return group.finding.state == State::kPolls || (group.has_exited() && 2 * group.ranks.size() > rank_count) ||
+  return group.finding.state == State::kPolls ||
+         (group.has_exited() && 2 * group.ranks.size() > rank_count) ||
          (group.finding.state == State::kAwaitsOwnThreads && is_only_rank_zero(group.ranks));
 }
 
@@ -27,12 +28,14 @@ Groups list_sinks(const Groups& groups, const WaitGraph& graph, const RangeSet& 
   Groups sinks;
   std::ranges::copy_if(groups, std::back_inserter(sinks), [&](const RankGroup& group) {
     return group.finding.state >= State::kDeadlocked && !group.finding.awaits_ranks() &&
-           (group.finding.state <= State::kStopped || group.has_exited() || !awaited_ranks || !(*awaited_ranks & group.ranks).empty());
+           (group.finding.state <= State::kStopped || group.has_exited() || !awaited_ranks ||
+            !(*awaited_ranks & group.ranks).empty());
   });
   std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
     const State state = group.finding.state;
     return std::tuple(state > State::kStopped, 2 * group.ranks.size() > rank_count,
-                      may_be_idle_by_design(group, rank_count), group.ranks.size(), !group.has_exited(), state);
+                      may_be_idle_by_design(group, rank_count), group.ranks.size(), !group.has_exited(),
+                      state);
   });
   return sinks;
 }
@@ -51,7 +54,8 @@ Suspects select_by_arguments(const Groups& groups, const WaitGraph& graph) {
   for (const auto find_mismatch : {find_message_mismatch, find_cycle_mismatch, find_collective_mismatch}) {
     auto culprits = suspects.empty() ? find_mismatch(graph) : std::nullopt;
     // A cycle is a deadlock by itself, so a mismatch elsewhere is only its consequence.
-    if (culprits && graph.get_all_ranks().includes(culprits->ranks) && (cycle_ranks.empty() || !(cycle_ranks & culprits->ranks).empty()))
+    if (culprits && graph.get_all_ranks().includes(culprits->ranks) &&
+        (cycle_ranks.empty() || !(cycle_ranks & culprits->ranks).empty()))
       suspects.push_back(std::move(*culprits));
   }
   if (!cycle_ranks.empty() && (suspects.empty() || suspects.front().ranks != cycle_ranks))
@@ -74,13 +78,16 @@ bool has_skipped_collective(const RankGroup& part, const WaitGraph& graph) {
 Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
   const auto get_size = [](const RankGroup& part) { return part.ranks.size(); };
   const RankGroup largest = std::ranges::max(parts, {}, get_size);
-  std::ranges::stable_sort(parts, {}, [&](const RankGroup& part) { return std::pair(is_only_rank_zero(part.ranks), get_size(part)); });
+  std::ranges::stable_sort(parts, {}, [&](const RankGroup& part) {
+    return std::pair(is_only_rank_zero(part.ranks), get_size(part));
+  });
   Suspects suspects;
   RangeSet all_ranks;
   for (const RankGroup& part : parts) {
     all_ranks |= part.ranks;
     // Groups of ranks use one function on several communicators by design.
-    const bool may_be_other_communicator = graph.has_unknown_peers() && part.finding.call->name == largest.finding.call->name &&
+    const bool may_be_other_communicator = graph.has_unknown_peers() &&
+                                           part.finding.call->name == largest.finding.call->name &&
                                            get_size(part) > 1 && 3 * get_size(part) > get_size(largest);
     if (get_size(part) < get_size(largest) ? !may_be_other_communicator : has_skipped_collective(part, graph))
       suspects.push_back({part.ranks});
@@ -89,10 +96,12 @@ Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
 }
 
 // `senders` are in one collective, and `receivers` wait for messages.
-Suspects select_beside_collective(const RangeSet& senders, const RangeSet& receivers, const WaitGraph& graph) {
+Suspects select_beside_collective(const RangeSet& senders, const RangeSet& receivers,
+                                  const WaitGraph& graph) {
   const RangeSet awaited = graph.find_awaited_ranks(receivers).value_or(RangeSet()) & senders;
   // Of several receivers with unknown peers, any may only wait for the culprit.
-  if (awaited.empty()) return receivers.size() == 1 && senders.size() > 1 ? Suspects{{receivers}} : Suspects();
+  if (awaited.empty())
+    return receivers.size() == 1 && senders.size() > 1 ? Suspects{{receivers}} : Suspects();
   const bool has_skipped_receive = std::ranges::any_of(graph.get_edges(), [&](const WaitGraph::Edge& edge) {
     return edge.operation.kind == evidence::OperationKind::kUnmatched && !(edge.ranks & awaited).empty();
   });
@@ -130,7 +139,8 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
     if (group.finding.awaits_ranks()) waiting_ranks |= group.ranks;
   }
   const Groups sinks = list_sinks(groups, graph, waiting_ranks);
-  const bool has_clear_sink = !sinks.empty() && !may_be_idle_by_design(sinks.front(), graph.get_all_ranks().size());
+  const bool has_clear_sink =
+      !sinks.empty() && !may_be_idle_by_design(sinks.front(), graph.get_all_ranks().size());
   Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);
   if (suspects.empty() && sinks.empty())
     return groups.size() == 1 ? Suspects{{waiting_ranks}} : select_by_calls(groups, graph, waiting_ranks);

@@ -45,7 +45,8 @@ bool WaitGraph::Edge::awaits_peer() const {
 }
 
 WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup>& groups) {
-  const bool has_calls = std::ranges::any_of(groups, [](const RankGroup& group) { return group.finding.call.has_value(); });
+  const bool has_calls =
+      std::ranges::any_of(groups, [](const RankGroup& group) { return group.finding.call.has_value(); });
   std::vector<CommunicationClass> communications;
   if (has_calls && observation.read_communications) communications = observation.read_communications();
   for (const RankGroup& group : groups) {
@@ -62,7 +63,8 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
     range_count += edge.ranks.get_ranges().size();
   }
   for (size_t count = 0; count < std::min(kMaxTrimCount, kMaxTrimmedRangeCount / range_count); ++count) {
-    const RangeSet previous = std::exchange(cycle_ranks_, find_intermediate_ranks(cycle_ranks_, cycle_ranks_));
+    const RangeSet previous =
+        std::exchange(cycle_ranks_, find_intermediate_ranks(cycle_ranks_, cycle_ranks_));
     if (previous == cycle_ranks_) return;
   }
   // A long chain loses only its two ends each time.
@@ -75,17 +77,21 @@ void WaitGraph::add_edges(const RankGroup& group, std::span<const CommunicationC
   RangeSet known_ranks;
   for (const auto& [ranks, wait] : group.peer_waits) {
     const bool is_relative = wait.peer.kind == evidence::Peer::Kind::kRelativeRank;
-    const MessagePeer peer{is_relative ? MessagePeer::Kind::kRelative : MessagePeer::Kind::kAbsolute, wait.peer.number};
-    edges_.push_back({ranks, {.kind = OperationKind::kReceive, .call = wait.system_call, .peer = peer}, &group});
+    const MessagePeer peer{is_relative ? MessagePeer::Kind::kRelative : MessagePeer::Kind::kAbsolute,
+                           wait.peer.number};
+    edges_.push_back(
+        {ranks, {.kind = OperationKind::kReceive, .call = wait.system_call, .peer = peer}, &group});
     known_ranks |= ranks;
   }
   for (const auto& [class_ranks, communication] : communications) {
-    const RangeSet ranks = group.finding.call && !communication.operations.empty() ? class_ranks & group.ranks : RangeSet();
+    const RangeSet ranks =
+        group.finding.call && !communication.operations.empty() ? class_ranks & group.ranks : RangeSet();
     if (ranks.empty()) continue;
     std::optional<bool> has_known_peers;
     for (const Operation& operation : communication.operations) {
       if (operation.kind != OperationKind::kUnmatched && !is_awaited(operation, group)) continue;
-      const Edge& edge = edges_.emplace_back(Edge{ranks, operation, &group, communication.total_collective_count});
+      const Edge& edge =
+          edges_.emplace_back(Edge{ranks, operation, &group, communication.total_collective_count});
       const bool has_members = operation.kind == OperationKind::kCollective && operation.communicator &&
                                !operation.communicator->members.empty();
       if (operation.kind != OperationKind::kUnmatched)
@@ -114,7 +120,8 @@ RangeSet WaitGraph::find_peers(const Edge& edge, const RangeSet& ranks) const {
   const MessagePeer& peer = edge.operation.peer;
   const RangeSet waiters = peer.kind >= MessagePeer::Kind::kRelative ? ranks & edge.ranks : RangeSet();
   if (waiters.empty()) return {};
-  return peer.kind == MessagePeer::Kind::kAbsolute ? RangeSet::from_value(peer.number) : shift_ranks(waiters, peer.number);
+  return peer.kind == MessagePeer::Kind::kAbsolute ? RangeSet::from_value(peer.number)
+                                                   : shift_ranks(waiters, peer.number);
 }
 
 RangeSet WaitGraph::find_ranks_with_peer(const Edge& edge, const RangeSet& peers) const {
@@ -135,7 +142,8 @@ std::optional<RangeSet> WaitGraph::find_awaited_ranks(const RangeSet& ranks) con
       participants[{edge.group, *edge.operation.communicator}] |= edge.ranks;
   }
   for (const auto& [collective, members] : participants) {
-    if (!(members & ranks).empty()) awaited |= parse_range_list(collective.second.members).value_or(all_ranks_) - members;
+    if (!(members & ranks).empty())
+      awaited |= parse_range_list(collective.second.members).value_or(all_ranks_) - members;
   }
   return awaited & all_ranks_;
 }
@@ -190,8 +198,11 @@ std::vector<RankWait> WaitGraph::find_cycle(const RangeSet& candidates) const {
       const Range& range = *std::ranges::upper_bound(edge.ranks.get_ranges(), step.rank, {}, &Range::end);
       const MessagePeer& peer = edge.operation.peer;
       const int64_t offset = peer.kind == MessagePeer::Kind::kRelative ? peer.number : 0;
-      step.hop_count = offset == 0 ? 1 : 1 + (offset > 0 ? range.end - 1 - step.rank : step.rank - range.begin) / std::abs(offset);
-      const uint64_t next = find_peers(edge, RangeSet::from_value(step.rank + offset * (step.hop_count - 1))).front();
+      step.hop_count = offset == 0 ? 1
+                                   : 1 + (offset > 0 ? range.end - 1 - step.rank : step.rank - range.begin) /
+                                             std::abs(offset);
+      const uint64_t next =
+          find_peers(edge, RangeSet::from_value(step.rank + offset * (step.hop_count - 1))).front();
       const auto [entry, is_new] = depths.emplace(next, path.size());
       if (is_new) path.push_back({next});
       if (is_new || entry->second == SIZE_MAX) continue;
@@ -219,7 +230,8 @@ std::vector<RankWait> WaitGraph::list_waits(const RangeSet& suspects) const {
         part.awaited_ranks = find_peers(edge, part.ranks);
       } else if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator) {
         const RangeSet absent = targets - (targets == suspects ? edge.ranks : edge.group->ranks);
-        part = {edge.ranks - listed_ranks, parse_range_list(edge.operation.communicator->members).value_or(RangeSet()) & absent};
+        part = {edge.ranks - listed_ranks,
+                parse_range_list(edge.operation.communicator->members).value_or(RangeSet()) & absent};
       }
       if (part.ranks.empty() || part.awaited_ranks.empty()) continue;
       RankWait& wait = level[describe_operation(edge)];

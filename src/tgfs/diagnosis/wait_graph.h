@@ -7,7 +7,8 @@ namespace tgfs::diagnosis {
 
 class WaitGraph {
  public:
-  // An operation that each of `ranks` has pending. A lock, pipe or socket is a receive without a communicator.
+  // An operation that each of `ranks` has pending. A lock, pipe or socket is a receive without a
+  // communicator.
   struct Edge {
     RangeSet ranks;
     evidence::Operation operation;

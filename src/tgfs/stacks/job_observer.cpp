@@ -52,7 +52,8 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   // A rank that no node has seen may run on a host outside the session.
   observation.unanswered_ranks |= rank_names.parse_set(document.value("missing_members", ""));
   for (const nlohmann::json& error : document.at("errors")) {
-    if (error.at("error") == "ESRCH") observation.exited_ranks |= rank_names.parse_set(error.value("members", ""));
+    if (error.at("error") == "ESRCH")
+      observation.exited_ranks |= rank_names.parse_set(error.value("members", ""));
   }
   observation.unanswered_ranks -= observation.exited_ranks;
   return observation;

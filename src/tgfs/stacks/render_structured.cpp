@@ -47,7 +47,7 @@ Json describe_diagnosis(const Report& report) {
           {"sample_count", diagnosis.sample_count},
           {"observed_ms", std::chrono::duration_cast<std::chrono::milliseconds>(diagnosis.duration).count()},
           {"suspects", std::move(suspects)},
-{"waits", std::move(waits)}};
+          {"waits", std::move(waits)}};
 }
 
 Json describe_samples(const Report& report) {

@@ -37,7 +37,8 @@ Result<JobDiagnosis> observe_window(client::Session& session, const WatchOptions
     JobDiagnosis diagnosis = observer->diagnose(rank_names);
     // A proof can need a few more samples.
     const bool is_due = diagnosis.duration >= options.hang_timeout;
-    const bool is_decidable = diagnosis.decision_delay && diagnosis.duration + *diagnosis.decision_delay < options.hang_timeout + kMaxInterval;
+    const bool is_decidable = diagnosis.decision_delay && diagnosis.duration + *diagnosis.decision_delay <
+                                                              options.hang_timeout + kMaxInterval;
     if (diagnosis.verdict == diagnosis::Verdict::kProgressing || (is_due && !is_decidable)) return diagnosis;
     std::this_thread::sleep_for(is_due ? options.interval : get_interval(options));
   }
@@ -73,7 +74,8 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
     if (!listing) return forward_error(listing);
     // A restart can change the job's name.
     for (const DirectoryEntry& entry : listing->entries) {
-      if (entry.name == requested_job || (launcher && launcher->has_started(session, entry.name))) return entry.name;
+      if (entry.name == requested_job || (launcher && launcher->has_started(session, entry.name)))
+        return entry.name;
     }
     const bool may_continue = !listing->missing_nodes.empty() || (launcher && launcher->may_be_alive());
     return may_continue ? make_error(EHOSTUNREACH, "the job has no visible rank") : job;

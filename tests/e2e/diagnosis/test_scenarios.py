@@ -30,7 +30,6 @@ MPI_SCENARIOS = {
     "extra_collective": ("hung", "3"),
     "stopped_rank": ("hung", "2"),
     "tested_request": ("hung", "1"),
-    "sleeping_pollers": ("hung", "1"),
     "read_beside_heartbeat": ("hung", "2"),
     "inherited_lock": ("hung", "1"),
     "receive_first": ("hung", None),

@@ -125,7 +125,8 @@ std::optional<uint64_t> read_call_timeout_ms(unwind::Memory& memory, const CallT
     return round_up_timeout_ms(static_cast<int>(timeout));
   if (type.timeout_unit == TimeoutUnit::kTimeval) {
     if (const auto time = memory.read_value<timeval>(timeout))
-      return round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec) + 1e-3 * static_cast<double>(time->tv_usec));
+      return round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec) +
+                                 1e-3 * static_cast<double>(time->tv_usec));
   }
   if (type.timeout_unit != TimeoutUnit::kTimespec) return std::nullopt;
   const bool is_deadline = type.number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;

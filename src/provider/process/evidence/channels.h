@@ -31,8 +31,8 @@ struct ChannelTable {
   };
 
   SocketTable sockets;
-  std::multimap<std::string, Holder> holders;      // By OpenFile::target, for the current user's processes.
-  std::map<pid_t, uint64_t> byte_counts;  // Through TCP, by process.
+  std::multimap<std::string, Holder> holders;  // By OpenFile::target, for the current user's processes.
+  std::map<pid_t, uint64_t> byte_counts;       // Through TCP, by process.
 };
 
 // Shares one scan among the members of a group read. Thread-safe.

@@ -90,7 +90,8 @@ Wait DescriptorInspector::describe_descriptor(int descriptor) {
   }
   // The cached type suffices, so this does not wait for a file server.
   struct statx status {};
-  if (statx(AT_FDCWD, link_path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0) return wait;
+  if (statx(AT_FDCWD, link_path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0)
+    return wait;
   byte_count_ += status.stx_size;
   if (S_ISFIFO(status.stx_mode)) {
     wait.kind = WaitKind::kPipe;

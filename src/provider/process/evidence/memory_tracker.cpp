@@ -41,8 +41,9 @@ std::vector<MemoryBlock> list_writable_memory(const Process& process, const Rang
   for (const Mapping& mapping : parse_mappings(process.read_file("maps").value_or(""))) {
     // Zero-initialized variables follow their file, and the kernel merges them with the next anonymous
     // mapping.
-    const bool is_bss = mapping.path.empty() && mapping.start == previous.end && !previous.is_shared &&
-                        (previous.path == executable_path || mapping.end - mapping.start <= kMaxLibraryBssBytes);
+    const bool is_bss =
+        mapping.path.empty() && mapping.start == previous.end && !previous.is_shared &&
+        (previous.path == executable_path || mapping.end - mapping.start <= kMaxLibraryBssBytes);
     const std::string path = is_bss ? previous.path : mapping.path;
     previous = mapping;
     if (!mapping.is_writable || RE2::PartialMatch(path, *kRuntimePath) ||
@@ -84,13 +85,16 @@ PageSample::PageSample(CodeMemory& memory, std::vector<MemoryBlock> regions) {
       for (uint64_t address = chunk; address < end;) {
         const uint64_t resident_end = address + memory.count_resident_bytes(address, end - address);
         for (; address < resident_end; address += kPageBytes) addresses.push_back(address);
-        if (address < end) address += std::max(kPageBytes, memory.count_untouched_bytes(address, end - address));
+        if (address < end)
+          address += std::max(kPageBytes, memory.count_untouched_bytes(address, end - address));
       }
     }
-    const size_t count = std::min(addresses.size(), (kSampledPageCount - pages_.size()) / (regions.size() - index));
+    const size_t count =
+        std::min(addresses.size(), (kSampledPageCount - pages_.size()) / (regions.size() - index));
     for (size_t number = 0; number < count; ++number) {
       const uint64_t address = addresses[number * addresses.size() / count];
-      Page& page = pages_.emplace_back(Page{{address, std::min(address + kPageBytes, region.end), region.owner}});
+      Page& page =
+          pages_.emplace_back(Page{{address, std::min(address + kPageBytes, region.end), region.owner}});
       page.digest = page.first_digest = digest_page(memory, page);
     }
   }
@@ -120,7 +124,8 @@ uint64_t MemoryVerifier::digest_block(CodeMemory& memory, const MemoryBlock& blo
   for (uint64_t start = block.start, end = 0; start < block.end; start = end) {
     end = std::min((start / kChunkBytes + 1) * kChunkBytes, block.end);
     if (memory.count_untouched_bytes(start, end - start) == end - start) continue;
-    auto words = read_resident_words(memory, start - (digester_ ? python::HeapDigester::kPrefixBytes : 0), end);
+    auto words =
+        read_resident_words(memory, start - (digester_ ? python::HeapDigester::kPrefixBytes : 0), end);
     sum += digester_ ? digester_->digest_range(words) : digest_values(std::span(words)) * (start | 1);
   }
   return sum;
@@ -128,7 +133,8 @@ uint64_t MemoryVerifier::digest_block(CodeMemory& memory, const MemoryBlock& blo
 
 void MemoryVerifier::append_parts(const MemoryBlock& block) {
   const uint64_t unit = get_min_block_bytes();
-  const uint64_t size = std::clamp((block.end - block.start) / kPartCount / unit * unit, unit, kMaxBlockBytes);
+  const uint64_t size =
+      std::clamp((block.end - block.start) / kPartCount / unit * unit, unit, kMaxBlockBytes);
   for (uint64_t start = block.start; start < block.end; start = blocks_.back().end)
     blocks_.push_back({start, std::min((start / size + 1) * size, block.end), block.owner});
 }

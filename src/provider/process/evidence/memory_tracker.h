@@ -61,7 +61,8 @@ class MemoryVerifier {
   explicit MemoryVerifier(const std::optional<python::HeapDigester>& digester) : digester_(digester) {}
 
   // Starts or continues a pass, before the samples of `round`, and pauses it at `deadline`.
-  void continue_pass(CodeMemory& memory, std::vector<MemoryBlock> regions, uint32_t round, TimePoint deadline);
+  void continue_pass(CodeMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
+                     TimePoint deadline);
   std::vector<StateWord> read_volatile_words(CodeMemory& memory) const;
 
   // Whether more memory has changed than can be volatile.

@@ -29,7 +29,9 @@ constexpr size_t kMinRuntimePageCount = 64;
 
 ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
   const std::string io = process.read_thread_file(thread_id, "io").value_or("");
-  const auto get_number = [&](std::string_view name) { return parse_leading_number(find_field(io, name).value_or("")); };
+  const auto get_number = [&](std::string_view name) {
+    return parse_leading_number(find_field(io, name).value_or(""));
+  };
   // Read first, so that a concurrent stop is never taken for a wake.
   const uint64_t sleep_count = read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count;
   return {read_thread_cpu_time(process, thread_id),
@@ -57,8 +59,9 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
       verifier_ = std::make_unique<MemoryVerifier>(
           has_interpreter_ ? std::optional(python::HeapDigester(*interpreter, memory)) : std::nullopt);
     }
-    verifier_->continue_pass(memory, list_writable_memory(process, thread_memory_), round_count_,
-                             std::max(read_time + kMaxVerificationTime, Clock::now() + kMaxVerificationTime / 8));
+    verifier_->continue_pass(
+        memory, list_writable_memory(process, thread_memory_), round_count_,
+        std::max(read_time + kMaxVerificationTime, Clock::now() + kMaxVerificationTime / 8));
     for (auto& [thread_id, observed] : threads_)
       observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
   }
@@ -93,7 +96,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   const auto table = channels.get_recent_table();
   if (const auto count = table->byte_counts.find(process.get_pid()); count != table->byte_counts.end()) {
     first_socket_byte_count_ = std::min(first_socket_byte_count_.value_or(UINT64_MAX), count->second);
-    socket_traffic_ = classify_volume(count->second - *first_socket_byte_count_, read_time - first_round_time_);
+    socket_traffic_ =
+        classify_volume(count->second - *first_socket_byte_count_, read_time - first_round_time_);
   }
   return reserve_memory();
 }
@@ -101,7 +105,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
 Status ProcessObserver::reserve_memory() {
   if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
   size_t byte_count = pages_->count_bytes() + (verifier_ ? verifier_->count_bytes() : 0);
-  for (const auto& [thread_id, observed] : threads_) byte_count += sizeof(observed) + observed.tracker.count_bytes();
+  for (const auto& [thread_id, observed] : threads_)
+    byte_count += sizeof(observed) + observed.tracker.count_bytes();
   Status status = reservation_->resize(byte_count);
   if (!status) *this = {};
   return status;
@@ -118,8 +123,8 @@ void ProcessObserver::finish_round(QueryContext& queries) {
 void ProcessObserver::commit_samples() {
   for (auto& [thread_id, observed] : threads_) {
     if (observed.pending_samples.empty()) continue;
-    observed.tracker.add_round(round_count_ - 1, std::exchange(observed.pending_samples, {}), observed.pending_counters,
-                               verifier_ ? verifier_->get_epoch() : std::nullopt);
+    observed.tracker.add_round(round_count_ - 1, std::exchange(observed.pending_samples, {}),
+                               observed.pending_counters, verifier_ ? verifier_->get_epoch() : std::nullopt);
   }
 }
 
@@ -134,11 +139,15 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   };
   const evidence::Thread thread = describe_thread(observed);
   // A counter of a sleeping loop may be in a register that only a stop reveals.
-  if (samples.front().wait.kind != WaitKind::kNone && verifier_ && observed.tracker.needs_memory_verification() && take_sample())
+  if (samples.front().wait.kind != WaitKind::kNone && verifier_ &&
+      observed.tracker.needs_memory_verification() && take_sample())
     samples.erase(samples.begin());
-  const bool is_waiting = evidence::find_waiting_call(samples.front().lines) || (round_count_ > 0 && !thread.is_busy);
+  const bool is_waiting =
+      evidence::find_waiting_call(samples.front().lines) || (round_count_ > 0 && !thread.is_busy);
   // Further samples of one sleep would be equal.
-  const auto has_run = [](const evidence::Wait& wait) { return wait.kind == WaitKind::kNone || wait.timeout_ms == 1; };
+  const auto has_run = [](const evidence::Wait& wait) {
+    return wait.kind == WaitKind::kNone || wait.timeout_ms == 1;
+  };
   while (samples.size() < (is_waiting ? kCallSampleCount : kLoopSampleCount) &&
          has_run(samples.back().wait) && Clock::now() < deadline) {
     std::this_thread::sleep_for(kSampleGap);
@@ -156,7 +165,8 @@ bool ProcessObserver::is_alone(const ObservedThread& observed) const {
 bool ProcessObserver::needs_memory_verification() const {
   const std::vector<evidence::Thread> threads = describe_process().threads;
   // A rank that advances, or that waits for other ranks, needs no proof of a loop.
-  if (threads.empty() || threads.front().activity == Activity::kAdvances || threads.front().moved_data == Volume::kBulk ||
+  if (threads.empty() || threads.front().activity == Activity::kAdvances ||
+      threads.front().moved_data == Volume::kBulk ||
       (threads.front().activity == Activity::kIdle && evidence::find_waiting_call(threads.front().frames))) {
     return false;
   }
@@ -180,7 +190,8 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   // Samples in one call do not show that the call computes, or that it returns and is made again.
   if (observed.tracker.is_spinning_in_call() && is_only_writer) {
     if (page_count >= kMinComputedPageCount || (variables.has_any && !observed.tracker.has_static_library()))
-      thread.moved_data = std::max(thread.moved_data, page_count >= kMinRuntimePageCount ? Volume::kBulk : Volume::kLittle);
+      thread.moved_data =
+          std::max(thread.moved_data, page_count >= kMinRuntimePageCount ? Volume::kBulk : Volume::kLittle);
   }
   return thread;
 }
@@ -196,12 +207,16 @@ evidence::Evidence ProcessObserver::describe_process() const {
   std::ranges::sort(evidence.threads, {}, &evidence::Thread::index);
   awaited_indexes.insert(evidence.threads.front().index);
   std::erase_if(evidence.threads, [&](const evidence::Thread& thread) {
-    const bool is_working = (thread.is_busy && thread.activity != Activity::kRepeats) || thread.moved_data == Volume::kBulk;
-    const bool may_do_work = !thread.is_library_thread || thread.is_busy || thread.activity == Activity::kAdvances ||
-                             thread.wait.kind == WaitKind::kSleep || thread.wait.kind == WaitKind::kFile;
+    const bool is_working =
+        (thread.is_busy && thread.activity != Activity::kRepeats) || thread.moved_data == Volume::kBulk;
+    const bool may_do_work = !thread.is_library_thread || thread.is_busy ||
+                             thread.activity == Activity::kAdvances || thread.wait.kind == WaitKind::kSleep ||
+                             thread.wait.kind == WaitKind::kFile;
     // Such as a `threading.Timer`, which has only frames of the standard library.
-    const bool is_timer = thread.has_pending_timer && std::ranges::any_of(thread.frames, evidence::is_python_frame);
-    return !awaited_indexes.contains(thread.index) && !is_working && !is_timer && (thread.location.empty() || !may_do_work);
+    const bool is_timer =
+        thread.has_pending_timer && std::ranges::any_of(thread.frames, evidence::is_python_frame);
+    return !awaited_indexes.contains(thread.index) && !is_working && !is_timer &&
+           (thread.location.empty() || !may_do_work);
   });
 
   // A few bytes on a socket are a heartbeat. Another thread's messages are no evidence about the main thread.

@@ -28,7 +28,8 @@ class ProcessObserver {
   };
 
   // Adds further samples if the one in `observed` would not show what the thread does.
-  void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed, TimePoint deadline);
+  void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
+                         TimePoint deadline);
   void commit_samples();
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.

@@ -10,7 +10,7 @@ namespace tgfs::process {
 struct SocketInfo {
   std::string peer_address;  // `HOST:PORT`, without an ephemeral port. Empty for a Unix socket.
   uint64_t peer_inode = 0;   // 0 if the peer is remote, or has not accepted the connection.
-  uint64_t byte_count = 0;  // Received, or sent and acknowledged.
+  uint64_t byte_count = 0;   // Received, or sent and acknowledged.
   bool is_listening = false;
   bool is_peer_remote = false;
 };

@@ -37,7 +37,8 @@ bool is_clock(uint64_t later, uint64_t earlier, double elapsed_seconds) {
       [&](double seconds) { return std::abs(std::abs(seconds) - elapsed_seconds) < elapsed_seconds / 3; });
 }
 
-// Whether the word is the first of a timespec or timeval with the time of day, the uptime, or their difference.
+// Whether the word is the first of a timespec or timeval with the time of day, the uptime, or their
+// difference.
 bool is_current_second(uint64_t value) {
   const auto now = static_cast<uint64_t>(std::time(nullptr));
   const auto uptime = static_cast<uint64_t>(Clock::now().time_since_epoch() / std::chrono::seconds(1));
@@ -65,7 +66,8 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     const int64_t step = subtract_counters(word.value, match->value);
     if (!word.is_on_heap && counter_step == 0) counter_step = std::abs(step);
     // On the heap, any counter may grow and one may wrap, as the microseconds in libevent's cache do.
-    const bool is_counter = word.is_on_heap ? step > 0 || (is_fraction && !std::exchange(has_wrapped, true)) : std::abs(step) == counter_step;
+    const bool is_counter = word.is_on_heap ? step > 0 || (is_fraction && !std::exchange(has_wrapped, true))
+                                            : std::abs(step) == counter_step;
     if (step == 0 || !is_counter) return Change::kOther;
     change = Change::kCounter;
   }

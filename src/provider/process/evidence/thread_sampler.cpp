@@ -23,7 +23,8 @@ constexpr size_t kMaxPythonValueCount = 1024;
 
 const re2::LazyRE2 kThreadRuntimeName{"^lib(gomp|omp|iomp5|nvomp|tbb)[.-]"};
 const re2::LazyRE2 kSystemLibraryName{
-    "^(lib(c|m|pthread|rt|gcc_s|gfortran|ifcore|ffi|(std)?c\\+\\+)[.-]|libpython|ld-|vdso|(_.*|select)\\.cpython-)"};
+    "^(lib(c|m|pthread|rt|gcc_s|gfortran|ifcore|ffi|(std)?c\\+\\+)[.-]|libpython|ld-|vdso|(_.*|select)\\."
+    "cpython-)"};
 const re2::LazyRE2 kInstalledLibraryPath{"/lib(64)?/.*\\.so"};
 
 bool contains_text(std::string_view text, std::string_view part) {
@@ -31,14 +32,17 @@ bool contains_text(std::string_view text, std::string_view part) {
 }
 
 CodeOrigin classify_python_file(std::string_view path) {
-  if (contains_text(path, "/site-packages/") || contains_text(path, "/dist-packages/")) return CodeOrigin::kInstalled;
-  return contains_text(path, "/python3.") || path.starts_with("<frozen") ? CodeOrigin::kSystem : CodeOrigin::kProgram;
+  if (contains_text(path, "/site-packages/") || contains_text(path, "/dist-packages/"))
+    return CodeOrigin::kInstalled;
+  return contains_text(path, "/python3.") || path.starts_with("<frozen") ? CodeOrigin::kSystem
+                                                                         : CodeOrigin::kProgram;
 }
 
 CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
   const std::string name(file.get_name());
   if (RE2::PartialMatch(name, *kThreadRuntimeName)) return CodeOrigin::kThreadRuntime;
-  if (RE2::PartialMatch(name, *kSystemLibraryName) && !(name.starts_with('_') && contains_text(file.path, "-packages/")))
+  if (RE2::PartialMatch(name, *kSystemLibraryName) &&
+      !(name.starts_with('_') && contains_text(file.path, "-packages/")))
     return CodeOrigin::kSystem;
   return RE2::PartialMatch(file.path, *kInstalledLibraryPath) ? CodeOrigin::kInstalled : CodeOrigin::kProgram;
 }
@@ -107,20 +111,25 @@ void ThreadSampler::describe_wait(const std::optional<BlockedContext>& context, 
   thread.sample.awaited_byte_count = waits_.take_byte_count();
 }
 
-Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVerifier* verifier, std::optional<pid_t> thread_id) {
+Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVerifier* verifier,
+                                                                 std::optional<pid_t> thread_id) {
   std::map<pid_t, ThreadSample> samples;
   const auto copy_python_values = [&](pid_t id, python::ObjectReader& reader, const python::Stack& stack) {
     samples[id].frames = sample_python_frames(reader, stack);
     if (stack.frames.empty() || reader.get_minor_version() < 11) return;
-    const uint64_t chunk = stack.frames.front().address / python::ObjectReader::kPageBytes * python::ObjectReader::kPageBytes;
+    const uint64_t chunk =
+        stack.frames.front().address / python::ObjectReader::kPageBytes * python::ObjectReader::kPageBytes;
     stack_addresses_.insert_range(chunk, chunk + kPythonStackBytes);
   };
   const auto copy_memory = [&](const ThreadSnapshot& snapshot) {
     ThreadSample& sample = samples[snapshot.thread_id];
     CodeMemory& memory = address_space_.get_code_memory();
     sample.time = Clock::now();
-    sample.stack_address = std::max(snapshot.registers[unwind::kStackPointer].value_or(0), 2 * kUnusedStackBytes) - kRedZoneBytes;
-    sample.stack_words = read_resident_words(memory, sample.stack_address, sample.stack_address + kSampledStackBytes);
+    sample.stack_address =
+        std::max(snapshot.registers[unwind::kStackPointer].value_or(0), 2 * kUnusedStackBytes) -
+        kRedZoneBytes;
+    sample.stack_words =
+        read_resident_words(memory, sample.stack_address, sample.stack_address + kSampledStackBytes);
     if (verifier != nullptr) sample.memory_words = verifier->read_volatile_words(memory);
   };
   auto captured_threads = python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_memory,
@@ -137,7 +146,8 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
     describe_wait(snapshot.blocked_context, thread);
     for (size_t number = 0; number < unwind::kRegisterCount; ++number)
       sample.registers.push_back(snapshot.registers[number].value_or(0));
-    sample.registers.insert(sample.registers.end(), snapshot.vector_registers.begin(), snapshot.vector_registers.end());
+    sample.registers.insert(sample.registers.end(), snapshot.vector_registers.begin(),
+                            snapshot.vector_registers.end());
     sample.is_complete = captured.stack.is_complete;
     // Beyond the outermost frame are the thread's descriptor, or the environment.
     if (sample.is_complete && !captured.stack.frames.empty()) {
@@ -146,7 +156,8 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
       sample.stack_words.shrink_to_fit();
     }
     // A sample from a deeper call still includes this range.
-    const uint64_t sampled_bytes = std::min(sample.stack_words.size() * sizeof(uint64_t), kSampledStackBytes / 2);
+    const uint64_t sampled_bytes =
+        std::min(sample.stack_words.size() * sizeof(uint64_t), kSampledStackBytes / 2);
     stack_addresses_.insert_range(sample.stack_address, sample.stack_address + sampled_bytes);
     stack_pointers_.insert(sample.stack_address);
     python_.insert_frames(captured);
@@ -165,21 +176,25 @@ RangeSet ThreadSampler::list_thread_memory() const {
   for (const pid_t thread_id : thread_ids_) {
     uint64_t head = 0;
     size_t size = 0;
-    if (syscall(SYS_get_robust_list, thread_id, &head, &size) == 0 && head % sizeof(head) == 0 && head < INT64_MAX)
+    if (syscall(SYS_get_robust_list, thread_id, &head, &size) == 0 && head % sizeof(head) == 0 &&
+        head < INT64_MAX)
       addresses.insert_range(head, head + kThreadDescriptorBytes);
   }
   return addresses;
 }
 
-std::vector<FrameSample> ThreadSampler::convert_frames(const unwind::Stack& stack, std::vector<FrameSample> python_frames) const {
+std::vector<FrameSample> ThreadSampler::convert_frames(const unwind::Stack& stack,
+                                                       std::vector<FrameSample> python_frames) const {
   const auto& installation = python_.get_installation();
   std::vector<FrameSample> samples;
   auto python_frame = python_frames.begin();
   for (const unwind::Frame& frame : stack.frames) {
     // Generated code has registers, and a marker has none.
-    FrameSample sample{.origin = frame.registers && frame.text != "[signal frame]" ? CodeOrigin::kProgram : CodeOrigin::kSystem};
+    FrameSample sample{.origin = frame.registers && frame.text != "[signal frame]" ? CodeOrigin::kProgram
+                                                                                   : CodeOrigin::kSystem};
     if (frame.file) {
-      const bool is_interpreter = installation && !installation->is_embedded && installation->contains_frame(frame);
+      const bool is_interpreter =
+          installation && !installation->is_embedded && installation->contains_frame(frame);
       sample.origin = is_interpreter ? CodeOrigin::kSystem : classify_native_file(*frame.file);
     }
     if (frame.registers) {

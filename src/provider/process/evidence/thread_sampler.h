@@ -25,7 +25,8 @@ class ThreadSampler {
   std::vector<SampledThread> sample_waits();
   // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
   // `verifier` may be null.
-  Result<std::vector<SampledThread>> sample_threads(const MemoryVerifier* verifier, std::optional<pid_t> thread_id = {});
+  Result<std::vector<SampledThread>> sample_threads(const MemoryVerifier* verifier,
+                                                    std::optional<pid_t> thread_id = {});
   // Returns the memory of the sampled threads that only a sample can compare, or that holds no state: the
   // inner parts of their stacks, and the number of their CPU.
   RangeSet list_thread_memory() const;
@@ -34,7 +35,8 @@ class ThreadSampler {
 
  private:
   void describe_wait(const std::optional<BlockedContext>& context, SampledThread& thread);
-  std::vector<FrameSample> convert_frames(const unwind::Stack& stack, std::vector<FrameSample> python_frames) const;
+  std::vector<FrameSample> convert_frames(const unwind::Stack& stack,
+                                          std::vector<FrameSample> python_frames) const;
 
   const Process& process_;
   AddressSpace& address_space_;

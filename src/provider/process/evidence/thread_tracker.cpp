@@ -51,7 +51,8 @@ size_t find_locations(const ThreadSample& sample, size_t line_count, evidence::T
   for (size_t index = line_count; index-- > 0 && thread.location.empty();) {
     const std::string& line = sample.lines[index];
     const CodeOrigin origin = sample.frames[sample.frame_indexes[index]].origin;
-    if (origin >= CodeOrigin::kSystem || evidence::is_standard_library_frame(line) || line == "_start") continue;
+    if (origin >= CodeOrigin::kSystem || evidence::is_standard_library_frame(line) || line == "_start")
+      continue;
     if (frame_count == 0) unnamed_location = line;
     frame_count = std::max(frame_count, sample.frame_indexes[index] + 1);
     thread.is_library_thread &= origin == CodeOrigin::kInstalled;
@@ -138,14 +139,16 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   counters_ = counters;
   last_time_ = last_sample.time;
   for (const ThreadSample& sample : samples) add_sample(round, sample);
-  const bool has_iterated = last_time_ > epoch_timer_expiry_ && (!is_busy() || counters.cpu_time > epoch_cpu_time_);
+  const bool has_iterated =
+      last_time_ > epoch_timer_expiry_ && (!is_busy() || counters.cpu_time > epoch_cpu_time_);
   // The epoch covers at least half of the observation.
   if (memory_epoch && has_iterated && round + 2 >= 2 * *memory_epoch)
     unverified_changes_[round] = get_change(full_history_);
 }
 
 void ThreadTracker::verify_memory(std::optional<uint32_t> memory_epoch, uint32_t round) {
-  while (memory_epoch == memory_epoch_ && !unverified_changes_.empty() && unverified_changes_.begin()->first < round) {
+  while (memory_epoch == memory_epoch_ && !unverified_changes_.empty() &&
+         unverified_changes_.begin()->first < round) {
     const Change change = unverified_changes_.extract(unverified_changes_.begin()).mapped();
     if (change != Change::kUnknown) verified_change_ = change;
   }
@@ -154,13 +157,15 @@ void ThreadTracker::verify_memory(std::optional<uint32_t> memory_epoch, uint32_t
 void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCounters& counters) {
   evidence::Wait wait = sample.wait;
   const bool has_timeout = std::exchange(wait.timeout_ms, std::nullopt).has_value();
-  const bool is_transfer = wait.kind == WaitKind::kFile || wait.kind == WaitKind::kPipe || wait.kind == WaitKind::kSocket;
+  const bool is_transfer =
+      wait.kind == WaitKind::kFile || wait.kind == WaitKind::kPipe || wait.kind == WaitKind::kSocket;
   // The kernel counts a call's bytes only when it returns, and wakes the thread for each part until then.
   const bool has_woken_in_call = !has_timeout && counters.wake_count > counters_.wake_count &&
                                  counters.read_byte_count == counters_.read_byte_count &&
                                  counters.written_byte_count == counters_.written_byte_count &&
                                  (wait.kind != WaitKind::kSocket || sample.awaited_byte_count == 0);
-  if (is_transfer && wait == last_wait_ && (has_woken_in_call || sample.awaited_byte_count > last_awaited_byte_count_))
+  if (is_transfer && wait == last_wait_ &&
+      (has_woken_in_call || sample.awaited_byte_count > last_awaited_byte_count_))
     ++transfer_round_count_;
   last_wait_ = std::move(wait);
   last_awaited_byte_count_ = sample.awaited_byte_count;
@@ -174,7 +179,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const bool is_running = sample.wait.kind == WaitKind::kNone;
   evidence::Thread thread{.wait = sample.wait, .frames = sample.lines};
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
-  const bool is_waking = is_running && !call && !sample.lines.empty() && sample.frames.back().origin == CodeOrigin::kSystem &&
+  const bool is_waking = is_running && !call && !sample.lines.empty() &&
+                         sample.frames.back().origin == CodeOrigin::kSystem &&
                          evidence::is_wait_frame(sample.lines.back());
   const bool is_computing = !call && !is_waking && thread.wait.kind == WaitKind::kNone;
   const std::span inner_lines = std::span(sample.lines).last(std::min<size_t>(sample.lines.size(), 2));
@@ -187,22 +193,26 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (call) {
     blocking_call_count_ += is_poll ? 0 : 1;
     copying_count_ += is_running && evidence::is_transfer_frame(sample.lines.back()) ? 1 : 0;
-    has_static_library_ |= sample.frames[sample.frame_indexes[call->frame_index]].origin == CodeOrigin::kProgram;
+    has_static_library_ |=
+        sample.frames[sample.frame_indexes[call->frame_index]].origin == CodeOrigin::kProgram;
     thread.frames.resize(call->frame_index + 1);
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
     if (is_poll) poll_frame_ = thread.frames.back();
     // How the library waits for other ranks differs from sample to sample.
     const WaitKind kind = thread.wait.kind;
-    if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock) thread.wait = {};
+    if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock)
+      thread.wait = {};
   }
 
-  const size_t own_frame_count = find_locations(sample, call ? call->frame_index : sample.lines.size(), thread);
+  const size_t own_frame_count =
+      find_locations(sample, call ? call->frame_index : sample.lines.size(), thread);
   // Between Python and a communication call there are only bindings.
   if (call && evidence::is_python_frame(thread.location)) thread.library_location.clear();
   const size_t frame_count = is_computing ? sample.frames.size() : own_frame_count;
   const FrameSample* own_frame = own_frame_count > 0 ? &sample.frames[own_frame_count - 1] : nullptr;
   const bool is_interpreting = own_frame != nullptr && own_frame->is_interpreted;
-  // The registers of an interpreter or of the C library are no variables of the program, but a proof needs them.
+  // The registers of an interpreter or of the C library are no variables of the program, but a proof needs
+  // them.
   StateSample state = own_frame == nullptr || (!is_interpreting && own_frame_count == frame_count)
                           ? extract_state(sample, frame_count, is_computing)
                           : extract_state(sample, own_frame_count, false);
@@ -222,7 +232,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
   // A loop is shown where it polls or waits.
-  if ((!is_computing && !is_waking) || is_busy() || shown_thread_.frames.empty()) shown_thread_ = std::move(thread);
+  if ((!is_computing && !is_waking) || is_busy() || shown_thread_.frames.empty())
+    shown_thread_ = std::move(thread);
 }
 
 Change ThreadTracker::get_change(const StateHistory& history) const {
@@ -240,7 +251,8 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
     return change == Change::kNone ? Activity::kChanges : Activity::kAdvances;
   // Only an event ends such a wait, so a counter around it counts events and not retries.
   const bool is_in_call = blocking_call_count_ == sample_count_;
-  const bool awaits_event = is_in_call || (!is_busy() && !shown_thread_.wait.system_call.empty() && !shown_thread_.wait.timeout_ms);
+  const bool awaits_event =
+      is_in_call || (!is_busy() && !shown_thread_.wait.system_call.empty() && !shown_thread_.wait.timeout_ms);
   switch (change) {
     case Change::kUnknown:
       return Activity::kUnknown;
@@ -250,14 +262,16 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
       return awaits_event && is_alone ? Activity::kAdvances : Activity::kChanges;
     default:
       if (stopped_round_count_ > 0) return Activity::kChanges;
-      return is_in_call || (is_in_library_wait_ && 2 * running_count_ < sample_count_) ? Activity::kIdle : Activity::kRepeats;
+      return is_in_call || (is_in_library_wait_ && 2 * running_count_ < sample_count_) ? Activity::kIdle
+                                                                                       : Activity::kRepeats;
   }
 }
 
 bool ThreadTracker::needs_memory_verification() const {
   const Activity activity = classify_activity(true);
   const bool is_polling = !poll_frame_.empty() && blocking_call_count_ == 0 && !is_busy();
-  return !shown_thread_.location.empty() && (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling));
+  return !shown_thread_.location.empty() &&
+         (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling));
 }
 
 evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
@@ -266,32 +280,40 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   thread.is_busy = is_busy();
   // A library that waits for data renews its timeout.
   const bool awaits_data = thread.wait.kind == WaitKind::kPipe || thread.wait.kind == WaitKind::kSocket;
-  thread.has_pending_timer = thread.wait.timeout_ms && last_time_ <= timer_expiry_ && !(awaits_data && is_in_library_wait_);
+  thread.has_pending_timer =
+      thread.wait.timeout_ms && last_time_ <= timer_expiry_ && !(awaits_data && is_in_library_wait_);
 
   // A loop that reads, and keeps its state, may read the same data again.
   const uint64_t read_count = counters_.read_byte_count - first_counters_.read_byte_count;
-  const uint64_t byte_count = counters_.written_byte_count - first_counters_.written_byte_count +
-                              (thread.activity == Activity::kRepeats ? std::min<uint64_t>(read_count, 1) : read_count);
+  const uint64_t byte_count =
+      counters_.written_byte_count - first_counters_.written_byte_count +
+      (thread.activity == Activity::kRepeats ? std::min<uint64_t>(read_count, 1) : read_count);
   const uint64_t storage_count = counters_.storage_byte_count - first_counters_.storage_byte_count;
   const bool is_copying = round_count_ > 1 && stopped_round_count_ == 0 && 2 * copying_count_ > sample_count_;
-  thread.moved_data = transfer_round_count_ > 1 || is_copying
-                          ? Volume::kBulk
-                          : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count), last_time_ - first_time_);
+  thread.moved_data =
+      transfer_round_count_ > 1 || is_copying
+          ? Volume::kBulk
+          : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count),
+                            last_time_ - first_time_);
 
   if (!poll_frame_.empty() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
-    thread.frames.erase(std::find(thread.frames.rbegin(), thread.frames.rend(), thread.location).base(), thread.frames.end());
+    thread.frames.erase(std::find(thread.frames.rbegin(), thread.frames.rend(), thread.location).base(),
+                        thread.frames.end());
     thread.frames.push_back(poll_frame_);
     thread.wait = {};
   }
   if (!needs_memory_verification()) return thread;
   // A change since the last verified round counts as well.
-  const Change last_change = unverified_changes_.empty() ? Change::kUnknown : unverified_changes_.rbegin()->second;
-  const Change change = std::max(verified_change_, last_change == Change::kUnknown ? Change::kNone : last_change);
+  const Change last_change =
+      unverified_changes_.empty() ? Change::kUnknown : unverified_changes_.rbegin()->second;
+  const Change change =
+      std::max(verified_change_, last_change == Change::kUnknown ? Change::kNone : last_change);
   constexpr std::array kMemoryChanges{MemoryChange::kNone, MemoryChange::kCounters, MemoryChange::kCounters,
                                       MemoryChange::kOther, MemoryChange::kPending};
   if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
   for (const std::string& location : locations_) {
-    if (poll_frame_.empty() && location != thread.location && !location.empty()) thread.loop_locations.push_back(location);
+    if (poll_frame_.empty() && location != thread.location && !location.empty())
+      thread.loop_locations.push_back(location);
   }
   return thread;
 }

@@ -268,13 +268,35 @@ static void run_slow_reduction_function(void) {
 static const struct {
   const char* name;
   void (*run)(void);
-} scenarios[] = {SCENARIO(underflowing_step), SCENARIO(nan_residual),     SCENARIO(cyclic_list),
-                 SCENARIO(missing_file),      SCENARIO(counted_retries),  SCENARIO(long_sleep),
-                 SCENARIO(file_lock),         SCENARIO(blocked_child),    SCENARIO(leaked_mutex),
-                 SCENARIO(lost_wakeup),       SCENARIO(wrong_tag),        SCENARIO(early_finalize),
-                 SCENARIO(extra_collective),  SCENARIO(receive_first),    SCENARIO(stopped_rank),
-                 SCENARIO(tested_request),    SCENARIO(sleeping_pollers), SCENARIO(serial_phase),
-                 SCENARIO(slow_checkpoint),   SCENARIO(only_reductions),  SCENARIO(balanced_sleeps), SCENARIO(wait_beside_heartbeat), SCENARIO(read_beside_heartbeat), SCENARIO(inherited_lock), SCENARIO(global_step_counter), SCENARIO(sleeping_heap_state), SCENARIO(work_between_probes), SCENARIO(spin_until_deadline), SCENARIO(slow_reduction_function)};
+} scenarios[] = {SCENARIO(underflowing_step),
+                 SCENARIO(nan_residual),
+                 SCENARIO(cyclic_list),
+                 SCENARIO(missing_file),
+                 SCENARIO(counted_retries),
+                 SCENARIO(long_sleep),
+                 SCENARIO(file_lock),
+                 SCENARIO(blocked_child),
+                 SCENARIO(leaked_mutex),
+                 SCENARIO(lost_wakeup),
+                 SCENARIO(wrong_tag),
+                 SCENARIO(early_finalize),
+                 SCENARIO(extra_collective),
+                 SCENARIO(receive_first),
+                 SCENARIO(stopped_rank),
+                 SCENARIO(tested_request),
+                 SCENARIO(sleeping_pollers),
+                 SCENARIO(serial_phase),
+                 SCENARIO(slow_checkpoint),
+                 SCENARIO(only_reductions),
+                 SCENARIO(balanced_sleeps),
+                 SCENARIO(wait_beside_heartbeat),
+                 SCENARIO(read_beside_heartbeat),
+                 SCENARIO(inherited_lock),
+                 SCENARIO(global_step_counter),
+                 SCENARIO(sleeping_heap_state),
+                 SCENARIO(work_between_probes),
+                 SCENARIO(spin_until_deadline),
+                 SCENARIO(slow_reduction_function)};
 
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);

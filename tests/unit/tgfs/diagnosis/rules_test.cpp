@@ -43,7 +43,8 @@ std::vector<std::string> list_suspects(const Diagnosis& diagnosis) {
 TEST(Rules, LoopingRankIsNamedWithItsLine) {
   const Diagnosis diagnosis =
       diagnose_classes({{"0-3,5", make_caller("PMPI_Allreduce")},
-                        {"4", make_thread("thread 0", "repeats", "solve at eos.f90:21", "  busy: true\n  memory_change: none\n")}});
+                        {"4", make_thread("thread 0", "repeats", "solve at eos.f90:21",
+                                          "  busy: true\n  memory_change: none\n")}});
   EXPECT_EQ(diagnosis.verdict, Verdict::kHung);
   ASSERT_THAT(list_suspects(diagnosis), ElementsAre("4"));
   EXPECT_EQ(diagnosis.suspects[0].reason,
@@ -117,20 +118,24 @@ TEST(Rules, WaitingSubsetOfAJobIsUndetermined) {
 TEST(Rules, PendingTimerSaysWhenItDecides) {
   const Diagnosis diagnosis = diagnose_classes(
       {{"1-3", make_caller("PMPI_Barrier")},
-       {"0", make_thread("thread 0", "idle", "f at a.c:1", "  pending_timer: true\n  waits_for: sleep\n  timeout_ms: 3000\n")}});
+       {"0", make_thread("thread 0", "idle", "f at a.c:1",
+                         "  pending_timer: true\n  waits_for: sleep\n  timeout_ms: 3000\n")}});
   EXPECT_EQ(diagnosis.verdict, Verdict::kUndetermined);
   EXPECT_EQ(diagnosis.decision_delay, std::chrono::seconds(3));
   EXPECT_THAT(diagnosis.summary, HasSubstr("would decide it"));
 }
 
 TEST(Rules, DeviceWaitIsNoProof) {
-  EXPECT_EQ(diagnose_classes({{"0-7", make_caller("cudaStreamSynchronize")}}, {.duration = std::chrono::hours(1)}).verdict,
-            Verdict::kUndetermined);
+  EXPECT_EQ(
+      diagnose_classes({{"0-7", make_caller("cudaStreamSynchronize")}}, {.duration = std::chrono::hours(1)})
+          .verdict,
+      Verdict::kUndetermined);
 }
 
 TEST(Rules, BlockedRankIsNoProofWhileOthersAreUnobserved) {
   const std::string reader = make_thread("thread 0", "idle", "load at a.c:5", "  waits_for: file\n");
-  EXPECT_EQ(diagnose_classes({{"0", reader}}, {.unanswered_ranks = parse_ranks("1")}).verdict, Verdict::kUndetermined);
+  EXPECT_EQ(diagnose_classes({{"0", reader}}, {.unanswered_ranks = parse_ranks("1")}).verdict,
+            Verdict::kUndetermined);
 }
 
 // Rank 0 has the facts, and the other ranks wait in a barrier.
@@ -158,25 +163,33 @@ TEST(Rules, EachRowOfTheDecisionTable) {
       {"advances", "busy: true", Verdict::kProgressing}};
   for (const auto& [activity, facts, verdict] : rows) {
     const std::string fields = fmt::format("  {}\n", fmt::join(split_fields(facts, ';'), "\n  "));
-    EXPECT_EQ(diagnose_classes({{"0", make_thread("thread 0", activity, "f at a.c:1", fields)}, {"1-3", make_caller("PMPI_Barrier")}}).verdict, verdict)
+    EXPECT_EQ(diagnose_classes({{"0", make_thread("thread 0", activity, "f at a.c:1", fields)},
+                                {"1-3", make_caller("PMPI_Barrier")}})
+                  .verdict,
+              verdict)
         << activity << ' ' << facts;
   }
 }
 
 TEST(Rules, TrafficInsideOneCallIsNoHang) {
-  EXPECT_EQ(diagnose_classes({{"0-3", "traffic: bulk\n" + make_caller("PMPI_Bcast")}}).verdict, Verdict::kProgressing);
-  EXPECT_EQ(diagnose_classes({{"0-3", "traffic: little\n" + make_caller("PMPI_Bcast")}}).verdict, Verdict::kUndetermined);
+  EXPECT_EQ(diagnose_classes({{"0-3", "traffic: bulk\n" + make_caller("PMPI_Bcast")}}).verdict,
+            Verdict::kProgressing);
+  EXPECT_EQ(diagnose_classes({{"0-3", "traffic: little\n" + make_caller("PMPI_Bcast")}}).verdict,
+            Verdict::kUndetermined);
 }
 
 TEST(Rules, SmallClassOfReceiversIsNoEvidence) {
-  const Diagnosis diagnosis = diagnose_classes({{"0-4,6-7", make_caller("PMPI_Send")}, {"5", make_caller("PMPI_Recv", "main at a.c:12")}});
+  const Diagnosis diagnosis = diagnose_classes(
+      {{"0-4,6-7", make_caller("PMPI_Send")}, {"5", make_caller("PMPI_Recv", "main at a.c:12")}});
   EXPECT_THAT(diagnosis.suspects, IsEmpty());
   EXPECT_THAT(diagnosis.summary, HasSubstr("arguments of their calls are unknown"));
 }
 
 TEST(Calls, EachBindingHasTheKindThatTheStandardGivesIt) {
   using evidence::CallKind;
-  const auto find_call = [](const char* frame) { return evidence::find_waiting_call(std::array{std::string(frame)}); };
+  const auto find_call = [](const char* frame) {
+    return evidence::find_waiting_call(std::array{std::string(frame)});
+  };
   const std::initializer_list<std::tuple<const char*, const char*, CallKind>> rows = {
       {"PMPI_Reduce_scatter_block", "MPI_Reduce_scatter_block", CallKind::kCollective},
       {"pmpi_intercomm_create_", "MPI_Intercomm_create", CallKind::kCollective},
@@ -189,7 +202,8 @@ TEST(Calls, EachBindingHasTheKindThatTheStandardGivesIt) {
     EXPECT_EQ(find_call(frame).value().name, name);
     EXPECT_EQ(find_call(frame).value().kind, kind) << frame;
   }
-  for (const char* frame : {"PMPI_File_write", "PMPI_Pack", "PMPI_Wtime"}) EXPECT_FALSE(find_call(frame)) << frame;
+  for (const char* frame : {"PMPI_File_write", "PMPI_Pack", "PMPI_Wtime"})
+    EXPECT_FALSE(find_call(frame)) << frame;
 }
 
 using evidence::Operation;
@@ -198,9 +212,15 @@ using evidence::OperationKind;
 Operation make_message(OperationKind kind, int64_t offset, int64_t tag) {
   return {.kind = kind, .peer = {evidence::MessagePeer::Kind::kRelative, offset}, .tag = tag};
 }
-Operation make_receive(int64_t offset, int64_t tag = 5) { return make_message(OperationKind::kReceive, offset, tag); }
-Operation make_send(int64_t offset, int64_t tag = 5) { return make_message(OperationKind::kSend, offset, tag); }
-Operation make_unmatched(int64_t offset, int64_t tag = 5) { return make_message(OperationKind::kUnmatched, offset, tag); }
+Operation make_receive(int64_t offset, int64_t tag = 5) {
+  return make_message(OperationKind::kReceive, offset, tag);
+}
+Operation make_send(int64_t offset, int64_t tag = 5) {
+  return make_message(OperationKind::kSend, offset, tag);
+}
+Operation make_unmatched(int64_t offset, int64_t tag = 5) {
+  return make_message(OperationKind::kUnmatched, offset, tag);
+}
 Operation make_collective(const char* communicator, const char* members, std::optional<int64_t> root = {}) {
   return {.communicator = evidence::Communicator{communicator, 0, members}, .root = root};
 }
@@ -230,74 +250,112 @@ std::string find_first_suspect(std::initializer_list<WaitingClass> classes) {
 }
 
 TEST(WaitGraph, SenderOfAWrongTagInALargeRingComesFirst) {
-  const Diagnosis diagnosis = diagnose_waits({{"0-1,3-5119999", "PMPI_Sendrecv", {make_receive(-1)}}, {"2", "PMPI_Sendrecv", {make_send(1, 777)}}});
+  const Diagnosis diagnosis = diagnose_waits(
+      {{"0-1,3-5119999", "PMPI_Sendrecv", {make_receive(-1)}}, {"2", "PMPI_Sendrecv", {make_send(1, 777)}}});
   EXPECT_THAT(list_suspects(diagnosis), ElementsAre("2", "2-3"));
-  EXPECT_THAT(diagnosis.suspects[0].reason, HasSubstr("Rank 2 sends tag 777 to rank 3, which receives tag 5 from it."));
+  EXPECT_THAT(diagnosis.suspects[0].reason,
+              HasSubstr("Rank 2 sends tag 777 to rank 3, which receives tag 5 from it."));
   ASSERT_EQ(diagnosis.waits.size(), 2);
   EXPECT_EQ(diagnosis.waits[0].awaited_ranks, diagnosis.waits[1].ranks);
   EXPECT_EQ(diagnosis.waits[1].awaited_ranks, diagnosis.waits[0].ranks);
 }
 
 TEST(WaitGraph, ReceiverOfAWrongTagComesFirst) {
-  EXPECT_EQ(find_first_suspect({{"0-2,4-7", "PMPI_Recv", {make_receive(-1)}}, {"3", "PMPI_Recv", {make_receive(-1, 6), make_unmatched(-1)}}}), "3");
+  EXPECT_EQ(find_first_suspect({{"0-2,4-7", "PMPI_Recv", {make_receive(-1)}},
+                                {"3", "PMPI_Recv", {make_receive(-1, 6), make_unmatched(-1)}}}),
+            "3");
 }
 
 TEST(WaitGraph, BothEndsOfAMismatchAreSuspectsWithoutARule) {
-  EXPECT_EQ(find_first_suspect({{"0-2,4-7", "PMPI_Barrier", {make_collective("world", "0-7")}}, {"3", "PMPI_Recv", {make_receive(-1, 6), make_unmatched(-1)}}}), "2-3");
+  EXPECT_EQ(find_first_suspect({{"0-2,4-7", "PMPI_Barrier", {make_collective("world", "0-7")}},
+                                {"3", "PMPI_Recv", {make_receive(-1, 6), make_unmatched(-1)}}}),
+            "2-3");
 }
 
 TEST(WaitGraph, ChainsIntoACycleAreNoSuspects) {
-  EXPECT_THAT(list_suspects(diagnose_waits({{"0-1001", "PMPI_Recv", {make_receive(1)}}, {"1002", "PMPI_Recv", {make_receive(-2)}}, {"1003-1999", "PMPI_Recv", {make_receive(-1)}}})), ElementsAre("1000-1002"));
+  EXPECT_THAT(list_suspects(diagnose_waits({{"0-1001", "PMPI_Recv", {make_receive(1)}},
+                                            {"1002", "PMPI_Recv", {make_receive(-2)}},
+                                            {"1003-1999", "PMPI_Recv", {make_receive(-1)}}})),
+              ElementsAre("1000-1002"));
 }
 
 TEST(WaitGraph, SymmetricRingWithTwoBranchesHasAllRanksAsItsSuspect) {
-  const Diagnosis diagnosis = diagnose_waits({{"0-5", "PMPI_Send", {make_send(1)}}, {"6-7", "PMPI_Ssend", {make_send(1)}}});
+  const Diagnosis diagnosis =
+      diagnose_waits({{"0-5", "PMPI_Send", {make_send(1)}}, {"6-7", "PMPI_Ssend", {make_send(1)}}});
   EXPECT_THAT(list_suspects(diagnosis), ElementsAre("0-7"));
   EXPECT_THAT(diagnosis.summary, HasSubstr("distinguishes no rank"));
 }
 
 TEST(WaitGraph, WrongSourceOrDestinationInARingComesFirst) {
-  EXPECT_EQ(find_first_suspect({{"0-3,5-6", "PMPI_Sendrecv", {make_receive(-1)}}, {"4", "PMPI_Sendrecv", {make_receive(3), make_unmatched(-1)}}}), "4");
-  EXPECT_EQ(find_first_suspect({{"0-4,6-7", "PMPI_Sendrecv", {make_receive(-1)}}, {"5", "PMPI_Sendrecv", {make_receive(-1), make_unmatched(-3)}}}), "2");
+  EXPECT_EQ(find_first_suspect({{"0-3,5-6", "PMPI_Sendrecv", {make_receive(-1)}},
+                                {"4", "PMPI_Sendrecv", {make_receive(3), make_unmatched(-1)}}}),
+            "4");
+  EXPECT_EQ(find_first_suspect({{"0-4,6-7", "PMPI_Sendrecv", {make_receive(-1)}},
+                                {"5", "PMPI_Sendrecv", {make_receive(-1), make_unmatched(-3)}}}),
+            "2");
 }
 
 TEST(WaitGraph, RankThatSkippedAStepComesFirst) {
-  EXPECT_EQ(find_first_suspect({{"0-3", "PMPI_Waitall", {make_receive(1, 21)}}, {"4", "PMPI_Waitall", {make_receive(1, 20)}}, {"5", "PMPI_Waitall", {make_receive(-1, 21), make_receive(1, 21)}}, {"6", "PMPI_Waitall", {make_receive(-1, 20)}}}), "5");
+  EXPECT_EQ(find_first_suspect({{"0-3", "PMPI_Waitall", {make_receive(1, 21)}},
+                                {"4", "PMPI_Waitall", {make_receive(1, 20)}},
+                                {"5", "PMPI_Waitall", {make_receive(-1, 21), make_receive(1, 21)}},
+                                {"6", "PMPI_Waitall", {make_receive(-1, 20)}}}),
+            "5");
 }
 
 TEST(WaitGraph, RankThatOmittedItsSendsPrecedesTheReceivers) {
-  EXPECT_EQ(find_first_suspect({{"0-3,5,7", "PMPI_Barrier", {make_collective("world", "0-7")}}, {"4", "PMPI_Recv", {make_receive(1)}}, {"6", "PMPI_Recv", {make_receive(-1)}}}), "5");
+  EXPECT_EQ(find_first_suspect({{"0-3,5,7", "PMPI_Barrier", {make_collective("world", "0-7")}},
+                                {"4", "PMPI_Recv", {make_receive(1)}},
+                                {"6", "PMPI_Recv", {make_receive(-1)}}}),
+            "5");
 }
 
 TEST(WaitGraph, MinorityWithAnotherRootOrCommunicatorComesFirst) {
-  const Diagnosis diagnosis = diagnose_waits({{"0-6", "PMPI_Bcast", {make_collective("world", "0-7", 2)}}, {"7", "PMPI_Bcast", {make_collective("world", "0-7", 1)}}});
+  const Diagnosis diagnosis = diagnose_waits({{"0-6", "PMPI_Bcast", {make_collective("world", "0-7", 2)}},
+                                              {"7", "PMPI_Bcast", {make_collective("world", "0-7", 1)}}});
   ASSERT_THAT(list_suspects(diagnosis), ElementsAre("7"));
   EXPECT_THAT(diagnosis.suspects[0].reason, HasSubstr("Rank 7 uses root 1, but ranks 0-6 use root 2."));
-  EXPECT_EQ(find_first_suspect({{"0-2,4-5", "PMPI_Allreduce", {make_collective("4@0", "0-5")}}, {"3", "PMPI_Allreduce", {make_collective("3@0", "0-5")}}}), "3");
+  EXPECT_EQ(find_first_suspect({{"0-2,4-5", "PMPI_Allreduce", {make_collective("4@0", "0-5")}},
+                                {"3", "PMPI_Allreduce", {make_collective("3@0", "0-5")}}}),
+            "3");
 }
 
 TEST(WaitGraph, SmallerSiblingCommunicatorIsNoSuspect) {
-  EXPECT_THAT(list_suspects(diagnose_waits({{"0-4", "PMPI_Barrier", {make_collective("world", "0-7")}}, {"5-6", "PMPI_Allreduce", {make_collective("3@5", "5-7")}}, {"7", "PMPI_Bcast", {make_collective("3@5", "5-7")}}})), ElementsAre("7"));
+  EXPECT_THAT(list_suspects(diagnose_waits({{"0-4", "PMPI_Barrier", {make_collective("world", "0-7")}},
+                                            {"5-6", "PMPI_Allreduce", {make_collective("3@5", "5-7")}},
+                                            {"7", "PMPI_Bcast", {make_collective("3@5", "5-7")}}})),
+              ElementsAre("7"));
 }
 
 TEST(WaitGraph, RanksThatSkippedACollectiveBreakATie) {
-  EXPECT_EQ(find_first_suspect({{"0", "PMPI_Barrier", {make_collective("a", "0-1")}, 9}, {"3", "PMPI_Barrier", {make_collective("b", "2-3")}, 9},
-     {"1", "PMPI_Allreduce", {make_collective("c", "1-5/2")}, 9}, {"5", "PMPI_Allreduce", {make_collective("c", "1-5/2")}, 10},
-     {"2", "PMPI_Allreduce", {make_collective("d", "0-4/2")}, 9}, {"4", "PMPI_Allreduce", {make_collective("d", "0-4/2")}, 10}}), "1-2");
+  EXPECT_EQ(find_first_suspect({{"0", "PMPI_Barrier", {make_collective("a", "0-1")}, 9},
+                                {"3", "PMPI_Barrier", {make_collective("b", "2-3")}, 9},
+                                {"1", "PMPI_Allreduce", {make_collective("c", "1-5/2")}, 9},
+                                {"5", "PMPI_Allreduce", {make_collective("c", "1-5/2")}, 10},
+                                {"2", "PMPI_Allreduce", {make_collective("d", "0-4/2")}, 9},
+                                {"4", "PMPI_Allreduce", {make_collective("d", "0-4/2")}, 10}}),
+            "1-2");
 }
 
 TEST(Evidence, TextRoundTrips) {
-  const evidence::Evidence original{
-      evidence::Volume::kLittle,
-      {{.activity = evidence::Activity::kIdle,
-        .wait = {evidence::WaitKind::kFileLock,
-                 "flock",
-                 "/a: b",
-                 {evidence::Peer::Kind::kRelativeRank, -3},
-                 1000},
-        .location = "f at a.c:1",
-        .frames = {"thread 1", "f at a.c:1"}},
-       {.child_index = 2, .index = 11, .memory_change = evidence::MemoryChange::kCounters, .moved_data = evidence::Volume::kBulk, .is_busy = true, .is_library_thread = true, .has_pending_timer = true, .library_location = "h", .loop_locations = {"g"}}}};
+  const evidence::Evidence original{evidence::Volume::kLittle,
+                                    {{.activity = evidence::Activity::kIdle,
+                                      .wait = {evidence::WaitKind::kFileLock,
+                                               "flock",
+                                               "/a: b",
+                                               {evidence::Peer::Kind::kRelativeRank, -3},
+                                               1000},
+                                      .location = "f at a.c:1",
+                                      .frames = {"thread 1", "f at a.c:1"}},
+                                     {.child_index = 2,
+                                      .index = 11,
+                                      .memory_change = evidence::MemoryChange::kCounters,
+                                      .moved_data = evidence::Volume::kBulk,
+                                      .is_busy = true,
+                                      .is_library_thread = true,
+                                      .has_pending_timer = true,
+                                      .library_location = "h",
+                                      .loop_locations = {"g"}}}};
   EXPECT_EQ(evidence::parse_evidence(format_evidence(original)).value(), original);
   EXPECT_EQ(evidence::parse_evidence("thread 0\n  activity: x\n").error().code, EBADMSG);
 }
