@@ -13,7 +13,7 @@ constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kMinPoolBytes = 4096;     // Before 3.10.
 constexpr uint64_t kTypeDictOffset = 264;  // Of `tp_dict`, with the GIL.
 // Mappings and position-independent executables are between these addresses.
-constexpr uint64_t kMinHeapAddress = uint64_t{1} << 40;
+constexpr uint64_t kMinHeapAddress = uint64_t{0x55} << 40;
 constexpr uint64_t kMaxHeapAddress = uint64_t{1} << 48;
 
 // `struct pool_header` of obmalloc. The blocks follow it.

@@ -55,6 +55,7 @@ SOCKET_SCENARIOS = {
     "poll_beside_heartbeat": ("undetermined", None),
     "pending_timer": ("undetermined", None),
     "untraceable_rank": ("undetermined", "3"),
+    "long_builtin": (NOT_HUNG, None),
     "deep_state": (NOT_HUNG, None),
     "slow_items": ("progressing", None),
     "slow_coroutine": ("undetermined", None),

@@ -81,22 +81,24 @@ StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool h
     state.words.insert(state.words.end(), frame.variables.begin(), frame.variables.end());
   }
   state.position = digest_values(std::span(instructions));
+  uint64_t start = 0;
+  uint64_t end = UINT64_MAX;
   if (has_registers) {
     for (size_t index = 0; index < sample.registers.size(); ++index)
       state.words.push_back({index, false, sample.registers[index]});
+  } else {
+    if (first_native_index == frame_count) return state;
+    const unwind::Frame& innermost = sample.frames[frame_count - 1].frame;
+    for (const size_t number : unwind::kCalleeSavedRegisters) {
+      if (innermost.registers && (*innermost.registers)[number])
+        state.words.push_back({number, false, *(*innermost.registers)[number]});
+    }
+    start = innermost.stack_pointer;
+    if (first_native_index > 0) end = sample.frames[first_native_index].frame.frame_address - 1;
   }
-  if (first_native_index == frame_count) return state;
-
-  const unwind::Frame& innermost = sample.frames[frame_count - 1].frame;
-  for (const size_t number : unwind::kCalleeSavedRegisters) {
-    if (!has_registers && innermost.registers && (*innermost.registers)[number])
-      state.words.push_back({number, false, *(*innermost.registers)[number]});
-  }
-  const uint64_t end = first_native_index > 0 ? sample.frames[first_native_index].frame.frame_address : 0;
   for (size_t index = 0; index < sample.stack_words.size(); ++index) {
     const uint64_t address = sample.stack_address + index * sizeof(uint64_t);
-    if ((has_registers || address >= innermost.stack_pointer) && (end == 0 || address < end))
-      state.words.push_back({address, false, sample.stack_words[index]});
+    if (address >= start && address < end) state.words.push_back({address, false, sample.stack_words[index]});
   }
   return state;
 }

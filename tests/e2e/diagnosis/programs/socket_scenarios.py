@@ -6,6 +6,7 @@ show. Each rank signals when it enters the wait or the loop in which it stays.
 
 import asyncio
 import fcntl
+import itertools
 import multiprocessing
 import os
 import queue
@@ -121,6 +122,11 @@ def run_deep_state():
     while RANK == 1 and state[0][0][0][0][0]["residual"] > 1:
         state[0][0][0][0][0]["residual"] *= 0.9999
         time.sleep(0.05)
+
+
+def run_long_builtin():
+    if signal_if(RANK == 1):
+        sum(itertools.repeat(0, 10**13))
 
 
 def run_pending_timer():
