@@ -202,8 +202,10 @@ void QueryResolver::finish_job(SubjectState& subject, Job& job) {
   subject.running_paths.erase(std::ranges::find(subject.running_paths, file->get_path()));
   const bool is_better = job.questions == subject.questions &&
                          (!subject.answers || job.answers.quality > subject.answers->quality);
+  // A job for questions that were replaced may still have found the best file.
+  const bool has_best_file = job.answers.quality == AnswerQuality::kFull;
   if (is_better) subject.answers = std::move(job.answers);
-  if (is_better || !subject.file) std::swap(subject.file, file);
+  if (is_better || has_best_file || !subject.file) std::swap(subject.file, file);
   close_file(std::move(file));
   subject.is_file_used = true;
   exit_check_time_ = std::min(exit_check_time_, environment_.get_time() + kExitCheckInterval);
