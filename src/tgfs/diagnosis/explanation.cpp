@@ -7,6 +7,8 @@ using evidence::Peer;
 using evidence::Thread;
 using evidence::WaitKind;
 
+constexpr size_t kMaxStackCount = 3;  // Of a suspect whose ranks are at several positions.
+
 std::string get_location(const Thread& thread) {
   if (!thread.location.empty()) return thread.location;
   const auto python_frame =
@@ -187,7 +189,16 @@ Suspect Explainer::explain_suspect(const Culprits& culprits) const {
   if (culprits.role == Role::kAwaitedPeer)
     prepend_clause(format_subject(culprits.ranks, "has", "have") +
                    " omitted a message for which other ranks wait");
-  return {culprits.ranks, reason, list_frames(group.finding)};
+  Suspect suspect{culprits.ranks, reason, list_frames(group.finding)};
+  size_t stack_count = 1;
+  for (auto other = groups_.begin(); other != groups_.end() && stack_count < kMaxStackCount; ++other) {
+    const RangeSet ranks = other->ranks & culprits.ranks;
+    if (ranks.empty() || other == lowest) continue;
+    ++stack_count;
+    suspect.frames.push_back(fmt::format("[also rank {}]", format_set_(ranks)));
+    std::ranges::move(list_frames(other->finding), std::back_inserter(suspect.frames));
+  }
+  return suspect;
 }
 
 }  // namespace tgfs::diagnosis

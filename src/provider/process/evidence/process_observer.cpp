@@ -17,6 +17,8 @@ using Owner = MemoryBlock::Owner;
 
 constexpr size_t kLoopSampleCount = 32;
 constexpr size_t kCallSampleCount = 4;
+constexpr uint32_t kTimerRoundCount = 16;
+constexpr uint64_t kMaxPollingSleepMs = 100;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
 // In one read, for all threads and children of a process. Both fit in the default interval between reads.
 constexpr Duration kMaxVerificationTime = std::chrono::milliseconds(120);
@@ -50,7 +52,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
   CodeMemory& memory = address_space->get_code_memory();
-  ThreadSampler sampler(process, *address_space, modules, channels, resolve_peer);
+  ThreadSampler sampler(process, *address_space, modules, channels, resolve_peer,
+                        queries.get_times().deadline);
 
   const python::Interpreter* interpreter = sampler.find_interpreter();
   has_interpreter_ = interpreter != nullptr;
@@ -89,6 +92,7 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
       take_more_samples(sampler, thread.thread_id, threads_[thread.thread_id], deadline);
     if (pages_) pages_->add_round(memory);
   }
+  sample_between_sleeps(sampler, sampled_threads->front().thread_id);
   if (round_count_++ == 0) {
     first_round_time_ = read_time;
     pages_.emplace(memory, list_writable_memory(process, thread_memory_));
@@ -155,6 +159,21 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   }
 }
 
+void ProcessObserver::sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id) {
+  ObservedThread& observed = threads_[thread_id];
+  std::vector<ThreadSample>& samples = observed.pending_samples;
+  const evidence::Wait& wait = samples.back().wait;
+  if (round_count_ >= kTimerRoundCount || observed.tracker.has_polled()) {
+    poll_timer_.reset();
+  } else if (poll_timer_) {
+    if (auto sample = sampler.take_timer_sample(*poll_timer_))
+      samples.insert(samples.begin(), std::move(*sample));
+  } else if (wait.kind == WaitKind::kSleep && wait.timeout_ms <= kMaxPollingSleepMs) {
+    auto timer = UserModeTimer::create(thread_id);
+    if (timer && *timer && (*timer)->can_sample() && (*timer)->arm(0)) poll_timer_ = std::move(*timer);
+  }
+}
+
 bool ProcessObserver::is_alone(const ObservedThread& observed) const {
   return std::ranges::none_of(threads_, [&](const auto& entry) {
     const ThreadTracker& tracker = entry.second.tracker;
@@ -182,6 +201,9 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   thread.index = observed.index;
   if (thread.memory_change != MemoryChange::kUnknown && verifier_ && verifier_->has_overflowed())
     thread.memory_change = MemoryChange::kOther;
+  if (poll_timer_ && thread.index == 0 && thread.activity == Activity::kChanges &&
+      thread.wait.kind == WaitKind::kSleep)
+    thread.memory_change = MemoryChange::kPending;
   if (!pages_) return thread;
   const PageSample::Changes& variables = pages_->get_changes(Owner::kExecutable);
   const size_t page_count = variables.max_page_count + pages_->get_changes(Owner::kHeap).max_page_count;

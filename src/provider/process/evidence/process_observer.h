@@ -30,6 +30,7 @@ class ProcessObserver {
   // Adds further samples if the one in `observed` would not show what the thread does.
   void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
                          TimePoint deadline);
+  void sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id);
   void commit_samples();
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.
@@ -41,6 +42,8 @@ class ProcessObserver {
   RangeSet thread_memory_;  // As ThreadSampler::list_thread_memory, from the rounds before `verifier_`.
   std::optional<PageSample> pages_;
   std::unique_ptr<MemoryVerifier> verifier_;
+  // Catches the main thread between two sleeps, which it may spend in a few microseconds of MPI_Test.
+  std::unique_ptr<UserModeTimer> poll_timer_;
   std::unique_ptr<MemoryReservation> reservation_;
   uint32_t round_count_ = 0;
   TimePoint first_round_time_;

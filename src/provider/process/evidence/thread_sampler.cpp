@@ -75,9 +75,10 @@ std::vector<pid_t> list_namespace_ids(PythonCapture& python, std::vector<pid_t> 
 }  // namespace
 
 ThreadSampler::ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
-                             ChannelScanner& channels, const PeerResolver& resolve_peer)
+                             ChannelScanner& channels, const PeerResolver& resolve_peer, TimePoint deadline)
     : process_(process),
       address_space_(address_space),
+      deadline_(deadline),
       python_(process, address_space, modules.python_installations),
       thread_ids_(process.list_threads().value_or(std::vector<pid_t>())),
       namespace_thread_ids_(list_namespace_ids(python_, thread_ids_)),
@@ -132,8 +133,9 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
         read_resident_words(memory, sample.stack_address, sample.stack_address + kSampledStackBytes);
     if (verifier != nullptr) sample.memory_words = verifier->read_volatile_words(memory);
   };
-  auto captured_threads = python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_memory,
-                                                  {.thread_id = thread_id, .keeps_registers = true});
+  auto captured_threads =
+      python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_memory,
+                              {.thread_id = thread_id, .keeps_registers = true, .deadline = deadline_});
   if (!captured_threads) return forward_error(captured_threads);
 
   std::vector<SampledThread> threads;
@@ -164,6 +166,17 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
     sample.frames = convert_frames(captured.stack, std::move(sample.frames));
   }
   return threads;
+}
+
+std::optional<ThreadSample> ThreadSampler::take_timer_sample(UserModeTimer& timer) {
+  const auto sample = timer.find_sample();
+  if (!sample) return std::nullopt;
+  StackCopy copy(address_space_.get_code_memory());
+  copy.copy_sample(*sample);
+  copy.freeze();
+  const unwind::Stack stack = unwind::unwind_stack(sample->registers, copy, address_space_, {});
+  timer.arm(0);
+  return ThreadSample{.frames = convert_frames(stack, {})};
 }
 
 RangeSet ThreadSampler::list_thread_memory() const {

@@ -19,7 +19,7 @@ struct SampledThread {
 class ThreadSampler {
  public:
   ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
-                ChannelScanner& channels, const PeerResolver& resolve_peer);
+                ChannelScanner& channels, const PeerResolver& resolve_peer, TimePoint deadline = kNever);
 
   // Neither stops a thread nor reads its stack. The samples have only a wait.
   std::vector<SampledThread> sample_waits();
@@ -27,6 +27,8 @@ class ThreadSampler {
   // `verifier` may be null.
   Result<std::vector<SampledThread>> sample_threads(const MemoryVerifier* verifier,
                                                     std::optional<pid_t> thread_id = {});
+  // Returns the frames at which `timer` has fired, without any values, and arms it again.
+  std::optional<ThreadSample> take_timer_sample(UserModeTimer& timer);
   // Returns the memory of the sampled threads that only a sample can compare, or that holds no state: the
   // inner parts of their stacks, and the number of their CPU.
   RangeSet list_thread_memory() const;
@@ -40,6 +42,7 @@ class ThreadSampler {
 
   const Process& process_;
   AddressSpace& address_space_;
+  TimePoint deadline_;
   PythonCapture python_;
   std::vector<pid_t> thread_ids_;
   std::vector<pid_t> namespace_thread_ids_;

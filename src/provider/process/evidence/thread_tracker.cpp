@@ -175,9 +175,10 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
 
 void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const auto call = find_call(sample);
-  // The callers are missing, so the sample would seem to be in another call.
-  if (call && !sample.is_complete && first_position_) return;
   const bool is_poll = call && call->kind == CallKind::kPoll;
+  if (is_poll) poll_frame_ = evidence::get_function_name(sample.lines[call->frame_index]);
+  // Without its callers, the sample would seem to be in another call.
+  if (sample.stack_words.empty() || (call && !sample.is_complete && first_position_)) return;
   const bool is_running = sample.wait.kind == WaitKind::kNone;
   evidence::Thread thread{.wait = sample.wait, .frames = sample.lines};
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
@@ -199,7 +200,6 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
         sample.frames[sample.frame_indexes[call->frame_index]].origin == CodeOrigin::kProgram;
     thread.frames.resize(call->frame_index + 1);
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
-    if (is_poll) poll_frame_ = thread.frames.back();
     // How the library waits for other ranks differs from sample to sample.
     const WaitKind kind = thread.wait.kind;
     if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock)

@@ -37,7 +37,7 @@ struct ThreadSample {
   evidence::Wait wait;
   uint64_t awaited_byte_count = 0;  // As DescriptorInspector::take_byte_count.
   uint64_t stack_address = 0;
-  std::vector<uint64_t> stack_words;
+  std::vector<uint64_t> stack_words;    // Empty if the sample has only frames.
   std::vector<uint64_t> registers;      // All of them, if the thread was running.
   std::vector<StateWord> memory_words;  // As MemoryVerifier::read_volatile_words.
 };
@@ -68,6 +68,7 @@ class ThreadTracker {
   bool needs_memory_verification() const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool is_spinning_in_call() const { return blocking_call_count_ == sample_count_ && running_count_ > 0; }
+  bool has_polled() const { return !poll_frame_.empty(); }
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
   // Whether the communication library is linked into the executable, and so has its variables there.
   bool has_static_library() const { return has_static_library_; }
