@@ -19,8 +19,7 @@ All figures are from a 32-core AMD EPYC VM (Linux 7.3) under a load average of 2
 | Give libdw inaccessible arrays, and fill them from a SIGSEGV handler | Chosen. |
 
 The handler needs no knowledge of DWARF, so lines, `.debug_frame` and variables all use it. It can discard pages at any
-time, which bounds the memory. A failed read gives zeros and invalidates the batch. Its costs are a process-wide signal
-handler, and a debugger on `tgfsd` that stops at each fault.
+time, which bounds the memory. Until 0.2.0 it ran in the daemon; see [the reader process](#the-reader-process).
 
 zlib cannot seek, so the reader copies the decompressor every MiB or more and restarts from the nearest copy. zstd's
 decompressor cannot be copied: the reader keeps up to 256 MiB of output, and else restarts from the beginning.
@@ -41,6 +40,28 @@ One `ceph-osd` 16.2.15 that waits for its monitor, debug files behind `bindfs --
 
 The remaining time is the compressed prefix of `.debug_info` up to the last needed unit. Only a seekable format would
 remove it.
+
+## The reader process
+
+In the daemon, the handler allocated memory, decompressed and read files. A failed `mprotect` or a crash of libdw ended the
+node server. A SIGBUS handler mapped zeros over a truncated `.dwo` file, and the answer without inlined calls was then cached.
+
+| option | outcome |
+| --- | --- |
+| Explicit loads before each libdw call | Not built. A missed load would read zeros, which is a silent wrong answer, and libdw would still map `.dwo` files. |
+| `userfaultfd` | Not built. Containers and many kernels refuse it to users. |
+| Read sections whole | It was c328a07: 225 MB read and 641 MB held. Kept only for `.debug_frame`, which is scanned whole anyway. |
+| libdw in a forked child | Chosen. |
+
+The child's handler calls only `mprotect`, `send` and `recv`. The daemon's worker, which waits for the answers anyway, reads and
+decompresses the pages. So the windows, the progress counter and the check of the file afterward are unchanged. There is no SIGBUS
+handler: the child dies, and the batch has no answer.
+
+- One child for each batch would be simpler, but would rebuild the index of globals, 8 s for `ceph-osd`. A child stays for 100
+  times its working time.
+- The child must close the daemon's sockets and pipes. It keeps read-only files, because a `close` on a hung FUSE mount blocks.
+- The first version opened the sections before it had received the questions, and read those as a page. The unit test
+  passed, because its initializer accessed no page.
 
 ## Symbol tables
 

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/common/child_process.h"
+#include "base/common/socket_message.h"
 #include "filter/plugin/plugin_library.h"
 
 namespace tgfs {
@@ -29,11 +30,11 @@ void serve_plugin(const std::string& path, int socket) noexcept {
   std::string buffer;
   while (
       const auto request =
-          receive_plugin_message(socket, buffer, buffer.max_size()).and_then(decode_value<PluginRequest>)) {
+          receive_socket_message(socket, buffer, buffer.max_size()).and_then(decode_value<PluginRequest>)) {
     ::alarm(kPluginTimeout.count());
     const PluginReply reply = library.handle_request(*request);
     ::alarm(0);
-    if (!send_plugin_message(socket, encode_value(reply))) return;
+    if (!send_socket_message(socket, encode_value(reply))) return;
   }
 }
 
@@ -89,8 +90,8 @@ Result<PluginReply> PluginProcess::send_request(const PluginRequest& request) {
   buffer_.clear();
   ByteWriter(buffer_).write(request);
   auto reply =
-      send_plugin_message(socket_.get(), buffer_)
-          .and_then([&] { return receive_plugin_message(socket_.get(), buffer_, 2 * kMaxPluginResultBytes); })
+      send_socket_message(socket_.get(), buffer_)
+          .and_then([&] { return receive_socket_message(socket_.get(), buffer_, 2 * kMaxPluginResultBytes); })
           .and_then(decode_value<PluginReply>);
   if (buffer_.capacity() > kMaxIdleBufferBytes) std::string().swap(buffer_);
   if (reply) return reply;

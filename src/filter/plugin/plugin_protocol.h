@@ -70,10 +70,4 @@ struct PluginReply {
   TGFS_FIELDS(error, output, member_errors, member_lists)
 };
 
-// Blocking transfers on a stream socket. They return EAGAIN after the socket's timeout, and EPIPE or
-// ECONNRESET if the peer has closed it.
-Status send_plugin_message(int socket, std::string_view message);
-// The returned message points into `buffer`.
-Result<std::string_view> receive_plugin_message(int socket, std::string& buffer, size_t max_size);
-
 }  // namespace tgfs

@@ -1,29 +1,78 @@
 #include "provider/symbols/debug_units.h"
 
-#include <elfutils/libdwelf.h>
+#include "provider/symbols/reader_process.h"
 
 namespace tgfs::symbols {
 
 // `_start` is in every stack and has no debug information. A search for it would read every unit.
 constexpr uint64_t kEntryFunctionBytes = 64;
+constexpr uint64_t kMaxLinkBytes = 8192;
 
 class DebugUnits::Table final : public FileTable {
  public:
   Table(DebugFileSearch& search, Answerer answer_question)
-      : units_(search), answer_question_(std::move(answer_question)) {}
+      : entry_address_(search.get_loaded_file().code->get_image().header.e_entry),
+        answer_question_(std::move(answer_question)) {
+    const ElfFilePointer file = search.find_file_with(".debug_info");
+    if (!file) return;
+    std::vector<std::unique_ptr<SectionReader>> readers;
+    add_file(file, readers);
+    // dwz has moved the entries that several files share. The link is a path and a build ID.
+    const std::string link = read_section(file, ".gnu_debugaltlink", kMaxLinkBytes);
+    if (const size_t end = link.find('\0'); end != std::string::npos && end + 1 < link.size()) {
+      if (const auto shared = search.find_supplementary_file(
+              *file, link.substr(0, end), format_build_id(&link[end + 1], link.size() - end - 1)))
+        add_file(shared, readers);
+    }
+    process_.emplace(std::move(readers), std::bind_front(&Table::open_units, this));
+  }
 
-  bool has_debug_file() const { return units_.dwarf_.has_value(); }
+  bool has_debug_file() const { return process_.has_value(); }
 
   std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
-    const PagingScope scope(units_.sections_);
     std::vector<FileAnswer> answers;
-    for (const std::string& question : questions) answers.push_back({answer_question_(units_, question)});
+    if (!process_) {
+      for (const std::string& question : questions) answers.push_back({open_units({})(question)});
+    } else if (auto texts = process_->answer_questions(questions)) {
+      for (std::string& text : *texts) answers.push_back({std::move(text)});
+    } else {
+      files_.front().file->invalidate();
+    }
     return answers;
   }
 
  private:
-  DebugUnits units_;
+  struct DebugFile {
+    ElfFilePointer file;
+    std::vector<std::string> section_names;
+  };
+
+  void add_file(const ElfFilePointer& file, std::vector<std::unique_ptr<SectionReader>>& readers) {
+    files_.push_back({file});
+    for (const Section& section : file->get_sections()) {
+      auto reader = section.name.starts_with(".debug_") ? open_section(file, section) : nullptr;
+      if (!reader) continue;
+      readers.push_back(std::move(reader));
+      files_.back().section_names.push_back(section.name);
+    }
+  }
+
+  ReaderProcess::Answerer open_units(std::span<const std::span<char>> arrays) {
+    std::vector<std::unique_ptr<DwarfFile>> files;
+    auto array = arrays.begin();
+    for (const auto& [file, section_names] : files_) {
+      SectionContents contents;
+      for (const std::string& name : section_names) contents.try_emplace(name, *array++);
+      files.push_back(std::make_unique<DwarfFile>(*file, std::move(contents)));
+    }
+    return [this, units = std::make_shared<DebugUnits>(std::move(files), entry_address_)](
+               std::string_view question) { return answer_question_(*units, question); };
+  }
+
+  uint64_t entry_address_;
   Answerer answer_question_;
+  std::vector<DebugFile> files_;
+  std::optional<ReaderProcess> process_;
 };
 
 LoadedTable DebugUnits::load_table(DebugFileSearch& search, Answerer answer_question) {
@@ -32,23 +81,11 @@ LoadedTable DebugUnits::load_table(DebugFileSearch& search, Answerer answer_ques
           std::move(table)};
 }
 
-DebugUnits::DebugUnits(DebugFileSearch& search)
-    : entry_address_(search.get_loaded_file().code->get_image().header.e_entry) {
-  const ElfFilePointer file = search.find_file_with(".debug_info");
-  if (!file) return;
-  const PagingScope scope(sections_);
-  Dwarf* dwarf = dwarf_.emplace(file, sections_).get_handle();
-  if (dwarf == nullptr) return;
-  units_.emplace(*dwarf_);
-  const char* path = nullptr;
-  const void* build_id = nullptr;
-  const ssize_t build_id_size = dwelf_dwarf_gnu_debugaltlink(dwarf, &path, &build_id);
-  if (build_id_size <= 0) return;
-  // dwz has moved the entries that several files share.
-  if (const auto shared =
-          search.find_supplementary_file(*file, path, format_build_id(build_id, build_id_size))) {
-    dwarf_setalt(dwarf, supplementary_dwarf_.emplace(shared, sections_).get_handle());
-  }
+DebugUnits::DebugUnits(std::vector<std::unique_ptr<DwarfFile>> files, uint64_t entry_address)
+    : entry_address_(entry_address), files_(std::move(files)) {
+  if (get_handle() == nullptr) return;
+  if (files_.size() > 1) dwarf_setalt(get_handle(), files_[1]->get_handle());
+  units_.emplace(*files_.front());
 }
 
 std::optional<Dwarf_Die> DebugUnits::find_unit(uint64_t address) {

@@ -8,14 +8,15 @@ namespace tgfs::symbols {
 
 class DebugUnits {
  public:
-  explicit DebugUnits(DebugFileSearch& search);
+  // `files` are none, or the debug file, which its supplementary file may follow.
+  DebugUnits(std::vector<std::unique_ptr<DwarfFile>> files, uint64_t entry_address);
 
   // Null if there is no debug information.
-  Dwarf* get_handle() const { return dwarf_ ? dwarf_->get_handle() : nullptr; }
+  Dwarf* get_handle() const { return files_.empty() ? nullptr : files_.front()->get_handle(); }
   // Returns the unit that contains the link-time `address`.
   std::optional<Dwarf_Die> find_unit(uint64_t address);
 
-  // Returns a table that calls `answer_question`, the only context in which the methods above may be used.
+  // Returns a table that calls `answer_question` in a ReaderProcess.
   using Answerer = std::function<std::string(DebugUnits& units, std::string_view question)>;
   static LoadedTable load_table(DebugFileSearch& search, Answerer answer_question);
 
@@ -23,9 +24,7 @@ class DebugUnits {
   class Table;
 
   uint64_t entry_address_;
-  PagedSections sections_;
-  std::optional<DwarfFile> supplementary_dwarf_;
-  std::optional<DwarfFile> dwarf_;
+  std::vector<std::unique_ptr<DwarfFile>> files_;
   std::optional<UnitIndex> units_;
 };
 

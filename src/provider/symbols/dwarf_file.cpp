@@ -18,19 +18,17 @@ Elf_Scn* add_section(Elf* elf, uint32_t type, size_t name_offset, std::span<char
 
 // libdw gets a new ELF object, which is never written, with the decompressed sections. It uses the descriptor
 // only to find the directory in which to look for `.dwo` files.
-DwarfFile::DwarfFile(const ElfFilePointer& file, PagedSections& sections)
-    : section_names_(1, '\0'), elf_(elf_begin(file->get_descriptor().get(), ELF_C_WRITE, nullptr), elf_end) {
+DwarfFile::DwarfFile(const ElfFile& file, SectionContents contents)
+    : contents_(std::move(contents)),
+      section_names_(1, '\0'),
+      elf_(elf_begin(file.get_descriptor().get(), ELF_C_WRITE, nullptr), elf_end) {
   Elf64_Ehdr* header = elf64_newehdr(elf_.get());
   if (header == nullptr) return;
-  *header = *elf64_getehdr(file->get_handle());
+  *header = *elf64_getehdr(file.get_handle());
   header->e_phnum = header->e_shnum = 0;
-  for (const Section& section : file->get_sections()) {
-    if (!section.name.starts_with(".debug_") && section.name != ".gnu_debugaltlink") continue;
-    auto paged = PagedSection::create(open_section(file, section));
-    if (!paged || !contents_.try_emplace(section.name, paged->get_bytes()).second) continue;
-    add_section(elf_.get(), SHT_PROGBITS, section_names_.size(), paged->get_bytes());
-    section_names_.append(section.name).push_back('\0');
-    sections.push_back(std::move(paged));
+  for (const auto& [name, bytes] : contents_) {
+    add_section(elf_.get(), SHT_PROGBITS, section_names_.size(), bytes);
+    section_names_.append(name).push_back('\0');
   }
   header->e_shstrndx = elf_ndxscn(add_section(elf_.get(), SHT_STRTAB, 0, section_names_));
   dwarf_.reset(dwarf_begin_elf(elf_.get(), DWARF_C_READ, nullptr));

@@ -1,19 +1,21 @@
-// libdw's handle for a file, of which only the accessed parts are read.
+// libdw's handle for sections that are in memory.
 #pragma once
 
 #include <elfutils/libdw.h>
 
 #include <map>
 
-#include "provider/symbols/paged_section.h"
+#include "provider/symbols/elf_file.h"
 
 namespace tgfs::symbols {
 
-// The constructor, and every use of the handle and of the sections, needs a PagingScope of `sections`.
+// Decompressed, by name.
+using SectionContents = std::map<std::string, std::span<char>>;
+
 class DwarfFile {
  public:
-  // Adds the DWARF sections of `file` to `sections`, which outlives this object.
-  DwarfFile(const ElfFilePointer& file, PagedSections& sections);
+  // The memory of `contents`, which are sections of `file`, outlives this object.
+  DwarfFile(const ElfFile& file, SectionContents contents);
 
   // Null if the file has no DWARF.
   Dwarf* get_handle() const { return dwarf_.get(); }
@@ -21,7 +23,7 @@ class DwarfFile {
   std::span<const char> find_section(const std::string& name) const;
 
  private:
-  std::map<std::string, std::span<char>> contents_;
+  SectionContents contents_;
   std::string section_names_;
   std::unique_ptr<Elf, decltype(&elf_end)> elf_;
   std::unique_ptr<Dwarf, decltype(&dwarf_end)> dwarf_{nullptr, dwarf_end};

@@ -56,6 +56,8 @@ class ElfFile {
   bool read_bytes(uint64_t offset, std::span<char> buffer);
   // Whether every read has succeeded and the file has not been rewritten. If not, its results are invalid.
   bool is_intact() const;
+  // For a failure to decode the contents.
+  void invalidate() { has_read_error_ = true; }
 
  private:
   bool read_section_headers();

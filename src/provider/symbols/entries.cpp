@@ -2,6 +2,12 @@
 
 #include <dwarf.h>
 
+#include <filesystem>
+#include <map>
+#include <stdexcept>
+
+#include "provider/symbols/elf_file.h"
+
 namespace tgfs::symbols {
 namespace {
 
@@ -24,6 +30,24 @@ bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int 
     if (may_have_function && collect_scopes(child, address, is_exhaustive, depth + 1, scopes)) return true;
   }
   return false;
+}
+
+// libdw maps this file itself, and takes one that it cannot read for a missing one.
+void check_split_file(Dwarf_Die skeleton, bool is_mapped) {
+  std::string_view name = find_string(skeleton, DW_AT_dwo_name);
+  if (name.empty()) name = find_string(skeleton, DW_AT_GNU_dwo_name);
+  const auto path = std::filesystem::path(find_string(skeleton, DW_AT_comp_dir)) / name;
+  std::error_code error;
+  const auto modification_time = std::filesystem::last_write_time(path, error);
+  if (error == std::errc::no_such_file_or_directory || error == std::errc::permission_denied) return;
+  static std::map<const Dwarf_CU*, std::filesystem::file_time_type> first_times;
+  const auto is_complete = [&] {
+    const auto file = ElfFile::open_path(path, std::make_shared<QueryProgress>());
+    return file && *file && (*file)->find_section(".debug_info.dwo") != nullptr;
+  };
+  if (first_times.try_emplace(skeleton.cu, modification_time).first->second != modification_time ||
+      (!is_mapped && !is_complete()))
+    throw std::runtime_error(fmt::format("{} is rewritten, truncated or unreadable", path.native()));
 }
 
 }  // namespace
@@ -70,7 +94,9 @@ Dwarf_Die get_full_unit(Dwarf_Die unit) {
   uint8_t unit_type = 0;
   Dwarf_Die split_unit{};
   dwarf_cu_info(unit.cu, nullptr, &unit_type, nullptr, &split_unit, nullptr, nullptr, nullptr);
-  return unit_type == DW_UT_skeleton && split_unit.addr != nullptr ? split_unit : unit;
+  if (unit_type != DW_UT_skeleton) return unit;
+  check_split_file(unit, split_unit.addr != nullptr);
+  return split_unit.addr != nullptr ? split_unit : unit;
 }
 
 std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address) {

@@ -22,6 +22,7 @@ std::optional<Dwarf_Die> find_reference(Dwarf_Die entry, unsigned attribute_name
 std::vector<Dwarf_Die> list_children(Dwarf_Die entry);
 bool is_fortran(Dwarf_Die entry);
 // A skeleton unit has only the line table. Returns its split unit, from a `.dwo` file, or else `unit`.
+// Throws if that file is truncated or unreadable, which ends the ReaderProcess without an answer.
 Dwarf_Die get_full_unit(Dwarf_Die unit);
 // Returns the functions, inlined calls and blocks of `unit` that contain `address`, outermost first.
 std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address);

@@ -1,15 +1,18 @@
 #include "provider/symbols/paged_section.h"
 
 #include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+
+#include "base/common/socket_message.h"
 
 namespace tgfs::symbols {
 namespace {
 
 constexpr size_t kMinWindowBytes = size_t{8} << 10;
-constexpr size_t kMaxWindowBytes = size_t{512} << 10;
 // Beyond these limits of one section, its pages are discarded and read again as needed. Each load may add two
 // of the process's 65,530 mappings.
 constexpr size_t kMaxLoadedBytes = size_t{64} << 20;
@@ -17,114 +20,117 @@ constexpr size_t kMaxLoadCount = 2048;
 constexpr size_t kMaxIdleBytes = size_t{1} << 20;
 constexpr size_t kMaxIdleLoadCount = 16;
 
-thread_local PagedSections* active_sections = nullptr;
-struct sigaction previous_segv_action;
-struct sigaction previous_bus_action;
-
-size_t get_page_size() { return static_cast<size_t>(getpagesize()); }
-
-void* reserve_pages(void* address, size_t size) {
-  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (address != nullptr ? MAP_FIXED : 0);
-  return mmap(address, size, PROT_NONE, flags, -1, 0);
+void exit_unless(bool is_successful) {
+  if (!is_successful) _exit(EXIT_FAILURE);
 }
 
-// libdw itself maps `.dwo` files, which raise SIGBUS beyond their end once they are truncated. Zeros decode
-// as a unit without entries.
-bool replace_page_with_zeros(void* address) {
-  void* page = static_cast<char*>(address) - reinterpret_cast<uintptr_t>(address) % get_page_size();
-  return mmap(page, get_page_size(), PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED;
-}
-
-bool resolve_fault(const siginfo_t& info) {
-  if (active_sections == nullptr) return false;
-  if (info.si_signo == SIGBUS) return info.si_code == BUS_ADRERR && replace_page_with_zeros(info.si_addr);
-  return std::ranges::any_of(*active_sections,
-                             [&](const auto& section) { return section->load_page(info.si_addr); });
-}
-
-// The fault is synchronous, in code that reads a section. That is never the allocator or a SectionReader, so
-// the handler may call both.
-void handle_fault(int number, siginfo_t* info, void* context) {
-  const int saved_errno = errno;
-  const struct sigaction& previous_action = number == SIGBUS ? previous_bus_action : previous_segv_action;
-  if (resolve_fault(*info)) {
-    errno = saved_errno;
-  } else if ((previous_action.sa_flags & SA_SIGINFO) != 0) {
-    previous_action.sa_sigaction(number, info, context);
-  } else {
-    sigaction(number, &previous_action, nullptr);
-    raise(number);
+void receive_bytes(int socket, std::span<char> buffer) {
+  while (!buffer.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(recv(socket, buffer.data(), buffer.size(), 0));
+    exit_unless(count > 0);
+    buffer = buffer.subspan(count);
   }
 }
 
-bool install_handler() {
-  struct sigaction action {};
-  action.sa_sigaction = handle_fault;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
-  return sigaction(SIGSEGV, &action, &previous_segv_action) == 0 &&
-         sigaction(SIGBUS, &action, &previous_bus_action) == 0;
+char* reserve_pages(void* address, size_t size) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (address != nullptr ? MAP_FIXED : 0);
+  void* pages = mmap(address, size, PROT_NONE, flags, -1, 0);
+  exit_unless(pages != MAP_FAILED);
+  return static_cast<char*>(pages);
+}
+
+class PagedSection {
+ public:
+  // At least one zero follows the contents, and ends a string that a corrupt section does not.
+  PagedSection(int socket, size_t index, size_t size)
+      : socket_(socket),
+        index_(index),
+        size_(size),
+        is_page_loaded_(size / page_size_ + 1),
+        pages_(reserve_pages(nullptr, is_page_loaded_.size() * page_size_)) {}
+
+  std::span<char> get_bytes() const { return {pages_, size_}; }
+
+  // Returns false if `address` is not in a page of this section that has yet to be read.
+  bool load_page(const void* address) {
+    const size_t first =
+        (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(pages_)) / page_size_;
+    if (first >= is_page_loaded_.size() || is_page_loaded_[first]) return false;
+    if (loaded_byte_count_ >= kMaxLoadedBytes || load_count_ >= kMaxLoadCount) discard_pages();
+
+    const size_t window_bytes = first == window_end_ ? 2 * window_page_count_ * page_size_ : 0;
+    window_page_count_ =
+        std::max<size_t>(std::clamp(window_bytes, kMinWindowBytes, kMaxPageRequestBytes) / page_size_, 1);
+    const size_t max_end = std::min(first + window_page_count_, is_page_loaded_.size());
+    for (window_end_ = first; window_end_ < max_end && !is_page_loaded_[window_end_]; ++window_end_) {
+      is_page_loaded_[window_end_] = true;
+    }
+    const size_t offset = first * page_size_;
+    const size_t size = (window_end_ - first) * page_size_;
+    exit_unless(mprotect(pages_ + offset, size, PROT_READ | PROT_WRITE) == 0);
+    fetch_bytes({.section_index = index_, .offset = offset, .size = std::min(size, size_ - offset)});
+    loaded_byte_count_ += size;
+    ++load_count_;
+    return true;
+  }
+
+  void release_pages() {
+    if (loaded_byte_count_ > kMaxIdleBytes || load_count_ > kMaxIdleLoadCount) discard_pages();
+  }
+
+ private:
+  // The functions of socket_message.h allocate memory.
+  void fetch_bytes(const PageRequest& request) const {
+    std::pair<LengthPrefix, PageRequest> message(sizeof request, request);
+    exit_unless(TEMP_FAILURE_RETRY(send(socket_, &message, sizeof message, MSG_NOSIGNAL)) == sizeof message);
+    receive_bytes(socket_, {reinterpret_cast<char*>(&message.first), sizeof message.first});
+    receive_bytes(socket_, {pages_ + request.offset, request.size});
+  }
+
+  void discard_pages() {
+    reserve_pages(pages_, is_page_loaded_.size() * page_size_);
+    std::fill(is_page_loaded_.begin(), is_page_loaded_.end(), false);
+    loaded_byte_count_ = 0;
+    load_count_ = 0;
+  }
+
+  int socket_;
+  size_t index_;
+  size_t size_;
+  size_t page_size_ = getpagesize();
+  std::vector<bool> is_page_loaded_;
+  char* pages_;
+  size_t loaded_byte_count_ = 0;
+  size_t load_count_ = 0;
+  // The previous load. An access just after it doubles the size of the next.
+  size_t window_end_ = 0;
+  size_t window_page_count_ = 0;
+};
+
+std::vector<PagedSection> sections;
+
+void handle_fault(int /*number*/, siginfo_t* info, void* /*context*/) {
+  const int saved_errno = errno;
+  exit_unless(
+      std::ranges::any_of(sections, [&](PagedSection& section) { return section.load_page(info->si_addr); }));
+  errno = saved_errno;
 }
 
 }  // namespace
 
-std::unique_ptr<PagedSection> PagedSection::create(std::unique_ptr<SectionReader> reader) {
-  if (!reader) return nullptr;
-  // At least one zero follows the contents, and ends a string that a corrupt section does not.
-  const size_t size = (reader->get_size() / get_page_size() + 1) * get_page_size();
-  void* address = reserve_pages(nullptr, size);
-  if (address == MAP_FAILED) return nullptr;
-  return std::make_unique<PagedSection>(std::move(reader), std::span(static_cast<char*>(address), size));
+std::vector<std::span<char>> map_paged_sections(int socket, std::span<const uint64_t> sizes) {
+  std::vector<std::span<char>> arrays;
+  for (const uint64_t size : sizes)
+    arrays.push_back(sections.emplace_back(socket, arrays.size(), size).get_bytes());
+  struct sigaction action {};
+  action.sa_sigaction = handle_fault;
+  action.sa_flags = SA_SIGINFO;
+  exit_unless(sigaction(SIGSEGV, &action, nullptr) == 0);
+  return arrays;
 }
 
-PagedSection::PagedSection(std::unique_ptr<SectionReader> reader, std::span<char> pages)
-    : reader_(std::move(reader)), pages_(pages), is_page_loaded_(pages.size() / get_page_size()) {}
-
-PagedSection::~PagedSection() { munmap(pages_.data(), pages_.size()); }
-
-bool PagedSection::load_page(const void* address) {
-  const size_t page_size = get_page_size();
-  const size_t first =
-      (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(pages_.data())) / page_size;
-  if (first >= is_page_loaded_.size() || is_page_loaded_[first]) return false;
-  if (loaded_byte_count_ >= kMaxLoadedBytes || load_count_ >= kMaxLoadCount) discard_pages();
-
-  const size_t window_bytes = first == window_end_ ? 2 * window_page_count_ * page_size : 0;
-  window_page_count_ =
-      std::max<size_t>(std::clamp(window_bytes, kMinWindowBytes, kMaxWindowBytes) / page_size, 1);
-  const size_t max_end = std::min(first + window_page_count_, is_page_loaded_.size());
-  for (window_end_ = first; window_end_ < max_end && !is_page_loaded_[window_end_]; ++window_end_) {
-    is_page_loaded_[window_end_] = true;
-  }
-  const size_t offset = first * page_size;
-  const std::span<char> window = pages_.subspan(offset, (window_end_ - first) * page_size);
-  if (mprotect(window.data(), window.size(), PROT_READ | PROT_WRITE) != 0) return false;
-  reader_->read_bytes(offset, window.first(std::min(window.size(), reader_->get_size() - offset)));
-  loaded_byte_count_ += window.size();
-  ++load_count_;
-  return true;
-}
-
-void PagedSection::discard_pages() {
-  reserve_pages(pages_.data(), pages_.size());
-  std::fill(is_page_loaded_.begin(), is_page_loaded_.end(), false);
-  loaded_byte_count_ = 0;
-  load_count_ = 0;
-}
-
-void PagedSection::release_memory() {
-  if (loaded_byte_count_ > kMaxIdleBytes || load_count_ > kMaxIdleLoadCount) discard_pages();
-  reader_->release_memory();
-}
-
-PagingScope::PagingScope(PagedSections& sections) {
-  [[maybe_unused]] static const bool has_handler = install_handler();
-  active_sections = &sections;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-}
-
-PagingScope::~PagingScope() {
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  for (const auto& section : *std::exchange(active_sections, nullptr)) section->release_memory();
+void release_section_pages() {
+  for (PagedSection& section : sections) section.release_pages();
 }
 
 }  // namespace tgfs::symbols

@@ -1,55 +1,32 @@
-// The contents of a section as one array, whose pages are read when they are first accessed.
+// In a reader process: the contents of a section as one array, whose pages arrive when they are first
+// accessed.
 //
 // libdw needs each section in contiguous memory, and accesses only the units that it is asked about. So the
-// array starts inaccessible, and a handler of SIGSEGV fills it. Unlike a mapping of the file, this also works
-// for a compressed section, and survives the file's truncation. See journal/debug-information.md.
+// array starts inaccessible, and a handler of SIGSEGV asks the daemon for the page. The handler makes only
+// system calls.
 #pragma once
 
+#include <cstdint>
+#include <span>
 #include <vector>
-
-#include "provider/symbols/section_reader.h"
 
 namespace tgfs::symbols {
 
-class PagedSection {
- public:
-  // Returns null if the address space cannot be reserved.
-  static std::unique_ptr<PagedSection> create(std::unique_ptr<SectionReader> reader);
+inline constexpr size_t kMaxPageRequestBytes = size_t{512} << 10;
 
-  PagedSection(std::unique_ptr<SectionReader> reader, std::span<char> pages);
-  PagedSection(const PagedSection&) = delete;
-  PagedSection& operator=(const PagedSection&) = delete;
-  ~PagedSection();
-
-  // Accessible only within a PagingScope that has this section.
-  std::span<char> get_bytes() const { return pages_.first(reader_->get_size()); }
-  // Returns false if `address` is not in a page of this section that has yet to be read.
-  bool load_page(const void* address);
-  // Frees the pages, unless they are few.
-  void release_memory();
-
- private:
-  void discard_pages();
-
-  std::unique_ptr<SectionReader> reader_;
-  std::span<char> pages_;
-  std::vector<bool> is_page_loaded_;
-  size_t loaded_byte_count_ = 0;
-  size_t load_count_ = 0;
-  // The previous load. An access just after it doubles the size of the next.
-  size_t window_end_ = 0;
-  size_t window_page_count_ = 0;
+// A message to the daemon, whose reply has the bytes. Any other message starts with another byte than 0.
+struct PageRequest {
+  uint64_t marker = 0;
+  uint64_t section_index = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
 };
 
-using PagedSections = std::vector<std::unique_ptr<PagedSection>>;
+// Returns an array for each of `sizes`, and installs the handler. The process has one thread. It exits after
+// any failure to get a page, and after any other fault.
+std::vector<std::span<char>> map_paged_sections(int socket, std::span<const uint64_t> sizes);
 
-// Lets the calling thread access `sections`, which may grow meanwhile. A thread has at most one scope.
-class PagingScope {
- public:
-  explicit PagingScope(PagedSections& sections);
-  PagingScope(const PagingScope&) = delete;
-  PagingScope& operator=(const PagingScope&) = delete;
-  ~PagingScope();
-};
+// Frees the pages of each section, unless they are few.
+void release_section_pages();
 
 }  // namespace tgfs::symbols

@@ -7,6 +7,7 @@
 
 #include "provider/symbols/dwarf_file.h"
 #include "provider/symbols/encoded_expression.h"
+#include "provider/symbols/section_reader.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -16,6 +17,7 @@ using unwind::FrameRules;
 // A question is about all rules in one aligned block of code. A running thread is at a new address in each
 // capture, but soon in no new block.
 constexpr uint64_t kBlockBytes = 2048;
+constexpr uint64_t kMaxDebugFrameBytes = uint64_t{256} << 20;
 // `.eh_frame_hdr` without entries.
 constexpr uint64_t kEmptySearchTableBytes = 12;
 
@@ -64,7 +66,6 @@ class RuleTable final : public FileTable {
   explicit RuleTable(DebugFileSearch& search) : file_(search.get_file()) {
     const Section* exception_frames = file_ ? file_->find_section(".eh_frame") : nullptr;
     const Section* search_table = file_ ? file_->find_section(".eh_frame_hdr") : nullptr;
-    const PagingScope scope(sections_);
     if (exception_frames != nullptr &&
         (search_table == nullptr || search_table->header.sh_size <= kEmptySearchTableBytes)) {
       exception_frames_.reset(dwarf_getcfi_elf(file_->get_handle()));
@@ -73,14 +74,14 @@ class RuleTable final : public FileTable {
                     exception_frames);
     }
     if (const ElfFilePointer debug_file = search.find_file_with(".debug_frame")) {
-      const std::span<const char> bytes = dwarf_.emplace(debug_file, sections_).find_section(".debug_frame");
-      Elf_Data data{.d_buf = const_cast<char*>(bytes.data()), .d_size = bytes.size()};
+      debug_frames_ = read_section(debug_file, ".debug_frame", kMaxDebugFrameBytes);
+      dwarf_.emplace(*debug_file, SectionContents{{".debug_frame", debug_frames_}});
+      Elf_Data data{.d_buf = debug_frames_.data(), .d_size = debug_frames_.size()};
       add_functions(dwarf_getcfi(dwarf_->get_handle()), &data, nullptr);
     }
   }
 
   std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
-    const PagingScope scope(sections_);
     std::vector<FileAnswer> answers;
     for (const std::string& question : questions) {
       const uint64_t start = decode_value<uint64_t>(question).value_or(0);
@@ -137,7 +138,7 @@ class RuleTable final : public FileTable {
 
   ElfFilePointer file_;
   std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> exception_frames_{nullptr, dwarf_cfi_end};
-  PagedSections sections_;
+  std::string debug_frames_;
   std::optional<DwarfFile> dwarf_;
   std::vector<Function> functions_;
 };

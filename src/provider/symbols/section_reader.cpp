@@ -57,15 +57,16 @@ class ZlibReader final : public SectionReader {
     z_stream& checkpoint = checkpoints_[std::min(offset / checkpoint_distance_, checkpoints_.size() - 1)];
     if (stream_.state == nullptr || stream_.total_out > offset || stream_.total_out < checkpoint.total_out) {
       inflateEnd(&stream_);
-      if (inflateCopy(&stream_, &checkpoint) != Z_OK) return;
+      if (inflateCopy(&stream_, &checkpoint) != Z_OK) return source_.file->invalidate();
       stream_.avail_in = 0;
     }
     skipped_.resize(kInputBytes);
     while (stream_.total_out < offset) {
-      if (!inflate_into({skipped_.data(), std::min(skipped_.size(), offset - stream_.total_out)})) return;
+      if (!inflate_into({skipped_.data(), std::min(skipped_.size(), offset - stream_.total_out)}))
+        return source_.file->invalidate();
     }
     while (stream_.total_out < offset + buffer.size()) {
-      if (!inflate_into(buffer.subspan(stream_.total_out - offset))) return;
+      if (!inflate_into(buffer.subspan(stream_.total_out - offset))) return source_.file->invalidate();
     }
   }
 
@@ -83,7 +84,8 @@ class ZlibReader final : public SectionReader {
     const uint64_t next_checkpoint = checkpoints_.size() * checkpoint_distance_;
     stream_.next_out = reinterpret_cast<Bytef*>(output.data());
     stream_.avail_out = std::min(output.size(), next_checkpoint - stream_.total_out);
-    if (inflate(&stream_, Z_NO_FLUSH) != Z_OK) return false;
+    const int result = inflate(&stream_, Z_NO_FLUSH);
+    if (result != Z_OK) return result == Z_STREAM_END && stream_.total_out == get_size();
     if (stream_.total_out == next_checkpoint) inflateCopy(&checkpoints_.emplace_back(), &stream_);
     return true;
   }
@@ -106,7 +108,7 @@ class ZstdReader final : public SectionReader {
       const uint64_t index = offset / kBlockBytes;
       if (index < first_block_index_) restart_stream();
       while (index >= first_block_index_ + blocks_.size()) {
-        if (!append_block()) return;
+        if (!append_block()) return source_.file->invalidate();
       }
       const size_t count =
           blocks_[index - first_block_index_].copy(buffer.data(), buffer.size(), offset % kBlockBytes);
@@ -199,6 +201,19 @@ std::unique_ptr<SectionReader> open_section(const ElfFilePointer& file, const Se
   if (header.ch_type == kZstdCompression)
     return std::make_unique<ZstdReader>(std::move(source), header.ch_size);
   return nullptr;
+}
+
+std::string read_section(const ElfFilePointer& file, std::string_view name, uint64_t max_size) {
+  const Section* section = file->find_section(name);
+  const auto reader = section != nullptr ? open_section(file, *section) : nullptr;
+  if (!reader) return {};
+  if (reader->get_size() > max_size) {
+    file->invalidate();
+    return {};
+  }
+  std::string bytes(reader->get_size(), '\0');
+  reader->read_bytes(0, bytes);
+  return bytes;
 }
 
 }  // namespace tgfs::symbols

@@ -15,7 +15,7 @@ class SectionReader {
 
   // After decompression.
   uint64_t get_size() const { return size_; }
-  // The range is within the section. Leaves the rest of `buffer` unchanged where the data is corrupt.
+  // The range is within the section. A failed read or corrupt data invalidates the file.
   virtual void read_bytes(uint64_t offset, std::span<char> buffer) = 0;
   // Frees any large buffer.
   virtual void release_memory() {}
@@ -26,5 +26,8 @@ class SectionReader {
 
 // Supports SHF_COMPRESSED with zlib and zstd, and GNU's `.zdebug_` sections. Returns null for anything else.
 std::unique_ptr<SectionReader> open_section(const ElfFilePointer& file, const Section& section);
+
+// Returns all of the section `name`, or an empty string. A section above `max_size` invalidates the file.
+std::string read_section(const ElfFilePointer& file, std::string_view name, uint64_t max_size);
 
 }  // namespace tgfs::symbols

@@ -85,10 +85,13 @@ def test_debug_file_that_is_truncated_in_use_gives_no_wrong_name(hosts, tmp_path
     assert re.fullmatch(r"main;\[solver\+0x\w+]", ";".join(classes["1"]))
 
 
-def test_split_file_that_is_truncated_in_use_costs_only_inlined_calls(hosts, tmp_path):
+def test_split_file_that_is_truncated_in_use_gives_no_lasting_answer(hosts, tmp_path):
     hosts.start_hosts([build_solver(tmp_path, SCRIPTS_WITH_LINES["split_dwarf_5"])])
     assert "wait_in_barrier at solver.c:11" in hosts.session.run("read", "jobs/solver/0/stack_source").stdout
     (split_file,) = tmp_path.glob("*.dwo")
-    os.truncate(split_file, 0)
-    stack = hosts.session.run("read", "jobs/solver/1/stack_source").stdout
-    assert "main at solver.c:20\nwait_for_lock at solver.c:8\n" in stack
+    content = split_file.read_bytes()
+    for size in [0, len(content) // 2]:
+        split_file.write_bytes(content[:size])
+        assert hosts.session.run("read", "jobs/solver/@1/stack_source").returncode == 3
+    split_file.write_bytes(content)
+    assert hosts.read_classes("--lines") == SOURCE_CLASSES

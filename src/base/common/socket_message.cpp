@@ -1,21 +1,21 @@
-#include "filter/plugin/plugin_protocol.h"
+#include "base/common/socket_message.h"
 
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cstring>
 
 namespace tgfs {
 namespace {
-
-using LengthPrefix = uint64_t;
 
 // Most replies fit, and so take one system call.
 constexpr size_t kMinBufferBytes = 1024;
 
 }  // namespace
 
-Status send_plugin_message(int socket, std::string_view message) {
+Status send_socket_message(int socket, std::string_view message) {
   LengthPrefix length = message.size();
   std::array parts{iovec{&length, sizeof length}, iovec{const_cast<char*>(message.data()), message.size()}};
   while (parts[0].iov_len + parts[1].iov_len > 0) {
@@ -31,7 +31,7 @@ Status send_plugin_message(int socket, std::string_view message) {
   return {};
 }
 
-Result<std::string_view> receive_plugin_message(int socket, std::string& buffer, size_t max_size) {
+Result<std::string_view> receive_socket_message(int socket, std::string& buffer, size_t max_size) {
   LengthPrefix length = 0;
   for (size_t received_size = 0; received_size < sizeof length + length;) {
     buffer.resize(std::max({buffer.size(), kMinBufferBytes, sizeof length + length}));

@@ -1,11 +1,13 @@
-#include "provider/symbols/paged_section.h"
+#include "provider/symbols/reader_process.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <zlib.h>
 #include <zstd.h>
 
+#include <csignal>
 #include <random>
+#include <thread>
 
 namespace tgfs::symbols {
 namespace {
@@ -31,7 +33,7 @@ std::string compress_content(const std::string& content, uint32_t type) {
   return to_bytes(Elf64_Chdr{.ch_type = type, .ch_size = content.size()}) + output.substr(0, size);
 }
 
-class PagedSectionTest : public testing::TestWithParam<uint32_t> {
+class ReaderProcessTest : public testing::TestWithParam<uint32_t> {
  protected:
   void SetUp() override {
     while (content_.size() < (size_t{6} << 20)) content_ += std::to_string(random_());
@@ -48,8 +50,26 @@ class PagedSectionTest : public testing::TestWithParam<uint32_t> {
                              .sh_flags = GetParam() == kNoCompression ? 0 : uint64_t{SHF_COMPRESSED},
                              .sh_offset = sizeof header,
                              .sh_size = stored_.size()};
-    sections_.push_back(PagedSection::create(open_section(file_, {".debug_info", section})));
-    bytes_ = {sections_[0]->get_bytes().data(), sections_[0]->get_bytes().size()};
+    std::vector<std::unique_ptr<SectionReader>> sections;
+    sections.push_back(open_section(file_, {".debug_info", section}));
+    process_ = std::make_unique<ReaderProcess>(std::move(sections), [](auto contents) {
+      return [bytes = std::string_view(contents[0].data(), contents[0].size())](std::string_view question) {
+        if (question == "pid") return std::to_string(getpid());
+        if (question == "SIGBUS") raise(SIGBUS);
+        if (question == "SIGSEGV")
+          return std::string(
+              static_cast<char*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)));
+        const auto [offset, size] = *decode_value<std::pair<size_t, size_t>>(question);
+        return std::string(bytes.substr(offset, size));
+      };
+    });
+  }
+
+  Result<std::string> ask_question(const std::string& question) {
+    return process_->answer_questions({&question, 1}).map([](const auto& answers) { return answers.at(0); });
+  }
+  Result<std::string> read_range(size_t offset, size_t size) {
+    return ask_question(encode_value(std::pair(offset, size)));
   }
 
   std::mt19937_64 random_{1};
@@ -57,41 +77,47 @@ class PagedSectionTest : public testing::TestWithParam<uint32_t> {
   std::string stored_;
   ProgressPointer progress_ = std::make_shared<QueryProgress>();
   ElfFilePointer file_;
-  PagedSections sections_;
-  std::string_view bytes_;
+  std::unique_ptr<ReaderProcess> process_;
 };
 
-TEST_P(PagedSectionTest, ShowsTheContentsInAnyOrderAndAfterARelease) {
+TEST_P(ReaderProcessTest, ShowsTheContentsInAnyOrderAndAfterARelease) {
   for (int round = 0; round < 2; ++round) {
-    const PagingScope scope(sections_);
     for (int index = 0; index < 40; ++index) {
       const size_t offset = random_() % content_.size();
-      ASSERT_TRUE(bytes_.substr(offset, 10000) == content_.substr(offset, 10000)) << offset;
+      ASSERT_TRUE(read_range(offset, 10000) == content_.substr(offset, 10000)) << offset;
     }
-    EXPECT_TRUE(bytes_ == content_);
+    EXPECT_TRUE(read_range(0, content_.size()) == content_);
   }
+  EXPECT_TRUE(file_->is_intact());
 }
 
-TEST_P(PagedSectionTest, ReadsLittleMoreThanItMust) {
-  const PagingScope scope(sections_);
+TEST_P(ReaderProcessTest, ReadsLittleMoreThanItMust) {
   const size_t offset = content_.size() / 8;
-  EXPECT_EQ(bytes_[offset], content_[offset]);
+  EXPECT_EQ(read_range(offset, 1), content_.substr(offset, 1));
   EXPECT_LT(progress_->read_byte_count, GetParam() == kNoCompression ? size_t{65} << 10 : stored_.size() / 4);
 }
 
-TEST_P(PagedSectionTest, TruncationGivesZerosAndInvalidatesTheFile) {
+TEST_P(ReaderProcessTest, TruncationInvalidatesTheFile) {
   ASSERT_EQ(ftruncate(file_->get_descriptor().get(), 1000), 0);
-  const PagingScope scope(sections_);
-  EXPECT_EQ(bytes_.back(), '\0');
+  std::ignore = read_range(content_.size() - 1, 1);
   EXPECT_FALSE(file_->is_intact());
 }
 
-TEST_P(PagedSectionTest, OtherFaultsStillEndTheProcess) {
-  { const PagingScope scope(sections_); }
-  EXPECT_DEATH(fmt::print("{}", bytes_.front()), "");
+TEST_P(ReaderProcessTest, FaultCostsOnlyItsAnswers) {
+  for (const char* fault : {"SIGSEGV", "SIGBUS"}) {
+    EXPECT_FALSE(ask_question(fault));
+    EXPECT_EQ(read_range(7, 3), content_.substr(7, 3));
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(Compression, PagedSectionTest,
+TEST_P(ReaderProcessTest, IdleProcessIsReapedAndReplaced) {
+  const pid_t pid = std::stoi(ask_question("pid").value());
+  ASSERT_NE(pid, getpid());
+  while (kill(pid, 0) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  EXPECT_EQ(read_range(7, 3), content_.substr(7, 3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Compression, ReaderProcessTest,
                          testing::Values(kNoCompression, ELFCOMPRESS_ZLIB, kZstdCompression));
 
 }  // namespace
