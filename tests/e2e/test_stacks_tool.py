@@ -126,15 +126,15 @@ def test_invalid_option_is_usage_error(session, arguments):
     assert arguments[0] in process.stderr
 
 
-def test_only_terminal_output_is_abbreviated(start_jobs):
+def test_only_a_terminal_gets_the_sets_of_classes_abbreviated(start_jobs):
     cluster = start_jobs()
     command = ["script", "--quiet", "--command", "tgfs stacks", os.devnull]
     terminal_output = subprocess.check_output(
         command, env=cluster.environment, stdin=subprocess.DEVNULL, text=True
     )
-    assert ",...]" in terminal_output
+    assert ",...]" in terminal_output.split("Classes")[1]
     assert "reading sample 1 of 1" in terminal_output
-    assert "..." not in cluster.run("stacks").stdout
+    assert "..." not in cluster.run("stacks").stdout.split("Classes")[1]
 
 
 def test_only_a_terminal_gets_a_long_frame_abbreviated(start_jobs):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "provider/entry/basic_entries.h"
 
@@ -13,10 +14,8 @@ constexpr std::string_view kNodeNamePrefix = "sim";
 
 // Formats `ranks` for an error message.
 std::string abbreviate_ranks(const RangeSet& ranks) {
-  constexpr size_t kMaxLength = 120;
-  const std::string text = format_range_list(ranks);
-  if (text.size() <= kMaxLength) return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", text);
-  return fmt::format("ranks {},... ({} in all)", text.substr(0, text.rfind(',', kMaxLength)), ranks.size());
+  return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks",
+                     abbreviate_counted_ranks(format_range_list(ranks), ranks.size()));
 }
 
 // Checks that the ranks of the items of the list `key` are disjoint and below `rank_count`. Returns the ranks

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/common/text.h"
+#include "base/sets/abbreviation.h"
 
 namespace tgfs::tools {
 
@@ -27,12 +28,8 @@ void append_line(std::string& output, std::string_view line) {
 }
 
 std::string abbreviate_members(std::string_view members) {
-  constexpr size_t kMaxLength = 48;
   static const bool is_terminal = isatty(STDOUT_FILENO) != 0;
-  if (!is_terminal || members.size() <= kMaxLength) return std::string(members);
-  const size_t comma = members.rfind(',', kMaxLength);
-  return comma == std::string_view::npos ? std::string(members)
-                                         : fmt::format("{},...", members.substr(0, comma));
+  return is_terminal ? abbreviate_set(members) : std::string(members);
 }
 
 void print_problems(std::span<const Problem> problems) {

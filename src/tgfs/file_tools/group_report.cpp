@@ -22,13 +22,13 @@ void add_unexplained_names(GroupReport& report, Problem problem) {
 
 // The sets of scattered members are most of a large result, and the JSON parser takes 10 ns a byte. They need
 // no unescaping, so the parser gets the index of each instead. A class starts a line, which no string can.
-nlohmann::json parse_document(std::string_view text) {
+nlohmann::json parse_document(const Bytes& bytes, std::vector<Bytes>& sets) {
+  std::string_view text = bytes.view;
   if (text.find("\n  \"filter\": \"classes\",") == std::string_view::npos) return nlohmann::json::parse(text);
   constexpr std::string_view kClassStart = "\n    {\"count\": ";
   constexpr std::string_view kKey = R"(, "members": ")";
   constexpr size_t kMinBypassedBytes = 1024;
   std::string remainder;
-  std::vector<std::string_view> sets;
   for (size_t start = text.find(kClassStart); start != std::string_view::npos;
        start = text.find(kClassStart)) {
     const size_t key_start = std::min(text.find(',', start), text.size());
@@ -38,19 +38,17 @@ nlohmann::json parse_document(std::string_view text) {
     const size_t end = text.find('"', kKey.size());
     if (end == std::string_view::npos || end < kMinBypassedBytes) continue;
     remainder += fmt::format(R"(, "members": {})", sets.size());
-    sets.push_back(text.substr(kKey.size(), end - kKey.size()));
+    sets.push_back({text.substr(kKey.size(), end - kKey.size()), bytes.owner});
     text.remove_prefix(end + 1);
   }
-  nlohmann::json document = nlohmann::json::parse(remainder += text);
-  if (sets.empty()) return document;
-  for (nlohmann::json& item : document.at("result")) {
-    if (item.contains("members") && item["members"].is_number()) item["members"] = sets.at(item["members"]);
-  }
-  return document;
+  return nlohmann::json::parse(remainder += text);
 }
 
-Result<GroupReport> parse_report(std::string_view text) try {
-  return make_report(parse_document(text));
+Result<GroupReport> parse_report(const Bytes& bytes) try {
+  std::vector<Bytes> long_sets;
+  GroupReport report = make_report(parse_document(bytes, long_sets));
+  report.long_sets = std::move(long_sets);
+  return report;
 } catch (const nlohmann::json::exception& error) {
   return make_error(EBADMSG, "invalid result: {}", error.what());
 }
@@ -82,19 +80,28 @@ GroupReport make_report(nlohmann::json document) {
 
 std::vector<ContentClass> GroupReport::get_classes() const {
   std::vector<ContentClass> classes;
+  for (SharedClass& item : get_shared_classes())
+    classes.push_back({item.count, std::string(item.members.view), std::move(item.content)});
+  return classes;
+}
+
+std::vector<SharedClass> GroupReport::get_shared_classes() const {
+  std::vector<SharedClass> classes;
   for (const nlohmann::json& item : document.at("result")) {
-    classes.push_back({item.at("count"), item.at("members"), item.value("content", "")});
+    const nlohmann::json& set = item.at("members");
+    const Bytes members = set.is_number() ? long_sets.at(set) : make_bytes(set);
+    classes.push_back({item.at("count"), members, item.value("content", "")});
     if (item.contains("content_base64"))
       absl::Base64Unescape(item.value("content_base64", ""), &classes.back().content);
   }
   return classes;
 }
 
-Result<GroupReport> read_report(client::File& file) { return file.read_all().and_then(parse_report); }
+Result<GroupReport> read_report(client::File& file) { return file.read_shared().and_then(parse_report); }
 
 Result<GroupReport> write_and_parse_report(client::File& file, std::string_view data, uint64_t offset) {
   return file.write_and_read_report(data, offset).and_then([](const client::Content& report) {
-    return parse_report(report.data);
+    return parse_report(make_bytes(report.data));
   });
 }
 

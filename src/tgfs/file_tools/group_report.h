@@ -24,15 +24,25 @@ struct ContentClass {
   std::string content;
 };
 
+// A ContentClass whose members are not copied.
+struct SharedClass {
+  uint64_t count = 0;
+  Bytes members;
+  std::string content;
+};
+
 struct GroupReport {
   nlohmann::json document;
   std::vector<Problem> problems;  // Names every member that is not `ok`, and everything that is missing.
+  // The long sets of the filter `classes`. In `document`, such a class has the index as its "members".
+  std::vector<Bytes> long_sets;
 
   uint64_t get_member_count() const { return document.at("member_count"); }
   // `outcome` is "ok", "failed", "timed_out", "unknown" or "omitted".
   std::string get_members(const char* outcome) const { return document.at("members").at(outcome); }
   // For the filters `classes` and `grep`.
   std::vector<ContentClass> get_classes() const;
+  std::vector<SharedClass> get_shared_classes() const;
 };
 
 // Returns the names of a set that a result has printed.

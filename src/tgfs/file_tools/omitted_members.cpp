@@ -49,8 +49,13 @@ GroupReport read_omitted_members(client::Session& session, GroupReport report,
     auto file = session.open_file(make_path(report.get_members("omitted")));
     auto part = file.and_then(read_report);
     if (!part || part->get_members("ok").empty()) break;
+    for (Json& entry : part->document.at("result")) {
+      if (Json& set = entry.at("members"); set.is_number()) set = part->long_sets.at(set).view;
+    }
     add_part(report.document, std::move(part->document));
-    report = make_report(std::move(report.document));
+    GroupReport merged = make_report(std::move(report.document));
+    merged.long_sets = std::move(report.long_sets);
+    report = std::move(merged);
   }
   return report;
 }

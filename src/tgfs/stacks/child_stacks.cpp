@@ -26,8 +26,8 @@ std::vector<StackClass> select_parent_classes(const Report& report) {
                         [](const StackClass& item) { return item.frames.front() == "_start"; });
   RangeSet assigned_ranks;
   for (StackClass& stack_class : classes) {
-    stack_class.ranks -= assigned_ranks;
-    assigned_ranks |= stack_class.ranks;
+    stack_class.ranks = stack_class.ranks.get_values() - assigned_ranks;
+    assigned_ranks |= stack_class.ranks.get_values();
   }
   return classes;
 }
@@ -61,7 +61,7 @@ Status add_child_stacks(client::Session& session, const Options& options, const 
   }
   for (const StackClass& parent : select_parent_classes(report)) {
     for (const auto& [frames, ranks] : ranks_by_stack) {
-      StackClass child{parent.frames, parent.ranks & ranks};
+      StackClass child{parent.frames, parent.ranks.get_values() & ranks};
       if (child.ranks.empty()) continue;
       child.frames.emplace_back(kChildFrame);
       child.frames.insert(child.frames.end(), frames.begin(), frames.end());

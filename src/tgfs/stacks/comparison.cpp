@@ -26,9 +26,9 @@ Comparison compare_reports(const Report& earlier, Report& later) {
   };
   Comparison comparison;
   for (const StackClass& stack_class : earlier.classes)
-    comparison.stacks[stack_class.frames].earlier_ranks |= convert_ranks(stack_class.ranks);
+    comparison.stacks[stack_class.frames].earlier_ranks |= convert_ranks(stack_class.ranks.get_values());
   for (const StackClass& stack_class : later.classes)
-    comparison.stacks[stack_class.frames].later_ranks |= stack_class.ranks;
+    comparison.stacks[stack_class.frames].later_ranks |= stack_class.ranks.get_values();
 
   RangeUnion changed_ranks;
   for (const auto& [frames, change] : comparison.stacks) {

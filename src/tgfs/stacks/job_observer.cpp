@@ -1,18 +1,9 @@
 #include "tgfs/stacks/job_observer.h"
 
 #include <thread>
+#include "base/sets/abbreviation.h"
 
 namespace tgfs::stacks {
-namespace {
-
-constexpr size_t kMaxSentenceSetLength = 60;
-
-std::string abbreviate_set(const std::string& text, uint64_t count) {
-  if (text.size() <= kMaxSentenceSetLength) return text;
-  return fmt::format("{},... ({} ranks)", text.substr(0, text.rfind(',', kMaxSentenceSetLength)), count);
-}
-
-}  // namespace
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
   return session.open_file(options.format_selection(options.ranks) + ":format=json/evidence")
@@ -22,6 +13,7 @@ Result<JobObserver> JobObserver::open(client::Session& session, const Options& o
 Status JobObserver::take_sample() {
   last_sample_time_ = Clock::now();
   if (sample_count_++ == 0) first_sample_time_ = last_sample_time_;
+  last_result_.long_sets.clear();  // The read can then reuse their memory.
   return tools::read_report(file_).map(
       [&](tools::GroupReport&& result) { last_result_ = std::move(result); });
 }
@@ -76,7 +68,7 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
   diagnosis::Observation observation = parse_observation(rank_names);
   observation.read_communications = [&] { return read_communications(rank_names); };
   const auto format_set = [&](const RangeSet& ranks) {
-    return abbreviate_set(rank_names.format_set(ranks), ranks.size());
+    return abbreviate_counted_ranks(rank_names.format_set(select_abbreviated_ranges(ranks)), ranks.size());
   };
   return {diagnosis::diagnose_job(observation, format_set), observation.sample_count, observation.duration};
 }

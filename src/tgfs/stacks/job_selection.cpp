@@ -19,16 +19,29 @@ std::string describe_job(client::Session& session, const std::string& job) {
                      command.substr(0, command.find('\n')));
 }
 
+std::vector<std::string> find_matches(std::span<const std::string> job_names,
+                                      const std::string& requested_job) {
+  std::vector<std::string> matches;
+  for (const std::string& name : job_names) {
+    if (name == requested_job) return {name};
+    if (requested_job.empty() || name.starts_with(requested_job + '.')) matches.push_back(name);
+  }
+  return matches;
+}
+
 }  // namespace
+
+std::string find_listed_job(std::span<const std::string> job_names, const std::string& requested_job) {
+  const std::vector<std::string> matches = find_matches(job_names, requested_job);
+  return matches.size() == 1 ? matches.front() : "";
+}
 
 Result<std::string> select_job(client::Session& session, const std::string& requested_job) {
   const auto listing = session.list_directory("jobs");
   if (!listing) return forward_error(listing);
-  std::vector<std::string> matches;
-  for (const DirectoryEntry& job : listing->entries) {
-    if (job.name == requested_job) return job.name;
-    if (requested_job.empty() || job.name.starts_with(requested_job + '.')) matches.push_back(job.name);
-  }
+  std::vector<std::string> job_names;
+  for (const DirectoryEntry& job : listing->entries) job_names.push_back(job.name);
+  const std::vector<std::string> matches = find_matches(job_names, requested_job);
   if (matches.size() == 1) return matches.front();
   // An alias resolves, but is not listed.
   const bool is_name = !requested_job.empty() && check_entry_name(requested_job);

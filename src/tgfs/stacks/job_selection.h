@@ -9,6 +9,9 @@ namespace tgfs::stacks {
 // is empty. Otherwise the error lists the jobs.
 Result<std::string> select_job(client::Session& session, const std::string& requested_job);
 
+// Returns the job that `select_job` takes if the nodes list `job_names`, or an empty string.
+std::string find_listed_job(std::span<const std::string> job_names, const std::string& requested_job);
+
 // Returns the job with the most ranks, or ENOENT.
 Result<std::string> select_largest_job(client::Session& session);
 

@@ -8,7 +8,8 @@ namespace tgfs::stacks {
 // A maximal run of frames that the same classes pass through. Points into the classes.
 struct TreeNode {
   std::span<const std::string> frames;
-  RangeSet ranks;                            // Includes those of the descendants.
+  uint64_t rank_count = 0;                   // Includes the descendants.
+  RangeSet ranks;                            // Of those, at least the first `range_count` ranges.
   const StackClass* ending_class = nullptr;  // The class whose innermost frame is the last of `frames`.
   std::optional<size_t> parent;              // An earlier index.
   size_t depth = 0;
@@ -17,6 +18,6 @@ struct TreeNode {
 };
 
 // Returns the nodes in preorder. Siblings are ordered by size, largest first.
-std::vector<TreeNode> build_prefix_tree(const std::vector<StackClass>& classes);
+std::vector<TreeNode> build_prefix_tree(const Report& report, size_t range_count);
 
 }  // namespace tgfs::stacks

@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/common/stack_formats.h"
+#include "base/sets/abbreviation.h"
 #include "tgfs/stacks/class_labels.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/saved_report.h"
@@ -10,15 +11,15 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxEdgeLabelLength = 60;
 constexpr const char* kPageTemplate =
 #include "page.inc"
     ;
 
-Json describe_ranks(const Report& report, const RangeSet& ranks,
+Json describe_ranks(const Report& report, const RankSet& ranks,
                     const std::optional<Representative>& process) {
-  Json description = {
-      {"count", ranks.size()}, {"members", report.rank_names.format_set(ranks)}, {"representative", nullptr}};
+  Json description = {{"count", ranks.size()},
+                      {"members", ranks.format_ranks(report.rank_names).view},
+                      {"representative", nullptr}};
   if (process)
     description["representative"] = {{"rank", process->rank}, {"host", process->host}, {"pid", process->pid}};
   return description;
@@ -61,15 +62,15 @@ Json describe_samples(const Report& report) {
 Json describe_frames(const Report& report) {
   Json frames = Json::array();
   std::vector<size_t> last_frame_indexes;  // By node.
-  for (const TreeNode& node : build_prefix_tree(report.classes)) {
+  for (const TreeNode& node : build_prefix_tree(report, /*range_count=*/0)) {
     Json parent = node.parent ? Json(last_frame_indexes[*node.parent]) : Json();
-    const uint64_t count = node.ranks.size();
+    const uint64_t count = node.rank_count;
     for (const std::string& frame : node.frames) {
       frames.push_back({{"frame", frame}, {"parent", parent}, {"count", count}, {"members", ""}});
       parent = frames.size() - 1;
     }
     if (node.ending_class != nullptr)
-      frames.back()["members"] = report.rank_names.format_set(node.ending_class->ranks);
+      frames.back()["members"] = node.ending_class->ranks.format_ranks(report.rank_names).view;
     last_frame_indexes.push_back(frames.size() - 1);
   }
   return frames;
@@ -113,14 +114,14 @@ std::string render_json(const Report& report) {
 }
 
 std::string render_html(const Report& report) {
-  const std::vector<TreeNode> tree = build_prefix_tree(report.classes);
+  const std::vector<TreeNode> tree = build_prefix_tree(report, SIZE_MAX);
   const CallerMap callers = find_distinguishing_callers(tree);
   Json nodes = Json::array();
   for (const TreeNode& node : tree) {
     nodes.push_back(
         {{"frames", node.frames},
          {"parent", node.parent ? Json(*node.parent) : Json()},
-         {"count", node.ranks.size()},
+         {"count", node.rank_count},
          {"members", report.rank_names.format_set(node.ranks)},
          {"ending", node.ending_class != nullptr ? describe_class(report, *node.ending_class) : Json()}});
     if (node.ending_class != nullptr) nodes.back()["ending"]["callers"] = callers.at(node.ending_class);
@@ -140,22 +141,17 @@ std::string render_dot(const Report& report) {
       "digraph stacks {{\n  label={};\n  labelloc=t;\n  node [shape=box, fontname=monospace];\n  root "
       "[shape=point];\n",
       format_dot_label(format_header_lines(report)));
-  const std::vector<TreeNode> nodes = build_prefix_tree(report.classes);
-  const auto format_ranks = [&](const RangeSet& ranks) {
-    const std::string label = format_counted_set(report, ranks);
-    return label.size() > kMaxEdgeLabelLength
-               ? label.substr(0, label.rfind(',', kMaxEdgeLabelLength)) + ",..."
-               : label;
-  };
+  const std::vector<TreeNode> nodes = build_prefix_tree(report, kAbbreviationRangeCount);
   for (size_t index = 0; index < nodes.size(); ++index) {
     const TreeNode& node = nodes[index];
     std::vector<std::string> lines(node.frames.begin(), node.frames.end());
     if (node.ending_class != nullptr)
-      lines.push_back("innermost for " + format_ranks(node.ending_class->ranks));
+      lines.push_back("innermost for " + format_abbreviated_set(report, node.ending_class->ranks));
     text += fmt::format("  n{} [label={}{}];\n", index, format_dot_label(lines),
                         node.ending_class != nullptr ? ", style=bold" : "");
-    text += fmt::format("  {} -> n{} [label={}];\n", node.parent ? fmt::format("n{}", *node.parent) : "root",
-                        index, format_dot_label(std::array{format_ranks(node.ranks)}));
+    text += fmt::format(
+        "  {} -> n{} [label={}];\n", node.parent ? fmt::format("n{}", *node.parent) : "root", index,
+        format_dot_label(std::array{format_abbreviated_set(report, node.ranks, node.rank_count)}));
   }
   return text + "}\n";
 }

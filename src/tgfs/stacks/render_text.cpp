@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "base/common/text.h"
+#include "base/sets/abbreviation.h"
 #include "tgfs/file_tools/display.h"
 #include "tgfs/stacks/class_labels.h"
 #include "tgfs/stacks/render.h"
@@ -41,13 +42,13 @@ class TextRenderer {
  public:
   TextRenderer(const Report& report, const TextStyle& style) : report_(report), style_(style) {}
 
-  std::string render() && {
+  Chunks render() && {
     if (report_.diagnosis) append_diagnosis(*report_.diagnosis);
     for (const std::string& line : format_header_lines(report_)) {
       append_line(apply_color(line, report_.is_complete() ? kBold : kBoldRed, style_));
     }
-    if (report_.classes.empty()) return std::move(text_);
-    const std::vector<TreeNode> nodes = build_prefix_tree(report_.classes);
+    if (report_.classes.empty()) return take_chunks();
+    const std::vector<TreeNode> nodes = build_prefix_tree(report_, kAbbreviationRangeCount);
     append_tree(nodes);
     append_classes(find_distinguishing_callers(nodes));
     if (report_.sample_count > 1) {
@@ -55,15 +56,31 @@ class TextRenderer {
           fmt::format("\nMoved in {} samples: {}", report_.sample_count, format_ranks(report_.moved_ranks)));
       append_line("Did not move: " + format_ranks(report_.unmoved_ranks));
     }
-    return std::move(text_);
+    return take_chunks();
   }
 
  private:
   void append_line(std::string_view line) { text_.append(line).push_back('\n'); }
 
   std::string format_ranks(const RangeSet& ranks) const {
-    if (ranks.empty()) return "none";
-    return apply_color(fmt::format("[{}]", format_counted_set(report_, ranks)), kCyan, style_);
+    return ranks.empty() ? "none" : format_label(format_counted_set(report_, ranks));
+  }
+
+  Chunks take_chunks() {
+    chunks_.push_back(make_bytes(std::exchange(text_, {})));
+    return std::move(chunks_);
+  }
+
+  std::string format_label(std::string_view counted_set) const {
+    return apply_color(fmt::format("[{}]", counted_set), kCyan, style_);
+  }
+
+  // Ends the line with the whole set, which is not copied.
+  void append_class_ranks(const RankSet& ranks) {
+    if (style_.is_abbreviated) return append_line(format_label(format_abbreviated_set(report_, ranks)));
+    text_ += fmt::format("[{}: ", format_rank_count(ranks.size()));
+    chunks_.push_back(make_bytes(std::exchange(text_, "]\n")));
+    chunks_.push_back(ranks.format_ranks(report_.rank_names));
   }
 
   std::string format_frame(std::string_view frame) const {
@@ -115,11 +132,11 @@ class TextRenderer {
       const bool is_leaf = !node.has_children;
       append_line(fmt::format(
           "{}  {}", is_leaf ? format_innermost_frame(*node.ending_class) : format_frame(node.frames.back()),
-          format_ranks(node.ranks)));
+          format_label(format_abbreviated_set(report_, node.ranks, node.rank_count))));
       if (!is_leaf && node.ending_class != nullptr) {
         append_line(fmt::format("{}├─ (in {})  {}", indents.back(),
                                 format_innermost_frame(*node.ending_class),
-                                format_ranks(node.ending_class->ranks)));
+                                format_label(format_abbreviated_set(report_, node.ending_class->ranks))));
       }
     }
   }
@@ -136,7 +153,8 @@ class TextRenderer {
         for (const std::string_view caller : entry->second)
           label.append(std::exchange(separator, " > ")).append(format_frame(caller));
       }
-      append_line(fmt::format("  {}  {}", label, format_ranks(stack_class.ranks)));
+      text_ += fmt::format("  {}  ", label);
+      append_class_ranks(stack_class.ranks);
       append_representative("      ", stack_class.representative);
     }
     if (shown_count < class_count) {
@@ -149,20 +167,25 @@ class TextRenderer {
   TextStyle style_;
   uint64_t smallest_size_ = report_.classes.empty() ? 0 : report_.classes.front().ranks.size();
   uint64_t largest_size_ = report_.classes.empty() ? 0 : report_.classes.back().ranks.size();
-  std::string text_;
+  Chunks chunks_;
+  std::string text_;  // Follows `chunks_`.
 };
 
 }  // namespace
 
 std::string format_counted_set(const Report& report, const RangeSet& ranks) {
-  // A terminal shows fewer ranges than these, so the others are not formatted.
-  constexpr size_t kMaxShownRangeCount = 32;
-  const std::span<const Range> ranges = ranks.get_ranges();
-  const bool is_cut = ranges.size() > kMaxShownRangeCount && isatty(STDOUT_FILENO) != 0;
-  const RangeSet start =
-      is_cut ? ranks & RangeSet::from_range(0, ranges[kMaxShownRangeCount].begin) : RangeSet();
+  if (isatty(STDOUT_FILENO) != 0) return format_abbreviated_set(report, ranks, ranks.size());
+  return fmt::format("{}: {}", format_rank_count(ranks.size()), report.rank_names.format_set(ranks));
+}
+
+std::string format_abbreviated_set(const Report& report, const RangeSet& ranks, uint64_t rank_count) {
+  return fmt::format("{}: {}", format_rank_count(rank_count),
+                     abbreviate_set(report.rank_names.format_set(select_abbreviated_ranges(ranks))));
+}
+
+std::string format_abbreviated_set(const Report& report, const RankSet& ranks) {
   return fmt::format("{}: {}", format_rank_count(ranks.size()),
-                     tools::abbreviate_members(report.rank_names.format_set(is_cut ? start : ranks)));
+                     abbreviate_set(ranks.format_ranks(report.rank_names).view));
 }
 
 std::string format_verdict(const JobDiagnosis& diagnosis) {
@@ -188,7 +211,7 @@ std::vector<std::string> format_header_lines(const Report& report) {
   return lines;
 }
 
-std::string render_text(const Report& report, const TextStyle& style) {
+Chunks render_text(const Report& report, const TextStyle& style) {
   return TextRenderer(report, style).render();
 }
 

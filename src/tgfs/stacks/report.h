@@ -7,6 +7,7 @@
 #include "tgfs/diagnosis/diagnosis.h"
 #include "tgfs/file_tools/group_report.h"
 #include "tgfs/stacks/rank_names.h"
+#include "tgfs/stacks/rank_set.h"
 
 namespace tgfs::stacks {
 
@@ -20,7 +21,7 @@ struct Representative {
 // With several threads or samples, a rank can be in several classes.
 struct StackClass {
   std::vector<std::string> frames;  // Outermost first, not empty, without control characters.
-  RangeSet ranks;
+  RankSet ranks;
   std::optional<Representative> representative;
 };
 

@@ -10,6 +10,17 @@
 
 namespace tgfs::stacks {
 
+namespace {
+
+RankSet unite_sets(std::vector<RankSet> sets) {
+  if (sets.size() == 1) return std::move(sets.front());
+  RangeUnion ranks;
+  for (const RankSet& set : sets) ranks.add_set(set.get_values());
+  return ranks.take_set();
+}
+
+}  // namespace
+
 std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& content) const {
   std::vector<Frames> stacks(1);
   const bool is_communication_cut = cut_pattern_ != nullptr && cut_pattern_->pattern() == kCommunicationCut;
@@ -34,13 +45,18 @@ std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& 
 
 void SampleMerger::add_sample(tools::GroupReport result) {
   RangeUnion in_new_state;
-  for (const tools::ContentClass& content_class : result.get_classes()) {
-    RangeSet ranks = report_.rank_names.parse_set(content_class.members);
-    if (ranks.empty()) ranks.insert_range(placeholder_count_, placeholder_count_ + content_class.count);
+  for (const tools::SharedClass& content_class : result.get_shared_classes()) {
+    RankSet ranks(content_class.members, content_class.count);
+    if (content_class.members.view.empty())
+      ranks = RangeSet::from_range(placeholder_count_, placeholder_count_ + content_class.count);
     placeholder_count_ += content_class.count;
-    RangeSet& earlier_ranks = ranks_by_state_[parse_stacks(content_class.content)];
-    if (report_.sample_count > 0) in_new_state.add_set(ranks - earlier_ranks);
-    earlier_ranks = earlier_ranks.empty() ? std::move(ranks) : earlier_ranks | ranks;
+    RankSet& earlier_ranks = ranks_by_state_[parse_stacks(content_class.content)];
+    if (report_.sample_count > 0) {
+      if (earlier_ranks.has_text(content_class.members.view)) continue;
+      in_new_state.add_set(ranks.get_values() - earlier_ranks.get_values());
+    }
+    earlier_ranks =
+        earlier_ranks.empty() ? std::move(ranks) : earlier_ranks.get_values() | ranks.get_values();
   }
   const RangeSet ok_ranks = report_.rank_names.parse_set(result.get_members("ok"));
   report_.moved_ranks |= in_new_state.take_set() & report_.sampled_ranks;
@@ -49,24 +65,25 @@ void SampleMerger::add_sample(tools::GroupReport result) {
   report_.sampled_ranks |= ok_ranks;
 
   for (const char* key : {"operation", "filter", "result"}) result.document.erase(key);
+  result.long_sets.clear();
   if (report_.sample_count == 0 || result.document.at("status") != "complete")
     report_.accounting = std::move(result);
   ++report_.sample_count;
 }
 
 Report SampleMerger::take_report() {
-  std::map<Frames, RangeUnion> ranks_by_stack;
+  std::map<Frames, std::vector<RankSet>> ranks_by_stack;
   while (!ranks_by_state_.empty()) {
     auto state = ranks_by_state_.extract(ranks_by_state_.begin());
     std::vector<Frames>& stacks = state.key();
     for (Frames& frames : std::span(stacks).subspan(1))
-      ranks_by_stack[std::move(frames)].add_set(state.mapped());
-    ranks_by_stack[std::move(stacks.front())].add_set(std::move(state.mapped()));
+      ranks_by_stack[std::move(frames)].push_back(state.mapped());
+    ranks_by_stack[std::move(stacks.front())].push_back(std::move(state.mapped()));
   }
   std::multimap<std::pair<uint64_t, uint64_t>, StackClass> classes_by_size;
   while (!ranks_by_stack.empty()) {
     const auto stack = ranks_by_stack.extract(ranks_by_stack.begin());
-    RangeSet ranks = stack.mapped().take_set();
+    RankSet ranks = unite_sets(std::move(stack.mapped()));
     const std::pair key(ranks.size(), ranks.front());
     classes_by_size.emplace(key, StackClass{std::move(stack.key()), std::move(ranks)});
   }

@@ -30,7 +30,7 @@ class SampleMerger {
   bool has_threads_;
   Report report_;
   uint64_t placeholder_count_ = 0;
-  std::map<std::vector<Frames>, RangeSet> ranks_by_state_;  // A state is the stacks of all threads of a rank.
+  std::map<std::vector<Frames>, RankSet> ranks_by_state_;  // A state is the stacks of all threads of a rank.
 };
 
 }  // namespace tgfs::stacks

@@ -17,8 +17,20 @@ namespace {
 
 constexpr size_t kMaxRepresentativeCount = 1000;
 
+// Returns the directories of `ranks`. For a few ranks, the path leads only to their nodes; its selectors
+// apply in each pair of a node and a rank.
+std::string select_ranks(client::File& stacks, const Options& options, std::span<const uint64_t> ranks) {
+  constexpr size_t kMaxLocatedRankCount = 128;
+  const std::string rank_set = fmt::to_string(fmt::join(ranks, ","));
+  const std::string nodes =
+      ranks.size() <= kMaxLocatedRankCount ? stacks.find_nodes(rank_set).value_or("") : "";
+  const std::string prefix = nodes.empty() ? "" : fmt::format("nodes/@{}/", escape_selector_set(nodes));
+  return prefix + options.format_selection(rank_set);
+}
+
 // A class keeps no representative if its lowest rank does not answer.
-void find_representatives(client::Session& session, const Options& options, Report& report) {
+void find_representatives(client::Session& session, const Options& options, client::File& stacks,
+                          Report& report) {
   const auto classes =
       std::span(report.classes).first(std::min(report.classes.size(), kMaxRepresentativeCount));
   if (classes.empty()) return;
@@ -27,14 +39,14 @@ void find_representatives(client::Session& session, const Options& options, Repo
     ranks.push_back(report.rank_names.get_rank(stack_class.ranks.front()));
   for (size_t index = 0; report.diagnosis && index < report.diagnosis->suspects.size(); ++index)
     ranks.push_back(report.rank_names.get_rank(report.diagnosis->suspects[index].ranks.front()));
-  const std::string selection = options.format_selection(fmt::to_string(fmt::join(ranks, ",")));
+  const std::string selection = select_ranks(stacks, options, ranks);
   auto file = session.open_file(selection + ":format=json/status", O_RDONLY | TGFS_O_READ_AT_OPEN);
   const auto statuses = file.and_then(tools::read_report);
   if (!statuses)
     return print_diagnostic("cannot read the hosts and PIDs of the ranks: " + statuses.error().message);
 
   for (const tools::ContentClass& status : statuses->get_classes()) {
-    const uint64_t member = report.rank_names.parse_set(status.members).front();
+    const uint64_t member = parse_leading_number(status.members.substr(status.members.rfind('/') + 1));
     Representative representative{report.rank_names.get_rank(member)};
     representative.host = find_field(status.content, "node").value_or("");
     representative.pid = parse_leading_number(find_field(status.content, "pid").value_or(""));
@@ -55,14 +67,21 @@ std::string make_stack_path(const Options& options, std::string selection) {
                      options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
 }
 
-Result<Report> sample_job(client::Session& session, const Options& options) {
+Result<client::File> open_stacks(client::Session& session, const Options& options) {
+  const ProgressLine progress;
+  progress.show_text("opening the job");
+  // With `--stop` or several samples, the report shows the states at its end.
+  const bool needs_states = options.format != "folded" && !options.stops_job && options.sample_count == 1;
+  return session.open_file(
+      make_stack_path(options, options.format_selection(options.ranks)),
+      O_RDONLY | TGFS_O_READ_AT_OPEN | (needs_states ? kSurveyStatesFlag : kSurveyJobsFlag));
+}
+
+Result<Report> sample_job(client::Session& session, const Options& options, client::File& file) {
   const auto make_path = [&](const std::string& ranks) {
     return make_stack_path(options, options.format_selection(ranks));
   };
   const ProgressLine progress;
-  progress.show_text("opening the job");
-  auto file = session.open_file(make_path(options.ranks), O_RDONLY | TGFS_O_READ_AT_OPEN);
-  if (!file) return forward_error(file);
 
   std::optional<Result<JobObserver>> observer;
   if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
@@ -79,7 +98,7 @@ Result<Report> sample_job(client::Session& session, const Options& options) {
     std::this_thread::sleep_until(next_sample_time);
     next_sample_time = Clock::now() + options.interval;
     progress.show_text(fmt::format("reading sample {} of {}", index + 1, options.sample_count));
-    auto result = tools::read_report(*file);
+    auto result = tools::read_report(file);
     if (!result) return forward_error(result);
     merger.add_sample(tools::read_omitted_members(session, std::move(*result), make_path));
     if (!observer || !*observer) continue;
@@ -111,10 +130,15 @@ RangeSet find_stopped_ranks(client::Session& session, const Options& options, Re
   return result ? report.rank_names.parse_set(result->get_members("ok")) & report.sampled_ranks : RangeSet();
 }
 
-void complete_report(client::Session& session, const Options& options, Report& report) {
+void complete_report(client::Session& session, const Options& options, client::File& file, Report& report) {
   name_rank_candidates(session, options, report);
-  if (options.format != "folded") report.stopped_ranks = find_stopped_ranks(session, options, report);
-  if (options.format != "dot" && options.format != "folded") find_representatives(session, options, report);
+  if (options.format != "folded") {
+    const std::optional<std::string> stopped = file.get_survey().value_or(JobSurvey()).stopped_members;
+    report.stopped_ranks = stopped ? report.rank_names.parse_set(*stopped) & report.sampled_ranks
+                                   : find_stopped_ranks(session, options, report);
+  }
+  if (options.format != "dot" && options.format != "folded")
+    find_representatives(session, options, file, report);
 }
 
 }  // namespace tgfs::stacks

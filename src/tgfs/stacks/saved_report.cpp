@@ -66,7 +66,7 @@ Report parse_saved_report(Json document) {
     if (stack_class.frames.empty() || stack_class.ranks.empty())
       throw std::runtime_error("a class has no frames or no members");
     for (std::string& frame : stack_class.frames) frame = escape_control_characters(frame);
-    sampled_ranks.add_set(stack_class.ranks);
+    sampled_ranks.add_set(stack_class.ranks.get_values());
   }
   report.sampled_ranks = sampled_ranks.take_set();
   report.moved_ranks = parse_ranks(report, document.at("samples").value("moved", ""));

@@ -21,11 +21,11 @@ namespace {
 
 constexpr uint32_t kMaxSampleCount = 10000;
 
-std::string render_report(const Report& report, const std::string& format) {
-  if (format == "json") return render_json(report);
-  if (format == "html") return render_html(report);
-  if (format == "dot") return render_dot(report);
-  if (format == "folded") return render_folded(report);
+Chunks render_report(const Report& report, const std::string& format) {
+  if (format == "json") return {make_bytes(render_json(report))};
+  if (format == "html") return {make_bytes(render_html(report))};
+  if (format == "dot") return {make_bytes(render_dot(report))};
+  if (format == "folded") return {make_bytes(render_folded(report))};
   const bool is_terminal = isatty(STDOUT_FILENO) != 0;
   return render_text(report, {.is_abbreviated = is_terminal,
                               .has_color = is_terminal && std::getenv("NO_COLOR") == nullptr});
@@ -34,9 +34,10 @@ std::string render_report(const Report& report, const std::string& format) {
 Result<ExitStatus> print_report(Report report, const Options& options) {
   if (options.format != "text") tools::print_problems(report.accounting.problems);
   if (options.compare_path.empty()) {
-    return write_output(render_report(report, options.format)).map([&] {
-      return get_exit_status(report.is_complete());
-    });
+    for (const Bytes& chunk : render_report(report, options.format)) {
+      if (const Status status = write_output(chunk.view); !status) return forward_error(status);
+    }
+    return get_exit_status(report.is_complete());
   }
   const auto earlier = load_report(options.compare_path);
   if (!earlier) return forward_error(earlier);
@@ -48,31 +49,37 @@ Result<ExitStatus> print_report(Report report, const Options& options) {
 }
 
 // The stop and the samples have different memberships: a node can miss the first and answer the others.
-Result<Report> sample_stopped_job(client::Session& session, const Options& options) {
-  Result<Report> report = sample_job(session, options);
+Result<Report> sample_stopped_job(client::Session& session, const Options& options, client::File& file) {
+  Result<Report> report = sample_job(session, options, file);
   if (!report) return report;
   report->unstopped_ranks = report->sampled_ranks - find_stopped_ranks(session, options, *report);
   if (!report->unstopped_ranks.empty()) report->accounting.document["status"] = "partial";
   return report;
 }
 
+// Opens the stacks unless `file` has them.
 Result<ExitStatus> print_job(client::Session& session, const std::string& session_directory,
-                             const Options& options) {
+                             const Options& options, std::optional<client::File> file = {}) {
   Result<Report> report;
   Result<bool> is_control_complete = true;
-  if (options.stops_job) {
-    is_control_complete = run_with_job_stopped(session, session_directory, options, [&] {
-      const SymbolProgress progress(session_directory);
-      report = sample_stopped_job(session, options);
-    });
-  } else {
+  const auto take_samples = [&] {
     const SymbolProgress progress(session_directory);
-    report = sample_job(session, options);
+    auto stacks = file ? std::move(*file) : open_stacks(session, options);
+    report = std::move(stacks).and_then([&](client::File&& opened) {
+      file = std::move(opened);
+      return options.stops_job ? sample_stopped_job(session, options, *file)
+                               : sample_job(session, options, *file);
+    });
+  };
+  if (options.stops_job) {
+    is_control_complete = run_with_job_stopped(session, session_directory, options, take_samples);
+  } else {
+    take_samples();
   }
   if (!is_control_complete) return forward_error(is_control_complete);
   if (!report) return forward_error(report);
 
-  complete_report(session, options, *report);
+  complete_report(session, options, file.value(), *report);
   if (options.format != "text" && !report->unstopped_ranks.empty())
     print_diagnostic(report->rank_names.format_set(report->unstopped_ranks) +
                      ": read without a confirmed stop");
@@ -88,6 +95,14 @@ Result<ExitStatus> print_stacks(client::Session& session, const std::string& ses
   if (RE2::FullMatch(options.job, R"(\w[\w.-]*)") && !RE2::FullMatch(options.job, R"(\d+)")) {
     auto status = print_job(session, session_directory, options);
     if (status || (status.error().code != ENOENT && status.error().code != EHOSTUNREACH)) return status;
+  } else if (!options.stops_job) {
+    // One node's jobs suggest the choice, and the open returns those of all nodes to confirm it.
+    Options guess = options;
+    guess.job = find_listed_job(session.guess_jobs(), options.job);
+    auto file = guess.job.empty() ? make_error(ENOENT, "no guess") : open_stacks(session, guess);
+    const auto survey = file.and_then(&client::File::get_survey);
+    if (survey && find_listed_job(survey->job_names, options.job) == guess.job)
+      return print_job(session, session_directory, guess, std::move(*file));
   }
   const auto job = select_job(session, options.job);
   if (!job) return forward_error(job);

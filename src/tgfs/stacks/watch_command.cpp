@@ -46,14 +46,15 @@ Result<JobDiagnosis> observe_window(client::Session& session, const WatchOptions
 
 Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& options,
                                JobDiagnosis diagnosis) {
-  auto report = sample_job(session, options);
+  auto file = open_stacks(session, options);
+  auto report = file ? sample_job(session, options, *file) : forward_error(file);
   if (!report) return forward_error(report);
   report->diagnosis = std::move(diagnosis);
-  complete_report(session, options, *report);
+  complete_report(session, options, *file, *report);
   // The job is hung whether or not the report can be saved, and the text then is all that remains of it.
   const Status saved = write_private_file(options.output_path, render_json(*report), IfExists::kReplace);
   print_diagnostic(saved ? "saved the report in " + options.output_path : saved.error().message);
-  if (const Status written = write_output(render_text(*report, {})); !written)
+  if (const Status written = write_output(join_chunks(render_text(*report, {}))); !written)
     print_diagnostic(written.error().message);
   return ExitStatus::kHung;
 }
