@@ -6,9 +6,13 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/node_server/node_read.h"
+#include "protocol/node_server/query_client.h"
 
 namespace tgfs {
+
+// Reads `file` as the call `index` of a batch. Worker threads may call it.
+using MemberReader =
+    std::function<Result<Bytes>(SuspendedReads& reads, size_t index, Entry& file, Blocking blocking)>;
 
 class MemberCalls final : public CallBatch {
  public:

@@ -1,12 +1,14 @@
 #include "protocol/node_server/node_read.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "base/common/charged_text.h"
 #include "filter/content_stream.h"
+#include "protocol/node_server/member_calls.h"
 #include "provider/entry/basic_entries.h"
 
 namespace tgfs {
@@ -21,29 +23,58 @@ constexpr uint64_t kMaxSmallContentBytes = uint64_t{16} << 10;
 
 class NodeRead : public std::enable_shared_from_this<NodeRead> {
  public:
-  NodeRead(NodeReadResources& resources, NodeReadParameters parameters)
+  using Members = MemberCalls::Entries;
+
+  NodeRead(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,
+           std::shared_ptr<const Members> members, std::shared_ptr<Filter> filter)
       : resources_(resources),
         budget_(resources.budget),
-        parameters_(std::move(parameters)),
-        is_transformed_(parameters_.members->size()) {
-    parameters_.filter->append_transforms(chain_);
+        context_(context),
+        range_(operation.range),
+        relative_path_(std::move(operation.files.relative_path)),
+        filter_name_(std::move(operation.filter.name)),
+        filter_(std::move(filter)),
+        members_(std::move(members)),
+        calls_(
+            members_, relative_path_,
+            [this](SuspendedReads& reads, size_t index, Entry& file, Blocking blocking) {
+              return read_member(index, reads, index, file, blocking);
+            },
+            resources.queries.get_cache()),
+        is_transformed_(members_->size()) {
+    filter_->append_transforms(chain_);
   }
 
   void read_all_members() {
-    const auto self = shared_from_this();
-    parameters_.run_batch(
-        parameters_.members,
-        [self](SuspendedReads& reads, size_t index, Entry& file, Blocking blocking) {
-          return file.get_size() ? self->read_real_file(index, file, blocking)
-                                 : reads.read_file(index, file, self->parameters_.range, blocking);
-        },
-        [self](CallScheduler::Results contents) {
-          self->contents_ = std::move(contents);
-          self->retry_refused_members(self->contents_.size());
+    run_calls(
+        {shared_from_this(), &calls_},
+        [this](size_t index, const Error& cause) { undecided_causes_[index] = cause; },
+        [this](CallScheduler::Results contents) {
+          contents_ = std::move(contents);
+          retry_refused_members(contents_.size());
         });
   }
 
  private:
+  // `calls` shares the ownership of this object, so the callbacks need none, and take no allocation.
+  void run_calls(const std::shared_ptr<MemberCalls>& calls,
+                 std::function<void(size_t, const Error&)> on_undecided,
+                 std::function<void(CallScheduler::Results)> on_done) {
+    resources_.queries.run_batch({.node = context_.node,
+                                  .operation_number = context_.number,
+                                  .deadline = context_.deadline,
+                                  .calls = calls,
+                                  .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                                  .on_undecided = std::move(on_undecided),
+                                  .on_done = std::move(on_done)});
+  }
+
+  Result<Bytes> read_member(size_t index, SuspendedReads& reads, size_t call_index, Entry& file,
+                            Blocking blocking) {
+    return file.get_size() ? read_real_file(index, file, blocking)
+                           : reads.read_file(call_index, file, range_, blocking);
+  }
+
   Result<Bytes> read_real_file(size_t index, Entry& file, Blocking blocking) {
     if (blocking == Blocking::kForbidden && event_loop_byte_count_ > kMaxEventLoopBytes) {
       return make_would_block_error();
@@ -66,9 +97,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
         return !stream.is_done();
       });
     };
-    return file.read_parts(parameters_.range, blocking, add_part).and_then([&] {
-      return stream.take_output();
-    });
+    return file.read_parts(range_, blocking, add_part).and_then([&] { return stream.take_output(); });
   }
 
   // Returns the equal content of an earlier member if there is one, so that the node holds a single copy.
@@ -88,24 +117,27 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
       if (!contents_[index] && contents_[index].error().code == ENOMEM) indexes.push_back(index);
     }
     if (indexes.empty() || (!has_progress && previous_call_count == 1) ||
-        resources_.environment.get_time() >= parameters_.deadline) {
+        resources_.environment.get_time() >= context_.deadline) {
       return map_contents();
     }
     if (!has_progress) indexes.erase(indexes.begin() + 1, indexes.end());
-    auto members = std::make_shared<NodeReadParameters::Members>();
-    for (const size_t index : indexes) members->push_back((*parameters_.members)[index]);
-    const auto self = shared_from_this();
-    auto reader = [self, indexes](SuspendedReads& reads, size_t position, Entry& file, Blocking blocking) {
-      return file.get_size() ? self->read_real_file(indexes[position], file, blocking)
-                             : reads.read_file(position, file, self->parameters_.range, blocking);
+    auto members = std::make_shared<Members>();
+    for (const size_t index : indexes) members->push_back((*members_)[index]);
+    auto reader = [self = shared_from_this(), indexes](SuspendedReads& reads, size_t call_index, Entry& file,
+                                                       Blocking blocking) {
+      return self->read_member(indexes[call_index], reads, call_index, file, blocking);
     };
-    parameters_.run_batch(std::move(members), std::move(reader),
-                          [self, indexes](CallScheduler::Results contents) {
-                            for (size_t position = 0; position < indexes.size(); ++position) {
-                              self->contents_[indexes[position]] = std::move(contents[position]);
-                            }
-                            self->retry_refused_members(indexes.size());
-                          });
+    run_calls(
+        std::make_shared<MemberCalls>(std::move(members), relative_path_, std::move(reader),
+                                      resources_.queries.get_cache()),
+        [this, indexes](size_t call_index, const Error& cause) {
+          undecided_causes_[indexes[call_index]] = cause;
+        },
+        [this, indexes](CallScheduler::Results contents) {
+          for (size_t call_index = 0; call_index < indexes.size(); ++call_index)
+            contents_[indexes[call_index]] = std::move(contents[call_index]);
+          retry_refused_members(indexes.size());
+        });
   }
 
   void map_contents() {
@@ -123,35 +155,40 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
       if (is_transformed_[index] != 0) file_byte_count += contents_[index]->view.size();
       has_transformed_member |= is_transformed_[index] != 0;
     }
-    // A call that is still blocked keeps this object, so it gives up the contents and the callback now.
-    auto on_done = std::exchange(parameters_.on_done, nullptr);
-    if (!parameters_.filter->may_block() && byte_count <= kMaxEventLoopBytes &&
-        file_byte_count <= kMaxEventLoopFileBytes) {
-      return on_done(apply_filter(/*is_whole=*/!has_transformed_member));
-    }
-    resources_.filter_jobs.run_job<MappedMembers>(
-        parameters_.filter_name, parameters_.deadline + kMaxFilterJobWait,
-        [self = shared_from_this()] { return self->apply_filter(/*is_whole=*/false); }, std::move(on_done));
+    if (!filter_->may_block() && byte_count <= kMaxEventLoopBytes &&
+        file_byte_count <= kMaxEventLoopFileBytes)
+      return resources_.handler.finish_operation(context_,
+                                                 apply_filter(/*is_whole=*/!has_transformed_member));
+    resources_.filter_jobs.run_job<NodeResult>(
+        filter_name_, context_.deadline + kMaxFilterJobWait,
+        [self = shared_from_this()] { return self->apply_filter(/*is_whole=*/false); },
+        std::bind_front(&NodeResultHandler::finish_operation, &resources_.handler, context_));
   }
 
   // With `is_whole`, no content has been transformed, and the caller is the event loop.
-  Result<MappedMembers> apply_filter(bool is_whole) {
-    MappedMembers mapped{.contents = std::exchange(contents_, {})};
-    Filter& filter = *parameters_.filter;
-    const auto memory = reserve_generated_contents(mapped.contents);
-    if (!is_whole) transform_generated_contents(mapped.contents);
+  Result<NodeResult> apply_filter(bool is_whole) {
+    // A call that is still blocked keeps this object, so it gives up the contents now.
+    CallScheduler::Results contents = std::exchange(contents_, {});
+    NodeResult result;
+    const auto memory = reserve_generated_contents(contents);
+    if (!is_whole) transform_generated_contents(contents);
     // A plug-in's request holds a copy of the contents.
     MemoryReservation request_memory(budget_);
-    if (filter.may_block()) reserve_copies(mapped.contents, request_memory);
-    auto state = is_whole ? filter.map_members(parameters_.node, mapped.contents, mapped.retained)
-                          : filter.map_transformed(parameters_.node, mapped.contents, mapped.retained);
+    if (filter_->may_block()) reserve_copies(contents, request_memory);
+    auto state = is_whole ? filter_->map_members(context_.node, contents, result.retained)
+                          : filter_->map_transformed(context_.node, contents, result.retained);
     if (!state) return forward_error(state);
-    mapped.state = std::move(*state);
+    result.state = std::move(*state);
     // The node keeps all retained contents until the read ends, so one of them can hold the reservation.
-    if (memory && !mapped.retained.empty()) {
-      mapped.retained.back().bytes = attach_reservation(std::move(mapped.retained.back().bytes), memory);
+    if (memory && !result.retained.empty()) {
+      result.retained.back().bytes = attach_reservation(std::move(result.retained.back().bytes), memory);
     }
-    return mapped;
+    result.failures = collect_failures(context_.node, contents, /*is_write=*/false);
+    for (const auto& [index, cause] : undecided_causes_) {
+      add_failure(result.failures,
+                  {Outcome::kOk, cause, {}, RangeSet::from_value(pack_member_id({context_.node, index}))});
+    }
+    return result;
   }
 
   void transform_generated_contents(CallScheduler::Results& contents) const {
@@ -190,9 +227,16 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     return memory;
   }
 
-  NodeReadResources& resources_;  // For the event loop only.
+  NodeResources& resources_;  // For the event loop only.
   std::shared_ptr<MemoryBudget> budget_;
-  NodeReadParameters parameters_;
+  OperationContext context_;
+  ByteRange range_;
+  std::vector<std::string> relative_path_;
+  std::string filter_name_;
+  std::shared_ptr<Filter> filter_;
+  std::shared_ptr<const Members> members_;
+  MemberCalls calls_;                           // Of all members.
+  std::map<uint32_t, Error> undecided_causes_;  // By member index.
   TransformChain chain_;
   CallScheduler::Results contents_;
   // An element is written by its member's call, and read only after that call has returned a content.
@@ -206,8 +250,11 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 
 }  // namespace
 
-void start_node_read(NodeReadResources& resources, NodeReadParameters parameters) {
-  std::make_shared<NodeRead>(resources, std::move(parameters))->read_all_members();
+void start_node_read(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,
+                     std::shared_ptr<const std::vector<EntryPointer>> members,
+                     std::shared_ptr<Filter> filter) {
+  std::make_shared<NodeRead>(resources, context, std::move(operation), std::move(members), std::move(filter))
+      ->read_all_members();
 }
 
 }  // namespace tgfs

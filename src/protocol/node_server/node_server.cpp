@@ -45,8 +45,9 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
       resolver_(environment, [this] { update_wakeup(); }),
       queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this),
                [this] { update_wakeup(); }),
-      runner_(scheduler_, queries_,
-              {environment, FilterJobs(environment, [this] { update_wakeup(); }), get_config().budget},
+      runner_(scheduler_,
+              {environment, *this, queries_, get_config().budget,
+               FilterJobs(environment, [this] { update_wakeup(); })},
               {get_config().identity.name, std::move(root), get_config().budget}, get_config().plugins),
       resume_stopped_processes_(std::move(resume_stopped_processes)),
       leave_processes_stopped_(std::move(leave_processes_stopped)) {}
@@ -55,6 +56,7 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
   const OperationId id{operation.session.epoch, operation.number};
   const OperationContext context{
       .node = static_cast<NodeId>(request.targets.front()),
+      .epoch = operation.session.epoch,
       .number = operation.number,
       .deadline = get_environment().get_time() + request.budget,
       .argument = request.arguments.empty() ? std::string_view() : request.arguments.front().second};
@@ -72,71 +74,57 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
   if (entry.hold_deadline) return queries_.repeat_questions(entry.first_read_number);
   if (entry.result) return reply_to_waiting_attempts(id);
   if (!is_new) return queries_.repeat_questions(operation.number);
-  start_operation(id, context, operation.body);
+  if (auto* open = std::get_if<OpenOperation>(&operation.body))
+    entry.first_read = std::move(open->first_read);
+  start_operation(context, operation.body);
 }
 
-void NodeServer::start_operation(OperationId id, const OperationContext& context, OperationBody& body) {
+void NodeServer::start_operation(const OperationContext& context, OperationBody& body) {
   if (const auto* shutdown = std::get_if<ShutdownOperation>(&body)) {
     shut_down(shutdown->should_resume);
-    return finish_operation(id, {});
+    return finish_operation(context, {});
   }
-  if (has_shut_down_) return finish_operation(id, make_error(ESHUTDOWN, "the session is ending"));
+  if (has_shut_down_) return finish_operation(context, make_error(ESHUTDOWN, "the session is ending"));
   if (std::holds_alternative<WriteOperation>(body)) {
-    if (const Status status = write_record_.add_write(get_session(), id.first, id.second); !status) {
-      return finish_operation(id, NodeResult{.failures = {make_violation_failure(status.error())}});
+    if (const Status status = write_record_.add_write(get_session(), context.epoch, context.number);
+        !status) {
+      return finish_operation(context, NodeResult{.failures = {make_violation_failure(status.error())}});
     }
   }
-  if (auto* open = std::get_if<OpenOperation>(&body); open != nullptr && open->first_read)
-    return start_open(id, context, *open);
-  OperationRunner::Completion on_done = std::bind_front(&NodeServer::finish_operation, this, id);
   std::visit(
       [&]<typename Body>(Body& operation) {
         if constexpr (std::is_same_v<Body, ResolveOperation>) {
-          resolver_.resolve_questions(
-              std::move(operation), context.deadline, [on_done](const Result<ResolveState>& state) {
-                on_done(state.map(
-                    [](const ResolveState& value) { return NodeResult{.state = encode_value(value)}; }));
-              });
+          resolver_.resolve_questions(std::move(operation), context.deadline,
+                                      [this, context](const Result<ResolveState>& state) {
+                                        finish_operation(context, state.map([](const ResolveState& value) {
+                                          return NodeResult{.state = encode_value(value)};
+                                        }));
+                                      });
         } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
                              !std::is_same_v<Body, ShutdownOperation>) {
-          runner_.run_operation(context, std::move(operation), std::move(on_done));
+          runner_.run_operation(context, std::move(operation));
         }
       },
       body);
 }
 
-void NodeServer::start_open(OperationId id, const OperationContext& context, OpenOperation& open) {
-  runner_.run_operation(context, open,
-                        [this, id, open_deadline = context.deadline,
-                         request = std::move(open.first_read.value())](Result<NodeResult> result) mutable {
-                          const auto position = ledger_.find(id);
-                          if (position == ledger_.end() || !result || !runner_.has_members(id.second) ||
-                              !get_session().is_pending(id.first, request.number)) {
-                            return finish_operation(id, std::move(result));
-                          }
-                          position->second.result = std::move(*result);
-                          start_first_read(id, open_deadline, std::move(request));
-                        });
-}
-
-void NodeServer::start_first_read(OperationId open_id, TimePoint open_deadline, FirstReadRequest request) {
-  LedgerEntry& open = ledger_.at(open_id);
+void NodeServer::start_first_read(const OperationContext& open_context, LedgerEntry& open,
+                                  FirstReadRequest& request) {
   const TimePoint now = get_environment().get_time();
-  open.hold_deadline = now + std::min(kMaxOpenHoldTime, (open_deadline - now) / 4);
+  open.hold_deadline = now + std::min(kMaxOpenHoldTime, (open_context.deadline - now) / 4);
   open.first_read_number = request.number;
   // Invariant: the read starts once. Its own request follows the open's reply, and so finds this entry.
-  const OperationId id{open_id.first, request.number};
-  LedgerEntry& read = ledger_[id];
+  LedgerEntry& read = ledger_[{open_context.epoch, request.number}];
   read.node = open.node;
-  read.open_number = open_id.second;
+  read.open_number = open_context.number;
   read.max_attached_bytes = request.max_attached_bytes;
   // The read call follows the open's reply, so this deadline is no later than that of a separate read.
-  runner_.run_operation({open.node, request.number, now + request.budget},
-                        ReadOperation{{open_id.second}, request.range, std::move(request.filter)},
-                        std::bind_front(&NodeServer::finish_operation, this, id));
+  runner_.run_operation({open.node, open_context.epoch, request.number, now + request.budget},
+                        ReadOperation{{open_context.number}, request.range, std::move(request.filter)});
 }
 
-void NodeServer::finish_operation(OperationId id, Result<NodeResult> result) {
+void NodeServer::finish_operation(const OperationContext& context, Result<NodeResult>&& result) {
+  const OperationId id{context.epoch, context.number};
   const auto position = ledger_.find(id);
   if (position == ledger_.end()) return;
   LedgerEntry& entry = position->second;
@@ -146,6 +134,10 @@ void NodeServer::finish_operation(OperationId id, Result<NodeResult> result) {
     if (!status) result = forward_error(status);
   }
   entry.result = unwrap_result(entry.node, std::move(result));
+  if (entry.first_read && entry.result->state && runner_.has_members(id.second) &&
+      get_session().is_pending(id.first, entry.first_read->number)) {
+    return start_first_read(context, entry, *entry.first_read);
+  }
   reply_to_waiting_attempts(id);
   if (const OperationId open_id{id.first, entry.open_number}; ledger_.contains(open_id))
     reply_to_waiting_attempts(open_id);

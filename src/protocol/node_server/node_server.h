@@ -12,7 +12,7 @@
 
 namespace tgfs {
 
-class NodeServer final : public ChildDaemon {
+class NodeServer final : public ChildDaemon, private NodeResultHandler {
  public:
   NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
              std::function<void()> resume_stopped_processes, std::function<void()> leave_processes_stopped);
@@ -32,6 +32,7 @@ class NodeServer final : public ChildDaemon {
     uint64_t open_number = 0;
     uint32_t max_attached_bytes = 0;         // Of a first read.
     std::optional<TimePoint> hold_deadline;  // Set while an open's reply waits for its first read.
+    std::optional<FirstReadRequest> first_read;
   };
 
   void handle_request(LinkId link, Request& request, Operation& operation) override;
@@ -42,10 +43,9 @@ class NodeServer final : public ChildDaemon {
   void run_timers() override;
   TimePoint finish_event() override;
 
-  void start_operation(OperationId id, const OperationContext& context, OperationBody& body);
-  void start_open(OperationId id, const OperationContext& context, OpenOperation& open);
-  void start_first_read(OperationId open_id, TimePoint open_deadline, FirstReadRequest request);
-  void finish_operation(OperationId id, Result<NodeResult> result);
+  void start_operation(const OperationContext& context, OperationBody& body);
+  void start_first_read(const OperationContext& open_context, LedgerEntry& open, FirstReadRequest& request);
+  void finish_operation(const OperationContext& context, Result<NodeResult>&& result) override;
   Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
   void reply_to_waiting_attempts(OperationId id);
   const LedgerEntry* find_entry(OperationId id) const;

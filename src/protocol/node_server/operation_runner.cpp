@@ -45,34 +45,6 @@ void run_walk(CallScheduler& scheduler, uint64_t key, TimePoint deadline, Walk w
   });
 }
 
-std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results& results, bool is_write) {
-  std::vector<Failure> failures;
-  for (uint32_t index = 0; index < results.size(); ++index) {
-    if (results[index]) continue;
-    Failure failure{.error = results[index].error(),
-                    .members = RangeSet::from_value(pack_member_id({node, index}))};
-    const int code = failure.error.code;
-    // Invariant: a write is `failed` only if it never takes effect. A call that has started may complete
-    // after the deadline, so it is `unknown`; `code` still tells the two apart.
-    if (code == kNotStartedCode) failure.error.code = ETIMEDOUT;
-    if (is_write && (code == ETIMEDOUT || code == EINPROGRESS)) failure.outcome = Outcome::kUnknown;
-    if (!is_write && failure.error.code == ETIMEDOUT) failure.outcome = Outcome::kTimedOut;
-    add_failure(failures, std::move(failure));
-  }
-  return failures;
-}
-
-using UndecidedMembers = std::map<EntryPointer, Error>;
-
-void add_undecided_members(NodeId node, const Entries& members, const UndecidedMembers& causes,
-                           std::vector<Failure>& failures) {
-  for (uint32_t index = 0; !causes.empty() && index < members.size(); ++index) {
-    if (const auto cause = causes.find(members[index]); cause != causes.end())
-      add_failure(failures,
-                  {Outcome::kOk, cause->second, {}, RangeSet::from_value(pack_member_id({node, index}))});
-  }
-}
-
 void add_undecided_match(OpenRecord& record, std::string_view name, const Error& error) {
   const Error cause{error.code == kNotStartedCode ? ETIMEDOUT : error.code,
                     "where= could not be evaluated: " + error.message};
@@ -118,17 +90,14 @@ NodeResult describe_members(NodeId node, const Entries& members, OpenRecord reco
 
 }  // namespace
 
-OperationRunner::OperationRunner(CallScheduler& scheduler, QueryClient& queries,
-                                 NodeReadResources read_resources, NodeTree tree,
+OperationRunner::OperationRunner(CallScheduler& scheduler, NodeResources resources, NodeTree tree,
                                  std::shared_ptr<PluginSource> plugins)
     : scheduler_(scheduler),
-      queries_(queries),
-      read_resources_(std::move(read_resources)),
+      resources_(std::move(resources)),
       tree_(std::make_shared<const NodeTree>(std::move(tree))),
       filters_(std::move(plugins)) {}
 
-void OperationRunner::run_operation(const OperationContext& context, LookupOperation operation,
-                                    Completion on_done) {
+void OperationRunner::run_operation(const OperationContext& context, LookupOperation operation) {
   using Listing = std::optional<std::vector<ListingEntry>>;
   const uint64_t key = compute_digest(operation.path).low;
   run_walk<Listing>(
@@ -136,19 +105,18 @@ void OperationRunner::run_operation(const OperationContext& context, LookupOpera
       [tree = tree_, node = context.node, operation = std::move(operation)](Blocking blocking) {
         return look_up_path(*tree, node, operation, blocking);
       },
-      [on_done = std::move(on_done)](const Result<Listing>& listing) {
-        on_done(listing.map([](const Listing& entries) {
+      [this, context](const Result<Listing>& listing) {
+        resources_.handler.finish_operation(context, listing.map([](const Listing& entries) {
           return entries ? NodeResult{.state = encode_value(*entries)} : NodeResult{};
         }));
       });
 }
 
-void OperationRunner::run_operation(const OperationContext& context, const OpenOperation& operation,
-                                    Completion on_done) {
+void OperationRunner::run_operation(const OperationContext& context, const OpenOperation& operation) {
   auto path = parse_path(context.argument.empty() ? operation.path : context.argument);
-  if (!path) return on_done(forward_error(path));
+  if (!path) return resources_.handler.finish_operation(context, forward_error(path));
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
-  if (!predicate) return on_done(forward_error(predicate));
+  if (!predicate) return resources_.handler.finish_operation(context, forward_error(predicate));
   // The group exists before the walk returns. If it is closed meanwhile, the walk fills a list that nothing
   // else holds, and does not open the group again.
   const auto members = groups_[context.number] = std::make_shared<Members>();
@@ -164,90 +132,67 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
       return std::move(*expansion);
     });
   };
-  auto on_expansion = [this, context, members, predicate = std::move(*predicate),
-                       on_done = std::move(on_done)](Result<Expansion> expansion) {
-    if (!expansion) return on_done(forward_error(expansion));
+  auto on_expansion = [this, context, members,
+                       predicate = std::move(*predicate)](Result<Expansion> expansion) {
+    if (!expansion) return resources_.handler.finish_operation(context, forward_error(expansion));
     *members = std::move(expansion->matches);
     if (const auto group = groups_.find(context.number); group != groups_.end() && group->second == members)
       group->second = attach_reservation(members, std::move(expansion->memory));
     OpenRecord record = std::move(expansion->record);
     if (predicate.file_name.empty())
-      return on_done(describe_members(context.node, *members, std::move(record)));
+      return resources_.handler.finish_operation(context,
+                                                 describe_members(context.node, *members, std::move(record)));
     if (!predicate.matches) {
-      return find_stopped_members(scheduler_, std::move(expansion->predicate_files),
-                                  read_resources_.environment.get_time(), context.deadline,
-                                  [node = context.node, members, record = std::move(record),
-                                   on_done](std::optional<RangeSet> indexes) mutable {
-                                    record.stopped_indexes = std::move(indexes);
-                                    on_done(describe_members(node, *members, std::move(record)));
-                                  });
+      return find_stopped_members(
+          scheduler_, std::move(expansion->predicate_files), resources_.environment.get_time(),
+          context.deadline,
+          [this, context, members, record = std::move(record)](std::optional<RangeSet> indexes) mutable {
+            record.stopped_indexes = std::move(indexes);
+            resources_.handler.finish_operation(context,
+                                                describe_members(context.node, *members, std::move(record)));
+          });
     }
     const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
     const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
-                                                     queries_.get_cache());
+                                                     resources_.queries.get_cache());
     // A stack whose names are missing neither satisfies the predicate nor fails it.
-    queries_.run_batch({.node = context.node,
-                        .operation_number = context.number,
-                        .deadline = context.deadline,
-                        .calls = calls,
-                        .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                        .on_done = [node = context.node, members, predicate, record,
-                                    on_done](const CallScheduler::Results& contents) mutable {
-                          apply_predicate(predicate, contents, *members, record);
-                          on_done(describe_members(node, *members, std::move(record)));
-                        }});
+    resources_.queries.run_batch({.node = context.node,
+                                  .operation_number = context.number,
+                                  .deadline = context.deadline,
+                                  .calls = calls,
+                                  .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                                  .on_done = [this, context, members, predicate,
+                                              record](const CallScheduler::Results& contents) mutable {
+                                    apply_predicate(predicate, contents, *members, record);
+                                    resources_.handler.finish_operation(
+                                        context, describe_members(context.node, *members, std::move(record)));
+                                  }});
   };
   run_walk<Expansion>(scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
                       std::move(on_expansion));
 }
 
-void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation,
-                                    Completion on_done) {
+void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation) {
   auto members = select_members(operation.files.group, context.argument);
-  if (!members) return on_done(forward_error(members));
+  if (!members) return resources_.handler.finish_operation(context, forward_error(members));
   auto filter = filters_.get_filter(operation.filter);
-  if (!filter) return on_done(forward_error(filter));
-  const auto undecided = std::make_shared<UndecidedMembers>();
-  auto run_batch = [this, context, undecided, path = std::move(operation.files.relative_path)](
-                       std::shared_ptr<const Entries> files, MemberReader reader,
-                       std::function<void(CallScheduler::Results)> on_batch_done) {
-    const auto calls = std::make_shared<MemberCalls>(files, path, std::move(reader), queries_.get_cache());
-    queries_.run_batch({.node = context.node,
-                        .operation_number = context.number,
-                        .deadline = context.deadline,
-                        .calls = calls,
-                        .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                        .on_undecided =
-                            [undecided, files](size_t index, const Error& cause) {
-                              undecided->emplace((*files)[index], cause);
-                            },
-                        .on_done = std::move(on_batch_done)});
-  };
-  auto send_result = [node = context.node, members = *members, undecided,
-                      on_done = std::move(on_done)](Result<MappedMembers> mapped) {
-    if (!mapped) return on_done(forward_error(mapped));
-    std::vector<Failure> failures = collect_failures(node, mapped->contents, /*is_write=*/false);
-    add_undecided_members(node, *members, *undecided, failures);
-    on_done(NodeResult{std::move(failures), std::move(mapped->state), std::move(mapped->retained)});
-  };
-  start_node_read(read_resources_, {context.node, context.deadline, std::move(*members), operation.range,
-                                    std::move(operation.filter.name), std::move(*filter),
-                                    std::move(run_batch), std::move(send_result)});
+  if (!filter) return resources_.handler.finish_operation(context, forward_error(filter));
+  start_node_read(resources_, context, std::move(operation), std::move(*members), std::move(*filter));
 }
 
-void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation,
-                                    Completion on_done) {
+void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation) {
   auto members = select_members(operation.files.group, context.argument);
-  if (!members) return on_done(forward_error(members));
+  if (!members) return resources_.handler.finish_operation(context, forward_error(members));
   // A call that blocks keeps the data beyond the end of the operation.
-  auto memory = reserve_memory(read_resources_.budget, operation.request.data.size());
-  if (!memory) return on_done(forward_error(memory));
+  auto memory = reserve_memory(resources_.budget, operation.request.data.size());
+  if (!memory) return resources_.handler.finish_operation(context, forward_error(memory));
   auto calls = std::make_shared<MemberCalls>(std::move(*members), std::move(operation.files.relative_path),
                                              std::move(operation.request));
   scheduler_.run_batch(
       attach_reservation(std::move(calls), std::move(*memory)), context.deadline,
-      [node = context.node, on_done = std::move(on_done)](const CallScheduler::Results& results) {
-        on_done(NodeResult{.failures = collect_failures(node, results, /*is_write=*/true)});
+      [this, context](const CallScheduler::Results& results) {
+        resources_.handler.finish_operation(
+            context, NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/true)});
       });
 }
 
