@@ -46,6 +46,10 @@ class PathWalker {
   Result<Expansion> expand_root() && {
     expansion_.memory = std::make_shared<MemoryReservation>(tree_.budget);
     if (const Status status = visit_entry(tree_.root, *tree_.root, 0); !status) return forward_error(status);
+    if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
+        !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
+      expansion_.job_version = 0;
+    }
     return std::move(expansion_);
   }
 
@@ -75,6 +79,9 @@ class PathWalker {
     if (!job) return ignore_absence(job.error());
     const PathComponent& component = path_.components[depth];
     if (*job) add_absent_ranks(**job, component);
+    if (*job && selector_index_ == 0 && path_.components.size() == 4 &&
+        path_.components[0].text == kJobsDirectory)
+      expansion_.job_version = (*job)->version;
     const bool was_exclusive = std::exchange(is_exclusive_, is_exclusive_ || job->has_value());
     Status status = component.is_selector ? visit_selected(directory, *job, depth)
                                           : visit_child(directory, component.text, depth);

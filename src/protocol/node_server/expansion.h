@@ -21,6 +21,8 @@ struct NodeTree {
 struct ExpansionOptions {
   std::optional<OpenMode> mode;  // Empty matches both files and directories.
   std::string predicate_file_name;
+
+  bool operator==(const ExpansionOptions&) const = default;
 };
 
 struct Expansion {
@@ -28,6 +30,9 @@ struct Expansion {
   OpenRecord record;                          // Its `members` name the matches.
   std::vector<EntryPointer> predicate_files;  // One for each match, if `predicate_file_name` is set.
   SharedReservation memory;                   // Counts the other fields.
+  // If not 0, the path is `jobs/JOB/RANKS/FILE`, and has this expansion while JobRanks::version has this
+  // value.
+  uint64_t job_version = 0;
 };
 
 // A path without a match gives an empty expansion.

@@ -210,7 +210,7 @@ void NodeServer::run_timers() {
 }
 
 TimePoint NodeServer::finish_event() {
-  runner_.stop_idle_plugins(get_environment().get_time());
+  runner_.release_idle_resources(get_environment().get_time());
   const TimePoint query_deadline = queries_.finish_event();  // It may give the scheduler more calls.
   TimePoint wakeup = std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup()});
   for (const auto& [id, entry] : ledger_) wakeup = std::min(wakeup, entry.hold_deadline.value_or(kNever));

@@ -12,6 +12,8 @@ namespace {
 
 using Entries = MemberCalls::Entries;
 
+constexpr Duration kReleaseInterval = std::chrono::milliseconds(1500);
+
 // One walk of a path. Walks of one path run in order, so a hung mount holds one thread, not one for each
 // walk.
 template <typename Value>
@@ -82,10 +84,10 @@ void apply_predicate(const Predicate& predicate, const CallScheduler::Results& c
   }
 }
 
-NodeResult describe_members(NodeId node, const Entries& members, OpenRecord record) {
+std::string encode_members(NodeId node, const Entries& members, OpenRecord record) {
   record.has_writable_member = std::ranges::any_of(
       members, [](const EntryPointer& member) { return member->get_attributes().is_writable; });
-  return {.state = encode_open_state(node, std::move(record))};
+  return encode_open_state(node, std::move(record));
 }
 
 }  // namespace
@@ -113,63 +115,86 @@ void OperationRunner::run_operation(const OperationContext& context, LookupOpera
 }
 
 void OperationRunner::run_operation(const OperationContext& context, const OpenOperation& operation) {
-  auto path = parse_path(context.argument.empty() ? operation.path : context.argument);
-  if (!path) return resources_.handler.finish_operation(context, forward_error(path));
+  const std::string_view path_text = context.argument.empty() ? operation.path : context.argument;
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
   if (!predicate) return resources_.handler.finish_operation(context, forward_error(predicate));
-  // The group exists before the walk returns. If it is closed meanwhile, the walk fills a list that nothing
-  // else holds, and does not open the group again.
-  const auto members = groups_[context.number] = std::make_shared<Members>();
-
   if (operation.survey_kind == SurveyKind::kJobsAndStates) predicate->file_name = kSurveyFileName;
-  auto walk = [tree = tree_, path = std::move(*path),
-               takes_survey = operation.survey_kind != SurveyKind::kNone,
-               options = ExpansionOptions{operation.mode, predicate->file_name}](Blocking blocking) {
-    Result<Expansion> expansion = expand_path(*tree, path, options, blocking);
-    if (!expansion || !takes_survey) return expansion;
-    return list_job_names(*tree->root, blocking).map([&](std::vector<std::string> names) {
-      expansion->record.job_names = std::move(names);
-      return std::move(*expansion);
+  const ExpansionOptions options{operation.mode, predicate->file_name};
+  using JobNames = std::vector<std::string>;
+  const auto list_jobs = [survey_kind = operation.survey_kind](Entry& root, Blocking blocking) {
+    return survey_kind == SurveyKind::kNone ? JobNames() : list_job_names(root, blocking);
+  };
+  if (const auto item = expansions_.find_item(*tree_->root, context.node, path_text, options)) {
+    if (auto names = list_jobs(*tree_->root, Blocking::kForbidden))
+      return finish_open(context, item, *predicate, std::move(*names));
+  }
+
+  auto path = parse_path(path_text);
+  if (!path) return resources_.handler.finish_operation(context, forward_error(path));
+  const auto item = std::make_shared<ExpansionCache::Item>(
+      ExpansionCache::Item{context.node, std::string(path_text), options});
+  auto walk = [tree = tree_, path = std::move(*path), item, list_jobs](Blocking blocking) {
+    return expand_path(*tree, path, item->options, blocking).and_then([&](Expansion&& expansion) {
+      if (expansion.job_version != 0) item->job_name = path.components[1].text;
+      item->expansion = std::move(expansion);
+      return item->expansion.memory->grow(item->path.size()).and_then([&] {
+        return list_jobs(*tree->root, blocking);
+      });
     });
   };
-  auto on_expansion = [this, context, members,
-                       predicate = std::move(*predicate)](Result<Expansion> expansion) {
-    if (!expansion) return resources_.handler.finish_operation(context, forward_error(expansion));
-    *members = std::move(expansion->matches);
-    if (const auto group = groups_.find(context.number); group != groups_.end() && group->second == members)
-      group->second = attach_reservation(members, std::move(expansion->memory));
-    OpenRecord record = std::move(expansion->record);
-    if (predicate.file_name.empty())
-      return resources_.handler.finish_operation(context,
-                                                 describe_members(context.node, *members, std::move(record)));
-    if (!predicate.matches) {
-      return find_stopped_members(
-          scheduler_, std::move(expansion->predicate_files), resources_.environment.get_time(),
-          context.deadline,
-          [this, context, members, record = std::move(record)](std::optional<RangeSet> indexes) mutable {
-            record.stopped_indexes = std::move(indexes);
-            resources_.handler.finish_operation(context,
-                                                describe_members(context.node, *members, std::move(record)));
-          });
-    }
-    const auto files = std::make_shared<const Entries>(std::move(expansion->predicate_files));
-    const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
-                                                     resources_.queries.get_cache());
-    // A stack whose names are missing neither satisfies the predicate nor fails it.
-    resources_.queries.run_batch({.node = context.node,
-                                  .operation_number = context.number,
-                                  .deadline = context.deadline,
-                                  .calls = calls,
-                                  .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                                  .on_done = [this, context, members, predicate,
-                                              record](const CallScheduler::Results& contents) mutable {
-                                    apply_predicate(predicate, contents, *members, record);
-                                    resources_.handler.finish_operation(
-                                        context, describe_members(context.node, *members, std::move(record)));
-                                  }});
+  const auto placeholder = groups_[context.number] = std::make_shared<Members>();
+  run_walk<JobNames>(
+      scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
+      [this, context, item, placeholder, predicate = std::move(*predicate)](Result<JobNames> names) {
+        // The operation has ended if the group was closed or replaced meanwhile.
+        const auto group = groups_.find(context.number);
+        if (group == groups_.end() || group->second != placeholder)
+          names = make_error(ESTALE, "the group was closed during its open");
+        if (!names) return resources_.handler.finish_operation(context, forward_error(names));
+        expansions_.set_item(item);
+        finish_open(context, item, predicate, std::move(*names));
+      });
+}
+
+void OperationRunner::finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
+                                  const Predicate& predicate, std::vector<std::string> job_names) {
+  const Expansion& expansion = item->expansion;
+  auto& group = groups_[context.number] = {item, &expansion.matches};
+  if (predicate.file_name.empty() && job_names.empty()) {
+    if (item->state.empty()) item->state = encode_members(context.node, *group, expansion.record);
+    return resources_.handler.finish_operation(context, NodeResult{.state = item->state});
+  }
+  OpenRecord record = expansion.record;
+  record.job_names = std::move(job_names);
+  const auto send_record = [this, context](const Members& members, OpenRecord& final_record) {
+    resources_.handler.finish_operation(
+        context, NodeResult{.state = encode_members(context.node, members, std::move(final_record))});
   };
-  run_walk<Expansion>(scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
-                      std::move(on_expansion));
+  if (predicate.file_name.empty()) return send_record(*group, record);
+  if (!predicate.matches) {
+    return find_stopped_members(
+        scheduler_, expansion.predicate_files, resources_.environment.get_time(), context.deadline,
+        [item, send_record, record = std::move(record)](std::optional<RangeSet> indexes) mutable {
+          record.stopped_indexes = std::move(indexes);
+          send_record(item->expansion.matches, record);
+        });
+  }
+  const auto members = std::make_shared<Members>(expansion.matches);
+  group = attach_reservation(members, expansion.memory);
+  const std::shared_ptr<const Entries> files(item, &expansion.predicate_files);
+  const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
+                                                   resources_.queries.get_cache());
+  // A stack whose names are missing neither satisfies the predicate nor fails it.
+  resources_.queries.run_batch({.node = context.node,
+                                .operation_number = context.number,
+                                .deadline = context.deadline,
+                                .calls = calls,
+                                .suspended_reads = MemberCalls::get_suspended_reads(calls),
+                                .on_done = [members, predicate, send_record, record = std::move(record)](
+                                               const CallScheduler::Results& contents) mutable {
+                                  apply_predicate(predicate, contents, *members, record);
+                                  send_record(*members, record);
+                                }});
 }
 
 void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation) {
@@ -218,6 +243,13 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
 bool OperationRunner::has_members(uint64_t group) const {
   const auto position = groups_.find(group);
   return position != groups_.end() && !position->second->empty();
+}
+
+void OperationRunner::release_idle_resources(TimePoint now) {
+  if (now < next_release_time_) return;
+  next_release_time_ = now + kReleaseInterval;
+  filters_.stop_idle_plugins(now);
+  expansions_.drop_unused_item();
 }
 
 void OperationRunner::retain_groups(const RangeSet& open_groups) {

@@ -6,8 +6,9 @@
 #include <vector>
 
 #include "filter/factory.h"
+#include "filter/predicate.h"
 #include "protocol/node_server/call_scheduler.h"
-#include "protocol/node_server/expansion.h"
+#include "protocol/node_server/expansion_cache.h"
 #include "protocol/node_server/node_read.h"
 #include "protocol/overlay/operation.h"
 
@@ -26,18 +27,23 @@ class OperationRunner {
   bool has_members(uint64_t group) const;
   // Releases the members of every group that is not in `open_groups`.
   void retain_groups(const RangeSet& open_groups);
-  void stop_idle_plugins(TimePoint now) { filters_.stop_idle_plugins(now); }
+  // Call it at least each second.
+  void release_idle_resources(TimePoint now);
 
  private:
   using Members = std::vector<EntryPointer>;
 
+  void finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
+                   const Predicate& predicate, std::vector<std::string> job_names);
   Result<std::shared_ptr<const Members>> select_members(uint64_t group, std::string_view argument) const;
 
   CallScheduler& scheduler_;
   NodeResources resources_;
   std::shared_ptr<const NodeTree> tree_;
   FilterFactory filters_;
-  std::map<uint64_t, std::shared_ptr<Members>> groups_;
+  std::map<uint64_t, std::shared_ptr<const Members>> groups_;
+  ExpansionCache expansions_;
+  TimePoint next_release_time_;
 };
 
 }  // namespace tgfs

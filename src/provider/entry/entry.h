@@ -34,6 +34,8 @@ struct AbsentRank {
 struct JobRanks {
   uint32_t size = 0;  // On all nodes together; 0 if unknown.
   std::vector<AbsentRank> absent_ranks;
+  // Two directories of one path with equal versions have the same description and processes. 0 if unknown.
+  uint64_t version = 0;
 };
 
 // Gets the next part of a content, and the size that all parts together are expected to have. Returns whether
@@ -55,6 +57,8 @@ class Entry {
   virtual Attributes get_attributes() const = 0;
   // The size of a real file when it was looked up. Empty for generated content.
   virtual std::optional<uint64_t> get_size() const { return std::nullopt; }
+  // Whether this is a file of a process that keeps nothing between calls, so that several opens can share it.
+  virtual bool is_shareable() const { return false; }
 
   // Returns ENOENT if the directory has no child `name`.
   virtual Result<EntryPointer> find_child(std::string_view name, Blocking blocking);

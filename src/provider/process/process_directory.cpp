@@ -119,6 +119,7 @@ class ProcessFile : public Entry {
         evidence_(type.name == kEvidenceName ? std::make_shared<EvidenceReader>() : nullptr) {}
 
   Attributes get_attributes() const override { return type_.get_attributes(); }
+  bool is_shareable() const override { return type_.stack_format || type_.generate_content != nullptr; }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
     return make_call_key(*process_, type_.name);

@@ -1,5 +1,6 @@
 #include "provider/process/process_index.h"
 
+#include "base/common/codec.h"
 #include "provider/entry/basic_entries.h"
 
 namespace tgfs::process {
@@ -67,7 +68,18 @@ class JobDirectory : public Directory {
   }
 
   Result<Listing> list_children(Blocking /*blocking*/) override { return list_numbers(job_.rank_pids); }
-  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override { return job_.description; }
+  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
+    JobRanks description = job_.description;
+    if (!description.absent_ranks.empty()) return description;
+    std::string ranks = encode_value(description.size);
+    for (const auto& [rank, pid] : job_.rank_pids) {
+      const ProcessPointer& process = snapshot_->ranks.at(pid);
+      if (!process) return description;
+      ByteWriter(ranks).write(rank, process->get_key());
+    }
+    description.version = compute_digest(ranks).low;
+    return description;
+  }
 
  private:
   StatePointer state_;

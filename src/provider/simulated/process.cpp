@@ -97,6 +97,7 @@ void SimulatedProcess::apply_signal(int signal_number) {
     case SIGQUIT:
     case SIGABRT:
       state_ = State::kExited;
+      ++context_->exited_process_count;
       break;
     default:
       break;  // The process handles every other signal.

@@ -21,6 +21,7 @@ struct JobContext {
   const WorkloadTable* table = nullptr;
   const JobRow* job = nullptr;
   uint32_t node_index = 0;
+  mutable std::atomic<uint32_t> exited_process_count = 0;
 };
 
 // Only `has_exited` and `resume_if_stopped` may run concurrently with `apply_command`.

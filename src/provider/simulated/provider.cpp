@@ -47,6 +47,7 @@ class ProcessFile final : public Entry {
       : process_(&process), definition_(&definition) {}
 
   Attributes get_attributes() const override { return definition_->get_attributes(); }
+  bool is_shareable() const override { return true; }
   uint64_t get_ordering_key() const override { return process_->get_pid(); }
   Duration get_delay() const override { return process_->get_delay(); }
 
@@ -188,7 +189,8 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
  public:
   using ProcessIndex::ProcessIndex;
   Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
-    return JobRanks{get_job().job->rank_count};
+    return JobRanks{.size = get_job().job->rank_count,
+                    .version = uint64_t{1} + get_job().exited_process_count};
   }
 };
 
@@ -208,7 +210,9 @@ class SimulatedProvider final : public ProcessProvider {
     uint32_t next_pid = kFirstPid;
     for (const JobRow& row : table->jobs) {
       const auto job = jobs_.emplace_back(std::make_shared<LocalJob>());
-      static_cast<JobContext&>(*job) = {table.get(), &row, node_index};
+      job->table = table.get();
+      job->job = &row;
+      job->node_index = node_index;
       job->table_owner = table;
       std::vector<ProcessIdentity> identities;
       for (const uint32_t rank : table->get_ranks(row, node_index))
