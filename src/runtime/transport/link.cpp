@@ -1,5 +1,6 @@
 #include "runtime/transport/link.h"
 
+#include <absl/container/fixed_array.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -26,10 +27,12 @@ void Link::send_message(std::string_view message) {
     return schedule_failure(
         {ENOBUFS, fmt::format("the peer has not read {} queued bytes", queue_memory_.size())});
   }
-  // The header shares a record with the start of the message.
-  std::array<char, kMaxPlaintextBytes> record;
+  // The header shares a record with the start of the message. A larger buffer on the stack would move
+  // libssl's frames to cold pages.
+  absl::FixedArray<char, 1024> record(std::min(kFrameHeaderBytes + message.size(), kMaxPlaintextBytes));
   std::copy_n(encode_frame_header(message.size()).begin(), kFrameHeaderBytes, record.begin());
-  const size_t copied_size = message.copy(&record[kFrameHeaderBytes], record.size() - kFrameHeaderBytes);
+  const size_t copied_size =
+      message.copy(record.data() + kFrameHeaderBytes, record.size() - kFrameHeaderBytes);
   send_bytes({record.data(), kFrameHeaderBytes + copied_size});
   send_bytes(message.substr(copied_size));
 }

@@ -1,8 +1,9 @@
 #include "runtime/transport/tls_environment.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <csignal>
 #include <map>
-#include <unordered_map>
 
 #include "runtime/transport/handshake.h"
 #include "runtime/transport/link.h"
@@ -145,7 +146,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
   StateMachine* machine_ = nullptr;  // Null before `start` and after `request_exit`.
-  std::unordered_map<LinkId, std::shared_ptr<Link>> links_;
+  absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;
   TimePoint wakeup_time_ = kNever;
   int wakeup_poll_count_ = 0;
   bool has_new_input_ = false;

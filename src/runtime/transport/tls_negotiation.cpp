@@ -5,11 +5,14 @@
 
 #include <new>
 
+#include "runtime/transport/socket_bio.h"
+
 namespace tgfs {
 
 TlsNegotiation::TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side)
     : context_(&context), socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
-  if (!connection_ || SSL_set_fd(connection_.get(), socket_.get()) != 1) throw std::bad_alloc();
+  if (!connection_) throw std::bad_alloc();
+  attach_socket(connection_.get(), socket_.get());
   if (side == TlsSide::kServer) {
     SSL_set_accept_state(connection_.get());
     return;
