@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include <cstdlib>
+
 #include "base/common/file_descriptor.h"
 #include "base/common/parsing.h"
 
@@ -20,6 +22,22 @@ void configure_allocator(Role role) {
 }
 
 void enlarge_new_arenas() { ::mallopt(M_TOP_PAD, 1 << 20); }
+
+void fill_heap_gaps() {
+  constexpr size_t kSizeStep = 16;
+  constexpr size_t kMaxCachedSize = 1032;  // The thread's cache serves only requests of a chunk's own size.
+  ::malloc_trim(0);
+  // The free space at the heap's end is now less than two pages.
+  const auto* gap_limit = static_cast<const char*>(::sbrk(0)) - 2 * ::sysconf(_SC_PAGESIZE);
+  static void* volatile chunk = nullptr;
+  for (size_t size = kMaxCachedSize * 64; size > kSizeStep;
+       size = size > kMaxCachedSize ? size / 2 : size - kSizeStep) {
+    // The heap follows the program's data. A sanitizer's allocator has its chunks elsewhere.
+    do {
+      chunk = std::malloc(size);
+    } while (chunk > &chunk && chunk < gap_limit);
+  }
+}
 
 void trim_allocator(uint64_t reserved_bytes) {
   constexpr uint64_t kMaxUntrimmedBytes = uint64_t{192} << 20;

@@ -14,6 +14,10 @@ void configure_allocator(Role role);
 // page.
 void enlarge_new_arenas();
 
+// Allocates the free chunks within the heap for ever. A daemon that is forked afterwards then has its objects
+// on adjacent pages, as a new process does, and not between the remains of its parent's.
+void fill_heap_gaps();
+
 // Returns the allocator's free pages to the kernel if they and `reserved_bytes` could together make the
 // process large. Thread-safe.
 void trim_allocator(uint64_t reserved_bytes);

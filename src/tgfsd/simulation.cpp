@@ -5,6 +5,7 @@
 
 #include "runtime/session/host_logs.h"
 #include "runtime/transport/tls_negotiation.h"
+#include "tgfsd/allocator.h"
 #include "tgfsd/simulation_plan.h"
 #include "tgfsd/supervisor.h"
 
@@ -63,6 +64,7 @@ struct Simulation {
   }
 
   Status start_daemons(DaemonSpan daemons, Supervisor& supervisor) const {
+    fill_heap_gaps();
     for (const PlannedDaemon& daemon : daemons) {
       Status status = supervisor.wait_for_readiness(kMaxStartingDaemonCount).and_then([&] {
         return supervisor.fork_daemon(daemon.name,
