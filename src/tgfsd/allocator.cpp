@@ -3,7 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
-#include <cstdlib>
+#include <new>
 
 #include "base/common/file_descriptor.h"
 #include "base/common/parsing.h"
@@ -29,12 +29,12 @@ void fill_heap_gaps() {
   ::malloc_trim(0);
   // The free space at the heap's end is now less than two pages.
   const auto* gap_limit = static_cast<const char*>(::sbrk(0)) - 2 * ::sysconf(_SC_PAGESIZE);
-  static void* volatile chunk = nullptr;
+  static void* volatile chunk = nullptr;  // A list, so that a leak checker finds them.
   for (size_t size = kMaxCachedSize * 64; size > kSizeStep;
        size = size > kMaxCachedSize ? size / 2 : size - kSizeStep) {
     // The heap follows the program's data. A sanitizer's allocator has its chunks elsewhere.
     do {
-      chunk = std::malloc(size);
+      chunk = new (::operator new(size)) void*(chunk);
     } while (chunk > &chunk && chunk < gap_limit);
   }
 }

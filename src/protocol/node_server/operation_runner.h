@@ -27,7 +27,6 @@ class OperationRunner {
   bool has_members(uint64_t group) const;
   // Releases the members of every group that is not in `open_groups`.
   void retain_groups(const RangeSet& open_groups);
-  // Call it at least each second.
   void release_idle_resources(TimePoint now);
 
  private:

@@ -1,1 +1,1 @@
-tgfs_add_unit_test(node_server tgfs_node_server)
+tgfs_add_unit_test(node_server tgfs_node_server tgfs_simulated)
