@@ -13,14 +13,16 @@ namespace {
 constexpr uint32_t kMinFanOut = 2;
 constexpr uint32_t kMaxFanOut = 4096;
 
-Status resolve_workload(const std::string& workload_file, WorkloadSettings& settings) {
+Status resolve_workload(const std::string& workload_file, LaunchPlan& plan) {
+  WorkloadSettings& settings = plan.workload;
   Result<Workload> workload;
   if (!workload_file.empty()) {
-    const Result<std::string> text = read_workload_file(workload_file);
+    Result<std::string> text = read_workload_file(workload_file);
     if (!text) return forward_error(text);
-    settings.json_text = *text;
     workload = parse_workload(*text);
     if (!workload) return make_error(EINVAL, "{}: {}", workload_file, workload.error().message);
+    settings.file_digest = encode_value(compute_digest(*text));
+    plan.workload_text = std::make_shared<const std::string>(std::move(*text));
   } else if (settings.node_count != 0) {
     workload = create_hung_job_workload(settings.node_count, settings.ranks_per_node);
     if (!workload) return forward_error(workload);
@@ -86,7 +88,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
 
 Result<LaunchPlan> resolve_cluster_options(const ClusterOptions& options) {
   LaunchPlan plan = options.plan;
-  return resolve_workload(options.workload_file, plan.workload)
+  return resolve_workload(options.workload_file, plan)
       .and_then([&] { return resolve_node_settings(options, plan.node); })
       .map([&] { return std::move(plan); });
 }

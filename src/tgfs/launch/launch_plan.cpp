@@ -15,9 +15,9 @@ std::string get_workload_path(const SessionDirectory& session) {
 }  // namespace
 
 Status save_plan(const SessionDirectory& session, const LaunchPlan& plan) {
-  if (!plan.workload.json_text.empty()) {
+  if (plan.workload_text) {
     if (Status saved =
-            write_private_file(get_workload_path(session), plan.workload.json_text, IfExists::kReplace);
+            write_private_file(get_workload_path(session), *plan.workload_text, IfExists::kReplace);
         !saved)
       return saved;
   }
@@ -54,7 +54,7 @@ DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
     options.views_text = plan.node.views_text;
     options.slurm_job = plan.remote.slurm_job;
   }
-  if (mode == DaemonMode::kSimulation && plan.workload.json_text.empty()) {
+  if (mode == DaemonMode::kSimulation && plan.workload.file_digest.empty()) {
     options.simulated_node_count = plan.workload.node_count;
     options.ranks_per_node = plan.workload.ranks_per_node;
   }
@@ -65,7 +65,7 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
                                         DaemonMode mode) {
   DaemonOptions options = make_daemon_options(plan, mode);
   options.session_directory = session.get_path();
-  if (mode == DaemonMode::kSimulation && !plan.workload.json_text.empty()) {
+  if (mode == DaemonMode::kSimulation && !plan.workload.file_digest.empty()) {
     options.workload_file = get_workload_path(session);
   }
   if (mode == DaemonMode::kFrontEnd) {

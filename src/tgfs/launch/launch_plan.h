@@ -1,6 +1,7 @@
 // What a session consists of. `tgfs up` saves it in the session directory for later commands.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,13 +31,13 @@ struct NodeSettings {
 };
 
 struct WorkloadSettings {
-  std::string json_text;  // Empty for the built-in job.
+  std::string file_digest;  // Empty for the built-in job.
   uint32_t node_count = 0;
   uint32_t initial_node_count = 0;
   uint32_t ranks_per_node = DaemonOptions{}.ranks_per_node;
 
   bool operator==(const WorkloadSettings&) const = default;
-  TGFS_FIELDS(json_text, node_count, initial_node_count, ranks_per_node)
+  TGFS_FIELDS(file_digest, node_count, initial_node_count, ranks_per_node)
 };
 
 struct RemoteSettings {
@@ -63,6 +64,8 @@ struct LaunchPlan {
   Duration hedge_delay = DaemonOptions{}.hedge_delay;
   Duration orphan_timeout = DaemonOptions{}.orphan_timeout;
   uint32_t memory_budget_mib = 0;
+  std::shared_ptr<const std::string>
+      workload_text;  // Saved in a file of its own, and null after `load_plan`.
 
   bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
 

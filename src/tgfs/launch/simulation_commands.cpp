@@ -117,7 +117,7 @@ Result<ExitStatus> run_simulation_join(const CommandContext& context, const Join
 
   options.join_address = join_options.join_address;
   options.key_file = std::filesystem::absolute(join_options.key_file);
-  if (!plan->workload.json_text.empty())
+  if (!plan->workload.file_digest.empty())
     options.workload_file = std::filesystem::absolute(join_options.cluster.workload_file);
   options.local_relay = get_relay_name(daemons->front().name);
   options.spare_relay_count = join_options.spare_relay_count.value_or(count_upper_relays(*plan, *daemons));

@@ -73,13 +73,14 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   if (!client) return forward_error(client);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
   if (!session) return forward_error(session);
-  Result<Topology> topology = wait_until_up(*client, std::nullopt, {.deadline = Clock::now() + wait_timeout})
-                                  .and_then([&](bool /*is_complete*/) { return client->get_topology(); });
+  Result<Topology> topology =
+      wait_until_up(*client, std::nullopt, {.deadline = Clock::now() + wait_timeout})
+          .and_then([&](bool is_complete) { return is_complete ? Topology() : client->get_topology(); });
   if (!topology) return forward_error(topology);
   const Result<Counters> counters = client->get_counters();
   if (!counters) return forward_error(counters);
 
-  const std::string address = topology->front().identity.address;
+  const std::string address = session->load_state(SavedState::kAddress).value_or("");
   const std::optional<LaunchPlan> plan = load_plan(*session);
   const bool is_single_host = plan && plan->is_single_host();
   std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
