@@ -23,6 +23,7 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
   return FrontEndConfig{.epoch = *epoch,
                         .fan_out = options.fan_out,
                         .expected_nodes = options.expected_nodes,
+                        .has_fixed_port = settings.listen_address.get_port() != 0,
                         .saved_roster = std::move(*roster),
                         .save_roster = save_roster};
 }

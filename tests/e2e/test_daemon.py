@@ -79,6 +79,39 @@ def test_daemons_started_by_hand_form_a_tree(session, start_daemon, front_end):
     assert {node.parent for node in session.get_daemons("node")} == {"rack"}
 
 
+def test_node_joins_through_a_relay_or_without_it(session, start_daemon, front_end):
+    relay = start_daemon("relay", "--name", "rack")
+    relay_option = ("--join-relay", relay.read_address())
+    with socket.socket() as unused_port:
+        unused_port.bind(("127.0.0.1", 0))
+        options = ("--join", f"127.0.0.1:{unused_port.getsockname()[1]}", "--key-file", front_end.key_file)
+        start_daemon("node", "--name", "n1", *options, *relay_option).read_address()
+    assert "another role" in start_daemon("node", "--name", "rack", *relay_option).read_failure()
+    relay.kill()
+    start_daemon("node", "--name", "n2", *relay_option).read_address()
+    wait_until(lambda: [node.state for node in session.get_daemons("node")] == ["up", "up"])
+
+
+def test_front_end_without_its_roster_is_partial_until_its_nodes_return(session, start_daemon, front_end):
+    nodes = [start_daemon("node", "--name", name, *front_end.join_options) for name in ("n1", "n2")]
+    for node in nodes:
+        node.read_address()
+    assert read_answering_nodes(session) == "n[1-2]"
+    paused_node = psutil.Process(session.get_topology()["n2"].pid)
+    paused_node.suspend()
+    front_end.kill()
+    front_end.wait(TIMEOUT_S)
+    (session.session_directory / "roster").unlink()
+    start_daemon("front_end").read_address()
+    wait_until(lambda: any(node.state == "up" for node in session.get_daemons("node")))
+    with tgfs.Session(session.session_directory) as client:
+        result = client.read("nodes/@all/system/loadavg", filter="count")
+    assert (result.is_complete, result.member_count) == (False, 1)
+    assert session.get_topology()["unknown_nodes"].state == "down"
+    paused_node.resume()
+    assert read_answering_nodes(session) == "n[1-2]"
+
+
 def test_local_session_is_private(session, start_daemon, front_end):
     start_daemon("simulation", *SIMULATION).read_address()
     assert session.session_directory.stat().st_mode & 0o777 == 0o700

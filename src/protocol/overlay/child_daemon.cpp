@@ -48,8 +48,10 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (is_in_order) handle_request(link, *request, *operation);
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
-    if (accept_session(heartbeat->session) && heartbeat->plan.version > plan_.version)
+    if (accept_session(heartbeat->session) && heartbeat->plan.version >= plan_.version) {
       plan_ = heartbeat->plan;
+      front_end_link_ = plan_.is_relayed ? kNoLink : link;
+    }
     handle_heartbeat(link, *heartbeat);
   } else if (const auto* answers = std::get_if<QueryReply>(&message)) {
     handle_answers(link, *answers);
@@ -97,6 +99,9 @@ void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
     if (!is_joining_through_relay_ && (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT))
       exit_with_error(error);
   } else {
+    if (link == front_end_link_)
+      next_join_time_ =
+          std::min(next_join_time_, environment_.get_time() + config_.timing.get_top_level_join_interval());
     release_link(link, error);
   }
   update_wakeup();
@@ -114,7 +119,8 @@ void ChildDaemon::record_contact() {
   // A parent's message also proves the admission, and can overtake the reply to the join.
   close_join_link();
   if (!std::exchange(has_been_admitted_, true) && config_.on_join) config_.on_join();
-  next_join_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
+  parent_loss_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
+  next_join_time_ = parent_loss_time_;
   join_interval_ = {};
   orphaned_time_ = {};
 }
@@ -129,7 +135,10 @@ void ChildDaemon::try_join() {
                                 format_duration(timing.orphan_timeout), join_failure_)});
     return;
   }
-  handle_parent_loss();
+  if (environment_.get_time() >= parent_loss_time_) handle_parent_loss();
+  const bool is_top_level = front_end_link_ != kNoLink;
+  if (is_top_level && join_link_age_ > 2 * join_interval_ && environment_.is_host_silent(join_link_))
+    close_join_link();
   if (join_link_age_ >
       (is_joining_through_relay_ ? timing.get_max_regular_silence() : 2 * timing.rejoin_timeout))
     close_join_link();
@@ -144,7 +153,8 @@ void ChildDaemon::try_join() {
   // The longest interval differs between daemons, which spreads their attempts.
   const Duration shortest = timing.rejoin_timeout / 32;
   const Duration longest = shortest * (16 + static_cast<int>(config_.identity.incarnation % 8));
-  join_interval_ = std::clamp(2 * join_interval_, shortest, longest);
+  join_interval_ =
+      is_top_level ? timing.get_top_level_join_interval() : std::clamp(2 * join_interval_, shortest, longest);
   next_join_time_ = environment_.get_time() + join_interval_;
 }
 

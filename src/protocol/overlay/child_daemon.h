@@ -61,7 +61,10 @@ class ChildDaemon : public StateMachine {
   Duration join_interval_{};  // Between the previous attempt and the next; 0 while the daemon has a parent.
   Duration orphaned_time_{};  // The sum of the join intervals, which leaves out this daemon's own pauses.
   Duration join_link_age_{};
+  TimePoint parent_loss_time_{};
   LinkId join_link_ = kNoLink;
+  LinkId front_end_link_ =
+      kNoLink;  // Set, even after its close, if the last heartbeat came from the front end.
   bool is_joining_through_relay_ = false;
   uint64_t generation_ = 0;
   bool has_been_admitted_ = false;

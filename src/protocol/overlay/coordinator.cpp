@@ -37,7 +37,12 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
               }),
       route_(seal_route({})) {
   roster_.set_epoch(session_.epoch);
-  timers_.emplace(TimerId{}, [this] { update_plan(); });
+  // No daemon is up before the first plan, so a client that waits for its daemons gets complete results.
+  const Duration delay = roster_.is_awaiting_lost_daemons() ? timing.heartbeat_interval : Duration{};
+  timers_.emplace(TimerId{get_time() + delay, 0}, [this] {
+    roster_.set_awaiting_lost_daemons(false);
+    update_plan();
+  });
 }
 
 void Coordinator::handle_message(LinkId link, std::string_view bytes) {
@@ -132,7 +137,7 @@ void Coordinator::schedule_plan(Duration delay_per_daemon) {
 
 void Coordinator::update_plan() {
   plan_timer_.reset();
-  if (is_exiting_) return;
+  if (is_exiting_ || roster_.is_awaiting_lost_daemons()) return;
   save_changed_roster();
   roster_.set_parents(plan_parents(roster_, fan_out_));
   route_ = route_builder_.build_route(roster_);
@@ -152,6 +157,9 @@ Status Coordinator::remove_daemons(const NameSet& names) {
 }
 
 void Coordinator::send_exit(bool should_resume) {
+  // Daemons that have joined since the last plan end too.
+  roster_.set_awaiting_lost_daemons(false);
+  update_plan();
   is_exiting_ = true;
   router_.get_peers().send_exit(should_resume);
 }

@@ -31,8 +31,9 @@ using PlanVersion = std::pair<uint64_t, uint64_t>;
 struct PlanSummary {
   PlanVersion version;
   RosterSummary roster;
+  bool is_relayed = false;  // The sender is not the front end.
 
-  TGFS_FIELDS(version, roster)
+  TGFS_FIELDS(version, roster, is_relayed)
 };
 
 // A daemon to the front end.

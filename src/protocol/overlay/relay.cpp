@@ -164,7 +164,7 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
     if (!route) return;
     // A delayed heartbeat of a previous parent must not restore an older plan.
     if (heartbeat.plan.version >= peers.get_plan().version) {
-      peers.set_route(std::move(route), heartbeat.plan);
+      peers.set_route(std::move(route), {heartbeat.plan.version, heartbeat.plan.roster, /*is_relayed=*/true});
       joins_.set_parent(link);
     }
   }

@@ -7,8 +7,8 @@ namespace {
 constexpr std::string_view kFormatName = "tgfs roster ";
 constexpr std::string_view kFormatHeader = "tgfs roster 3\n";
 constexpr const char* kUnknownNodesReason =
-    "the roster of the previous front end is lost, and some of its nodes have not joined again; if they are "
-    "gone, run `tgfs remove unknown_nodes`";
+    "nodes of an earlier front end at this address may not have joined yet; if they are gone, run `tgfs "
+    "remove unknown_nodes`";
 constexpr size_t kMaxNameBytes = 255;
 
 Status check_identity(const DaemonIdentity& identity) {
@@ -125,10 +125,16 @@ void Roster::record_lost_plan(const PlanSummary& plan) {
   resolve_unknown_nodes();
 }
 
+void Roster::set_awaiting_lost_daemons(bool is_awaiting) {
+  is_awaiting_lost_daemons_ = is_awaiting;
+  if (is_awaiting) expect_node(kUnknownNodesName);
+  resolve_unknown_nodes();
+}
+
 // The checksum also accounts for nodes that are expected, or whose servers have restarted.
 void Roster::resolve_unknown_nodes() {
   const RosterSummary& lost = header_.lost_plan.roster;
-  if (!unknown_nodes_.empty() &&
+  if (!unknown_nodes_.empty() && !is_awaiting_lost_daemons_ &&
       (recovered_node_count_ >= lost.node_count || name_checksum_ == lost.name_checksum))
     set_listed(static_cast<NodeId>(unknown_nodes_.front()), false);
 }

@@ -62,6 +62,9 @@ class Roster {
   void reserve_daemons(size_t count);
   // Lists a node that has not joined yet.
   void expect_node(const std::string& name);
+  // While set, the roster has unknown nodes, because daemons of a lost roster may be about to join.
+  void set_awaiting_lost_daemons(bool is_awaiting);
+  bool is_awaiting_lost_daemons() const { return is_awaiting_lost_daemons_; }
   Result<Admission> join_daemon(const Join& join);
   // Records nodes that no path of an operation could reach. `apply_report` makes each one suspect as soon as
   // no parent reports it as up, unless `record_replies` names it first. The operation used the route of
@@ -125,6 +128,7 @@ class Roster {
   uint64_t saved_record_count_ = 0;    // In the last snapshot and its updates.
   uint32_t plan_number_ = 0;
   bool has_unsaved_header_ = false;
+  bool is_awaiting_lost_daemons_ = false;
 };
 
 }  // namespace tgfs

@@ -27,6 +27,8 @@ struct Timing {
   Duration get_keepalive_interval() const { return hedge_delay / 5; }
   // No peer is given up before it has left a probe unanswered for this long.
   Duration get_min_probe_timeout() const { return suspect_timeout / 2; }
+  // The front end's own children try to join its successor this often, so it soon learns that it is one.
+  Duration get_top_level_join_interval() const { return heartbeat_interval / 4; }
   // A longer silence between a relay and its parent shows a lost heartbeat. It ends before a child is
   // suspect.
   Duration get_max_regular_silence() const { return heartbeat_interval * 3 / 2; }

@@ -29,6 +29,7 @@ struct FrontEndConfig {
   uint64_t epoch = 1;  // Greater at each start of the session's front end.
   uint32_t fan_out = 32;
   std::vector<std::string> expected_nodes;  // In the roster before they join. Neighbors should share a relay.
+  bool has_fixed_port = false;              // So daemons of an earlier front end can reach this one.
   // What the previous front end passed to `save_roster`. This one takes its daemons back.
   std::string saved_roster;
   std::function<Status(const RosterUpdate& update)> save_roster;  // Optional.

@@ -15,7 +15,7 @@ class JoinTest : public testing::Test {
   void SetUp() override {
     cluster_.start_daemon(kFrontEndHost);
     for (HostIndex relay = kNode0 - 1; relay > 0; --relay) cluster_.start_daemon(relay);
-    scheduler_.run_for(1s);
+    scheduler_.run_for(2s);
   }
   void TearDown() override { EXPECT_EQ(scheduler_.get_violation().value_or(""), ""); }
 
@@ -97,6 +97,24 @@ TEST_F(JoinTest, NothingIsCompleteUntilTheNodesOfALostRosterHaveJoined) {
   cluster_.get_daemon(kNode0).resume();
   cluster_.wait_until_healthy(1min);
   EXPECT_EQ(list_directory("jobs/sim"), "16 entries");
+}
+
+TEST_F(JoinTest, NothingIsCompleteBeforeTheFirstDaemonOfALostRosterJoins) {
+  start_nodes();
+  for (const bool is_power_loss : {false, true}) {
+    cluster_.wait_until_healthy(1min);
+    cluster_.crash_daemon(kFrontEndHost, /*should_notify_peers=*/!is_power_loss);
+    if (is_power_loss) {
+      cluster_.get_network().isolate_hosts({kFrontEndHost}, 30s);
+      scheduler_.run_for(30s);
+    }
+    restart_front_end(/*has_directory=*/false);
+    for (int count = 0; count < 600; ++count) {
+      ASSERT_THAT(list_directory("nodes"),
+                  testing::AnyOf("8 entries", testing::EndsWith("without unknown_nodes")));
+      scheduler_.run_for(50ms);
+    }
+  }
 }
 
 TEST_F(JoinTest, DelayedHeartbeatOfALostFrontEndDoesNotSilenceANode) {

@@ -135,6 +135,7 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
   ++epoch_;
   FrontEndConfig front_end_config{.epoch = ++saved_epoch_,
                                   .fan_out = options_.fan_out,
+                                  .has_fixed_port = true,
                                   .saved_roster = saved_roster_,
                                   .save_roster = [this](const RosterUpdate& update) {
                                     if (update.is_snapshot) saved_roster_.clear();
