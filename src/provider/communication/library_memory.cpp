@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kMaxKeptPageCount = 256;
 constexpr size_t kMaxReadCount = size_t{1} << 25;  // Ends a cyclic list.
+constexpr uint64_t kMaxSegmentBytes = uint64_t{16} << 20;
 constexpr size_t kMaxStringBytes = 64;
 
 }  // namespace
@@ -39,6 +40,18 @@ std::string LibraryMemory::probe_string(uint64_t address) {
   std::array<char, kMaxStringBytes> text{};
   copy_bytes(address, std::as_writable_bytes(std::span(text)));
   return {text.data(), strnlen(text.data(), text.size())};
+}
+
+void LibraryMemory::visit_data_words(const unwind::LoadedFile& file,
+                                     const std::function<void(uint64_t address, uint64_t word)>& visit) {
+  for (const Elf64_Phdr& segment : file.code->get_image().segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+    const uint64_t start = (file.load_bias + segment.p_vaddr) / sizeof(uint64_t) * sizeof(uint64_t);
+    for (uint64_t address = start; address < start + std::min(segment.p_memsz, kMaxSegmentBytes);
+         address += sizeof(uint64_t)) {
+      if (const uint64_t word = probe_word(address)) visit(address, word);
+    }
+  }
 }
 
 bool LibraryMemory::require(bool is_valid, std::string_view subject) {

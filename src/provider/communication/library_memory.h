@@ -2,11 +2,13 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "base/common/error.h"
-#include "provider/unwind/machine_state.h"
+#include "provider/unwind/loaded_file.h"
 
 namespace tgfs::communication {
 
@@ -27,6 +29,9 @@ class LibraryMemory {
   // For an address that may be no pointer. Neither counts as a failure, and each returns 0 or "" instead.
   uint64_t probe_word(uint64_t address);
   std::string probe_string(uint64_t address);
+  // Calls `visit` for each word of the writable segments of `file` that is not 0.
+  void visit_data_words(const unwind::LoadedFile& file,
+                        const std::function<void(uint64_t address, uint64_t word)>& visit);
 
   // Records that `subject` does not have the expected layout, unless `is_valid`. Returns whether nothing has
   // failed so far.

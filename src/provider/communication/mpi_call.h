@@ -13,8 +13,6 @@ struct MpiCall {
   bool is_collective = false;
   // Those of Fortran are the integers that it passes by reference. An unknown one is empty.
   std::array<std::optional<uint64_t>, 9> arguments;
-
-  bool operator==(const MpiCall&) const = default;
 };
 
 // `stack` has the registers of its frames. Returns nothing if it has no frame of MPI.

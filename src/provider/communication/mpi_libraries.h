@@ -11,6 +11,7 @@ struct MpiLibrary {
   const unwind::LoadedFile& file;
   unwind::Memory& memory;
   unwind::Memory& file_memory;              // For constant pages, which a file backs. It times out.
+  unwind::LoadedFilePointer ucx_component;  // Open MPI's, if it is a file of its own.
   std::optional<uint64_t> argument_handle;  // A communicator's handle in C or Fortran, for `argument_group`.
 };
 

@@ -53,7 +53,7 @@ class MpichReader {
     // Without a request, only the endpoint of the rank itself leads to the worker.
     for (const uint64_t pointer : globals_.address_table_pointers)
       workers_.insert(memory_.probe_word(read_endpoint(pointer, state_.rank)));
-    for (const uint64_t worker : workers_) {
+    for (const UcxWorker& worker : find_ucx_workers(memory_, workers_)) {
       for (const UcxMessage& message : list_unmatched_ucx_messages(memory_, worker, kMaxRequestCount))
         add_ucx_message(OperationKind::kUnmatched, message);
     }

@@ -11,24 +11,11 @@ constexpr auto kLayouts =
                                 {5, 1832, 520, 0, 8, 32784, 128, 32, 40, 12, 20, 24, 40, 32, 256}});
 constexpr uint32_t kCommunicatorKind = 1, kRequestKind = 11, kWorldHandle = 0x44000000,
                    kDirectObjectCount = 8;
-constexpr uint64_t kMaxSegmentBytes = uint64_t{16} << 20;
-
-template <typename Visitor>
-void visit_data_words(LibraryMemory& memory, const unwind::LoadedFile& file, Visitor visit) {
-  for (const Elf64_Phdr& segment : file.code->get_image().segments) {
-    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
-    const uint64_t start = (file.load_bias + segment.p_vaddr) / sizeof(uint64_t) * sizeof(uint64_t);
-    for (uint64_t address = start; address < start + std::min(segment.p_memsz, kMaxSegmentBytes);
-         address += sizeof(uint64_t)) {
-      if (const uint64_t word = memory.probe_word(address)) visit(address, word);
-    }
-  }
-}
 
 MpichGlobals search_globals(LibraryMemory& memory, const unwind::LoadedFile& file,
                             const MpichLayout& layout) {
   MpichGlobals globals{&layout};
-  visit_data_words(memory, file, [&](uint64_t address, uint64_t word) {
+  memory.visit_data_words(file, [&](uint64_t address, uint64_t word) {
     if (static_cast<uint32_t>(word) == kWorldHandle &&
         memory.probe_word(address + layout.communicator_bytes) % (1ULL << 32) == kWorldHandle + 1)
       globals.world = address - file.load_bias;
@@ -58,7 +45,7 @@ Result<std::shared_ptr<const MpichGlobals>> find_mpich_globals(const MpiLibrary&
     if (globals.world == 0) return make_uninitialized_error();
     if (globals.request_pools == 0) continue;
     const uint32_t world_size = memory.read_int(file.load_bias + globals.world + layout.size);
-    visit_data_words(memory, file, [&](uint64_t address, uint64_t word) {
+    memory.visit_data_words(file, [&](uint64_t address, uint64_t word) {
       if (word % sizeof(uint64_t) == 0 &&
           static_cast<uint32_t>(memory.probe_word(word + layout.address_count)) == world_size)
         globals.address_table_pointers.push_back(address - file.load_bias);

@@ -1,8 +1,11 @@
-// Open MPI with its messaging layer `ob1`. It exports its lists of requests and communicators, and the size
-// of each class, against which the offsets here are checked.
+// Open MPI with its messaging layers `ob1` and `ucx`. It exports its lists of requests and communicators, and
+// the size of each class, against which the offsets here are checked.
+#include <algorithm>
 #include <map>
+#include <set>
 
 #include "provider/communication/mpi_libraries.h"
+#include "provider/communication/ucx.h"
 #include "provider/unwind/dynamic_symbols.h"
 
 namespace tgfs::communication {
@@ -74,9 +77,11 @@ class OpenMpiReader {
       add_requests("mca_pml_base_recv_requests", OperationKind::kReceive);
       add_requests("mca_pml_base_send_requests", OperationKind::kSend);
       for (const uint64_t communicator : communicators) add_queues(communicator);
+    } else if (layer == "ucx") {
+      state_.unknown_reason = "pml=ucx lists no sends";
+      add_ucx_queues();
     } else {
-      state_.unknown_reason =
-          fmt::format("the requests of pml={} cannot be read, only those of pml=ob1", layer);
+      state_.unknown_reason = fmt::format("the requests of pml={} cannot be read", layer);
     }
     return memory_.get_status().map([this] { return std::move(state_); });
   }
@@ -91,7 +96,7 @@ class OpenMpiReader {
 
   void read_world() {
     // The symbol ompi_mpi_comm_world can be a copy in the executable.
-    world_ = memory_.read_word(memory_.read_word(find_symbol("ompi_mpi_communicators") + kArrayItems));
+    world_ = read_communicator(0);
     world_group_ = memory_.read_word(world_ + layout_->local_group);
     state_.library = fmt::format("Open MPI {}", layout_->major_version);
     state_.world_size = memory_.read_int(world_group_ + kGroupSize);
@@ -139,13 +144,14 @@ class OpenMpiReader {
     return entry->second;
   }
 
+  uint64_t read_communicator(uint64_t index) {
+    return memory_.read_word(memory_.read_word(communicator_array_ + kArrayItems) + index * sizeof(uint64_t));
+  }
+
   std::vector<uint64_t> list_communicators() {
-    const uint64_t array = find_symbol("ompi_mpi_communicators");
     std::vector<uint64_t> communicators;
-    for (int64_t index = 0; index < memory_.read_int(array + kArraySize); ++index) {
-      if (const uint64_t item =
-              memory_.read_word(memory_.read_word(array + kArrayItems) + index * sizeof(uint64_t)))
-        communicators.push_back(item);
+    for (int index = 0; index < memory_.read_int(communicator_array_ + kArraySize); ++index) {
+      if (const uint64_t item = read_communicator(index)) communicators.push_back(item);
     }
     return communicators;
   }
@@ -160,7 +166,7 @@ class OpenMpiReader {
     return items;
   }
 
-  void add_message(OperationKind kind, uint64_t communicator, int peer, int tag,
+  void add_message(OperationKind kind, uint64_t communicator, int64_t peer, int64_t tag,
                    std::optional<int64_t> byte_count) {
     const bool is_internal = tag < evidence::kAnyTag;
     if ((is_internal && kind == OperationKind::kUnmatched) || state_.requests.size() == kMaxRequestCount)
@@ -246,8 +252,40 @@ class OpenMpiReader {
     }
   }
 
+  // UCX's tag has 24 bits of MPI's tag, 20 of the sender's rank, and 20 of the communicator's index.
+  void add_ucx_message(OperationKind kind, const UcxMessage& message) {
+    constexpr uint64_t kFieldMask = (1U << 20) - 1;
+    memory_.require((message.tag_mask & kFieldMask) == kFieldMask, "UCX's tag");
+    add_message(
+        kind, read_communicator(message.tag & kFieldMask),
+        (message.tag_mask >> 20) % 2 == 0 ? kAnySource : static_cast<int>(message.tag >> 20 & kFieldMask),
+        (message.tag_mask >> 40) % 2 == 0 ? evidence::kAnyTag : static_cast<int64_t>(message.tag) >> 40,
+        message.byte_count);
+  }
+
+  // The component's module starts with the original of `mca_pml`, and the worker is among its next fields.
+  void add_ucx_queues() {
+    constexpr uint64_t kModuleBytes = 320;
+    const uint64_t copy = find_symbol("mca_pml");
+    const uint64_t first_function = memory_.read_word(copy);
+    std::set<uint64_t> candidates;
+    memory_.visit_data_words(library_.ucx_component ? *library_.ucx_component : library_.file,
+                             [&](uint64_t address, uint64_t word) {
+                               if (word != first_function || address == copy) return;
+                               for (uint64_t offset = 0; offset < kModuleBytes; offset += sizeof word)
+                                 candidates.insert(memory_.probe_word(address + offset));
+                             });
+    for (const UcxWorker& worker : find_ucx_workers(memory_, candidates)) {
+      for (const UcxMessage& message : list_posted_ucx_receives(memory_, worker, kMaxRequestCount))
+        add_ucx_message(OperationKind::kReceive, message);
+      for (const UcxMessage& message : list_unmatched_ucx_messages(memory_, worker, kMaxRequestCount))
+        add_ucx_message(OperationKind::kUnmatched, message);
+    }
+  }
+
   const MpiLibrary& library_;
   LibraryMemory memory_;
+  const uint64_t communicator_array_ = find_symbol("ompi_mpi_communicators");
   const VersionLayout* layout_ = nullptr;
   uint64_t request_bytes_ = 0;
   uint64_t world_ = 0;

@@ -1,5 +1,7 @@
 #include "provider/communication/ucx.h"
 
+#include <algorithm>
+
 namespace tgfs::communication {
 namespace {
 
@@ -7,18 +9,22 @@ namespace {
 constexpr uint64_t kFlags = 4, kUserData = 16, kEndpoint = 24;
 struct RequestLayout {
   uint64_t size;
-  uint64_t receive_length, receive_worker, receive_tag;
+  uint64_t receive_link, receive_length, receive_worker, receive_tag;
   uint64_t send_length, protocol_send_length, send_tag;
 };
 // UCX 1.13 and 1.22.
-constexpr auto kLayouts =
-    std::to_array<RequestLayout>({{272, 48, 112, 192, 48, 96, 176}, {280, 40, 96, 176, 48, 96, 176}});
+constexpr auto kLayouts = std::to_array<RequestLayout>(
+    {{272, 24, 48, 112, 192, 48, 96, 176}, {280, 160, 40, 96, 176, 48, 96, 176}});
 constexpr uint32_t kProtocolSendFlag = 1U << 2, kTagReceiveFlag = 1U << 17;
 
 // Byte offsets in ucp_recv_desc_t, which the message's header follows.
 constexpr uint64_t kDescriptorLink = 16, kDescriptorLength = 32, kPayloadOffset = 36, kDescriptorFlags = 40,
                    kHeaderTag = 48, kEagerTotalLength = 56, kRendezvousLength = 80;
 constexpr uint16_t kEagerFlag = 1U << 1, kSingleFragmentFlag = 1U << 2, kRendezvousFlag = 1U << 6;
+
+// ucp_tag_match_t, from its list of unexpected messages, and ucp_request_queue_t.
+constexpr int64_t kWildcardQueue = -48, kQueueTable = -24;
+constexpr uint64_t kBucketCount = 1024, kQueueBytes = 24, kQueueTail = 8;
 
 // ucs_list_link_t
 constexpr uint64_t kLinkBytes = 16, kNextLink = 8;
@@ -32,7 +38,7 @@ bool is_list_link(LibraryMemory& memory, uint64_t link) {
 // follows.
 uint64_t find_unexpected_list(LibraryMemory& memory, uint64_t worker) {
   constexpr uint64_t kMaxWorkerOffset = 4096;
-  constexpr uint64_t kBucketCount = 1021;
+
   for (uint64_t list = worker; list < worker + kMaxWorkerOffset; list += sizeof(uint64_t)) {
     const uint64_t buckets = memory.probe_word(list + kLinkBytes);
     bool is_match = is_list_link(memory, list);
@@ -43,6 +49,13 @@ uint64_t find_unexpected_list(LibraryMemory& memory, uint64_t worker) {
   return 0;
 }
 
+UcxMessage read_receive(LibraryMemory& memory, uint64_t request, const RequestLayout& layout) {
+  return UcxMessage{memory.read_word(request + layout.receive_tag),
+                    memory.read_word(request + layout.receive_tag + sizeof(uint64_t)),
+                    memory.read_word(request + layout.receive_length),
+                    memory.read_word(request + layout.receive_worker)};
+}
+
 }  // namespace
 
 std::optional<UcxMessage> read_ucx_receive(LibraryMemory& memory, uint64_t handle, uint64_t owner) {
@@ -51,10 +64,7 @@ std::optional<UcxMessage> read_ucx_receive(LibraryMemory& memory, uint64_t handl
     if (memory.probe_word(request + kUserData) != owner ||
         (memory.read_int(request + kFlags) & kTagReceiveFlag) == 0)
       continue;
-    return UcxMessage{memory.read_word(request + layout.receive_tag),
-                      memory.read_word(request + layout.receive_tag + sizeof(uint64_t)),
-                      memory.read_word(request + layout.receive_length),
-                      memory.read_word(request + layout.receive_worker)};
+    return read_receive(memory, request, layout);
   }
   return std::nullopt;
 }
@@ -78,10 +88,21 @@ std::optional<UcxMessage> read_ucx_send(LibraryMemory& memory, uint64_t handle, 
   return std::nullopt;
 }
 
-std::vector<UcxMessage> list_unmatched_ucx_messages(LibraryMemory& memory, uint64_t worker,
+std::vector<UcxWorker> find_ucx_workers(LibraryMemory& memory, const std::set<uint64_t>& candidates) {
+  std::vector<UcxWorker> workers;
+  for (const uint64_t address : candidates) {
+    const uint64_t list = find_unexpected_list(memory, address);
+    // An object just before a worker leads to the same list.
+    if (!workers.empty() && workers.back().unexpected_list == list) workers.pop_back();
+    if (list != 0) workers.push_back({address, list});
+  }
+  return workers;
+}
+
+std::vector<UcxMessage> list_unmatched_ucx_messages(LibraryMemory& memory, const UcxWorker& worker,
                                                     size_t max_count) {
-  const uint64_t list = find_unexpected_list(memory, worker);
-  if (list == 0) return {};
+  const uint64_t list = worker.unexpected_list;
+
   std::vector<UcxMessage> messages;
   for (uint64_t link = memory.read_word(list + kNextLink); link != list && messages.size() < max_count;
        link = memory.read_word(link + kNextLink)) {
@@ -95,6 +116,27 @@ std::vector<UcxMessage> list_unmatched_ucx_messages(LibraryMemory& memory, uint6
             : memory.read_word(descriptor +
                                ((flags & kEagerFlag) != 0 ? kEagerTotalLength : kRendezvousLength));
     messages.push_back({.tag = memory.read_word(descriptor + kHeaderTag), .byte_count = byte_count});
+  }
+  return messages;
+}
+
+std::vector<UcxMessage> list_posted_ucx_receives(LibraryMemory& memory, const UcxWorker& worker,
+                                                 size_t max_count) {
+  const uint64_t list = worker.unexpected_list;
+  std::vector<UcxMessage> messages;
+  for (uint64_t index = 0; index <= kBucketCount; ++index) {
+    const uint64_t queue = index == kBucketCount ? list + kWildcardQueue
+                                                 : memory.read_word(list + kQueueTable) + index * kQueueBytes;
+    for (uint64_t link = queue;
+         link != memory.read_word(queue + kQueueTail) && messages.size() < max_count;) {
+      link = memory.read_word(link);
+
+      const auto* layout = std::ranges::find(kLayouts, worker.address, [&](const RequestLayout& candidate) {
+        return memory.probe_word(link - candidate.receive_link + candidate.receive_worker);
+      });
+      if (!memory.require(layout != kLayouts.end(), "UCX's request")) return {};
+      messages.push_back(read_receive(memory, link - layout->receive_link, *layout));
+    }
   }
   return messages;
 }

@@ -1,7 +1,8 @@
-// Tagged messages of UCX, the transport on which MPICH matches them.
+// Tagged messages of UCX, which matches them for MPICH and for Open MPI's pml=ucx.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "provider/communication/library_memory.h"
@@ -21,8 +22,19 @@ struct UcxMessage {
 std::optional<UcxMessage> read_ucx_receive(LibraryMemory& memory, uint64_t handle, uint64_t owner);
 std::optional<UcxMessage> read_ucx_send(LibraryMemory& memory, uint64_t handle, uint64_t owner);
 
-// Returns at most `max_count` messages that have arrived at `worker` without a receive, or none if it is no
-// worker.
-std::vector<UcxMessage> list_unmatched_ucx_messages(LibraryMemory& memory, uint64_t worker, size_t max_count);
+struct UcxWorker {
+  uint64_t address = 0;
+  uint64_t unexpected_list = 0;
+};
+// Returns those of `candidates` that are the address of a worker.
+std::vector<UcxWorker> find_ucx_workers(LibraryMemory& memory, const std::set<uint64_t>& candidates);
+
+// Returns at most `max_count` messages that have arrived at `worker` without a receive.
+std::vector<UcxMessage> list_unmatched_ucx_messages(LibraryMemory& memory, const UcxWorker& worker,
+                                                    size_t max_count);
+
+// The same for the receives that no message has matched.
+std::vector<UcxMessage> list_posted_ucx_receives(LibraryMemory& memory, const UcxWorker& worker,
+                                                 size_t max_count);
 
 }  // namespace tgfs::communication

@@ -38,7 +38,11 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
     return describe_state(torch->state);
   if (mpi_files.empty())
     return evidence::Communication{.unknown_reason = "the process has no known communication library"};
-  auto result = communication::read_mpi_communication({*mpi_files.front(), memory, file_memory}, find_call);
+  const auto components =
+      address_space->list_files([](std::string_view path) { return path.ends_with("/mca_pml_ucx.so"); });
+  auto result = communication::read_mpi_communication(
+      {*mpi_files.front(), memory, file_memory, components.empty() ? nullptr : components.front()},
+      find_call);
   if (result && torch && result->unknown_reason.empty()) result->unknown_reason = torch->state.unknown_reason;
   return result;
 }

@@ -62,13 +62,20 @@ struct GlobalVariable {
   TGFS_FIELDS(variable, symbol)
 };
 
+struct CallArgument {
+  VariableLocation value;                  // In the caller's frame.
+  std::optional<uint8_t> parameter_index;  // Instead, if it is the caller's own argument with this index.
+
+  TGFS_FIELDS(value, parameter_index)
+};
+
 // A call, as its caller's debug information describes it.
 struct CallSite {
-  std::string callee;                                // Empty if the call is not described.
-  bool passes_references = false;                    // As Fortran does.
-  std::vector<VariableLocation> register_arguments;  // Their values, in the caller's frame.
+  std::string caller;
+  std::string callee;  // Empty if the call is not described.
+  std::vector<CallArgument> register_arguments;
 
-  TGFS_FIELDS(callee, passes_references, register_arguments)
+  TGFS_FIELDS(caller, callee, register_arguments)
 };
 
 }  // namespace tgfs::symbols

@@ -234,28 +234,50 @@ bool is_call_site(Dwarf_Die entry, uint64_t return_address) {
          address == return_address;
 }
 
-std::vector<VariableLocation> read_register_arguments(Dwarf_Die call_site, Dwarf_Die* function,
-                                                      uint64_t address) {
-  std::vector<VariableLocation> arguments(arch::kCallArgumentRegisters.size());
+// Returns the index of the argument that is passed in the register that `attribute` names.
+std::optional<uint8_t> find_argument_index(Dwarf_Attribute* attribute) {
+  Dwarf_Op* operation = nullptr;
+  size_t count = 0;
+  if (attribute == nullptr || dwarf_getlocation(attribute, &operation, &count) != 0 || count != 1)
+    return std::nullopt;
+  const auto& registers = arch::kCallArgumentRegisters;
+  const auto* match = std::ranges::find(registers, find_register(*operation).value_or(UINT64_MAX));
+  return match == registers.end() ? std::nullopt : std::optional<uint8_t>(match - registers.begin());
+}
+
+CallArgument read_call_argument(Dwarf_Attribute& attribute, Dwarf_Die* function, uint64_t address) {
+  CallArgument argument{read_expression(attribute, function, address)};
+  if (argument.value.kind == LocationKind::kAddress) argument.value.kind = LocationKind::kValue;
+  Dwarf_Op* operation = nullptr;
+  size_t count = 0;
+  Dwarf_Attribute operand;
+  if (dwarf_getlocation(&attribute, &operation, &count) == 0 && count == 1 &&
+      (operation->atom == DW_OP_entry_value || operation->atom == DW_OP_GNU_entry_value) &&
+      dwarf_getlocation_attr(&attribute, operation, &operand) == 0) {
+    argument.parameter_index = find_argument_index(&operand);
+  }
+  return argument;
+}
+
+std::vector<CallArgument> read_register_arguments(Dwarf_Die call_site, Dwarf_Die* function,
+                                                  uint64_t address) {
+  std::vector<CallArgument> arguments(arch::kCallArgumentRegisters.size());
   for (Dwarf_Die& parameter : list_children(call_site)) {
-    const VariableLocation location = read_location(parameter, nullptr, address);
-    if (location.kind != LocationKind::kValue) continue;
-    const auto* number =
-        std::ranges::find(arch::kCallArgumentRegisters, location.expression.operations.at(0).number);
     Dwarf_Attribute attribute;
-    if (number == arch::kCallArgumentRegisters.end() ||
-        (dwarf_attr(&parameter, DW_AT_call_value, &attribute) == nullptr &&
-         dwarf_attr(&parameter, DW_AT_GNU_call_site_value, &attribute) == nullptr)) {
-      continue;
-    }
-    VariableLocation& value = arguments[number - arch::kCallArgumentRegisters.begin()];
-    value = read_expression(attribute, function, address);
-    if (value.kind == LocationKind::kAddress) value.kind = LocationKind::kValue;
+    const auto index = find_argument_index(dwarf_attr(&parameter, DW_AT_location, &attribute));
+    if (index && (dwarf_attr(&parameter, DW_AT_call_value, &attribute) != nullptr ||
+                  dwarf_attr(&parameter, DW_AT_GNU_call_site_value, &attribute) != nullptr))
+      arguments[*index] = read_call_argument(attribute, function, address);
   }
   return arguments;
 }
 
 }  // namespace
+
+std::string_view get_linkage_name(Dwarf_Die entry) {
+  const std::string_view name = find_string(entry, DW_AT_linkage_name);
+  return name.empty() ? find_string(entry, DW_AT_name) : name;
+}
 
 CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
   Dwarf_Die* function = nullptr;
@@ -265,10 +287,9 @@ CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
       if (!is_call_site(entry, address + 1)) continue;
       auto callee = find_reference(entry, DW_AT_call_origin);
       if (!callee) callee = find_reference(entry, DW_AT_abstract_origin);
-      if (!callee) return {};
-      std::string_view name = find_string(*callee, DW_AT_linkage_name);
-      if (name.empty()) name = find_string(*callee, DW_AT_name);
-      return {std::string(name), name.ends_with('_'), read_register_arguments(entry, function, address)};
+      if (!callee || function == nullptr) return {};
+      return {std::string(get_linkage_name(*function)), std::string(get_linkage_name(*callee)),
+              read_register_arguments(entry, function, address)};
     }
   }
   return {};

@@ -19,6 +19,9 @@ std::optional<Variable> describe_variable(Dwarf_Die variable, VariableLocation l
 // Describes the call that returns to the link-time `address` + 1. `scopes` contain `address`.
 CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address);
 
+// Falls back to the plain name.
+std::string_view get_linkage_name(Dwarf_Die entry);
+
 // Whether `entry` has `name`. Fortran ignores case.
 bool has_name(Dwarf_Die entry, std::string_view name);
 

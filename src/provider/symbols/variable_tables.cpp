@@ -52,9 +52,7 @@ std::vector<Dwarf_Die> list_named_scopes(Dwarf_Die entry, bool (*is_selected)(in
 std::string_view find_symbol_name(Dwarf_Die entry) {
   const auto blocks = list_named_scopes(entry, [](int tag) { return tag == DW_TAG_common_block; });
   if (blocks.empty() && dwarf_hasattr_integrate(&entry, DW_AT_external) == 0) return {};
-  if (!blocks.empty()) entry = blocks.back();
-  const std::string_view name = find_string(entry, DW_AT_linkage_name);
-  return name.empty() ? find_string(entry, DW_AT_name) : name;
+  return get_linkage_name(blocks.empty() ? entry : blocks.back());
 }
 
 // `extern int x;` in a block is no definition.

@@ -2,6 +2,8 @@
 
 #include <dwarf.h>
 
+#include <algorithm>
+
 namespace tgfs::unwind {
 namespace {
 
@@ -15,6 +17,7 @@ class OperandStack {
     return true;
   }
   Value pop() { return size_ > 0 ? Value(values_[--size_]) : std::nullopt; }
+  Value peek(size_t depth) const { return depth < size_ ? Value(values_[size_ - 1 - depth]) : std::nullopt; }
 
  private:
   std::array<uint64_t, 16> values_{};
@@ -38,6 +41,9 @@ Value apply_binary_operator(uint8_t opcode, OperandStack& stack) {
       return *left - *right;
     case DW_OP_mul:
       return *left * *right;
+    case DW_OP_div:
+      // A compiler may leave a negative `int` without its sign extension, so only small operands are exact.
+      return *right != 0 && std::max(*left, *right) <= INT32_MAX ? Value(*left / *right) : std::nullopt;
     case DW_OP_and:
       return *left & *right;
     case DW_OP_or:
@@ -70,6 +76,10 @@ Value apply_operation(const Dwarf_Op& operation, OperandStack& stack, const Expr
       return add_offset(stack.pop(), operation.number);
     case DW_OP_stack_value:
       return stack.pop();
+    case DW_OP_dup:
+      return stack.peek(0);
+    case DW_OP_over:
+      return stack.peek(1);
     case DW_OP_deref_size: {
       const Value address = stack.pop();
       uint64_t value = 0;

@@ -27,11 +27,10 @@ TRANSPORTS = {
     "mpich5": ("mpich=5", {}),
     "mpich5_ucx": ("mpich=5", {"MPIR_CVAR_NOLOCAL": "1"}),
 }
-UNREADABLE_TRANSPORTS = {
-    "openmpi4_ucx": (
-        "openmpi",
-        {"OMPI_MCA_pml": "ucx", "OMPI_MCA_pml_ucx_tls": "any", "OMPI_MCA_pml_ucx_devices": "any"},
-    ),
+UCX = {"OMPI_MCA_pml": "ucx", "OMPI_MCA_pml_ucx_tls": "any", "OMPI_MCA_pml_ucx_devices": "any"}
+LIMITED_TRANSPORTS = {
+    "openmpi4_ucx": ("openmpi", UCX),
+    "openmpi5_ucx": ("openmpi=5", UCX),
     "mpich5_ofi": (
         "mpich=5",
         {"MPIR_CVAR_NOLOCAL": "1", "MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp", "FI_TCP_IFACE": "lo"},
@@ -41,7 +40,7 @@ UNREADABLE_TRANSPORTS = {
 
 def start_job(directory, transport, source, *arguments, options=()):
     """Compile `source` unless it is a Path, and start 6 ranks. They end with the PID namespace."""
-    library, variables = (TRANSPORTS | UNREADABLE_TRANSPORTS)[transport]
+    library, variables = (TRANSPORTS | LIMITED_TRANSPORTS)[transport]
     pattern = f"{get_conda_prefix(library)}/bin/{{}}" if "=" in library else f"{{}}.{library}"
     environment = os.environ | MPI_ENVIRONMENT | variables
     environment |= dict.fromkeys(["OMPI_CC", "MPICH_CC"], "gcc") | dict.fromkeys(
@@ -108,7 +107,7 @@ def wait_for_classes(session, expected, reason=""):
     return texts
 
 
-@pytest.mark.parametrize("transport", TRANSPORTS)
+@pytest.mark.parametrize("transport", [*TRANSPORTS, "openmpi4_ucx", "openmpi5_ucx"])
 @run_in_pid_namespace
 def test_messages(transport, session, tmp_path):
     start_job(tmp_path, transport, "pending.c", "messages")
@@ -126,6 +125,10 @@ def test_messages(transport, session, tmp_path):
         "4": ["0"],
         "5": ["1", "receive world 0-5 +1 27 8"],
     }
+    if transport in LIMITED_TRANSPORTS:
+        expected["1"][1] = "send unknown unknown 21 unknown"  # The caller has not kept its communicator.
+        wait_for_classes(session, {ranks: ["unknown", *lines[1:]] for ranks, lines in expected.items()})
+        return
     texts = wait_for_classes(session, expected)
     assert re.search(r"communicator: .*\n", texts["1"])[0] in texts["3"].partition("unmatched")[2]
 
@@ -146,11 +149,12 @@ def test_collectives(transport, session, tmp_path):
     assert re.search(r"communicator: .*\n", texts["1"])[0] not in texts["3"]
 
 
-@pytest.mark.parametrize("transport", ["openmpi4", "openmpi5", "mpich4", "mpich5"])
+@pytest.mark.parametrize("transport", ["openmpi4", "openmpi5", "openmpi5_ucx", "mpich4", "mpich5"])
 @run_in_pid_namespace
 def test_ring_with_many_requests_is_one_class(transport, session, tmp_path):
     start_job(tmp_path, transport, "pending.c", "many", options=["-s"])
-    wait_for_classes(session, {"0-5": ["400", *(f"receive @0 0-5 +1 {tag} 8" for tag in range(400))]})
+    count = "unknown" if transport in LIMITED_TRANSPORTS else "400"
+    wait_for_classes(session, {"0-5": [count, *(f"receive @0 0-5 +1 {tag} 8" for tag in range(400))]})
 
 
 @pytest.mark.parametrize("transport", ["openmpi4", "mpich4", "mpich5"])
@@ -162,11 +166,40 @@ def test_peer_in_an_intercommunicator_is_unknown(transport, session, tmp_path):
     )
 
 
-@pytest.mark.parametrize("transport", UNREADABLE_TRANSPORTS)
 @run_in_pid_namespace
-def test_unreadable_transport_is_no_empty_queue(transport, session, tmp_path):
-    start_job(tmp_path, transport, "pending.c", "many")
-    wait_for_classes(session, {"0-5": ["unknown"]}, reason="pml=ucx|OFI")
+def test_unreadable_transport_is_no_empty_queue(session, tmp_path):
+    start_job(tmp_path, "mpich5_ofi", "pending.c", "many")
+    wait_for_classes(session, {"0-5": ["unknown"]}, reason="OFI")
+
+
+@pytest.mark.parametrize("transport", ["openmpi4", "openmpi5", "mpich4"])
+@run_in_pid_namespace
+def test_root_that_is_in_no_variable(transport, session, tmp_path, monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_coll_tuned_use_dynamic_rules", "1")
+    monkeypatch.setenv("OMPI_MCA_coll_tuned_bcast_algorithm", "binomial")
+    start_job(tmp_path, transport, "pending.c", "roots")
+    broadcast = "collective MPI_Bcast world 0-5"
+    expected = {"0-2": ["1", f"{broadcast} 4"]}
+    if transport == "mpich4":
+        expected = {"0-1": ["1", f"{broadcast} 4"], "2": ["1", broadcast]}
+    wait_for_classes(session, expected | {"3-5": ["0"]})
+
+
+@pytest.mark.parametrize("transport", ["openmpi4", "mpich4"])
+@run_in_pid_namespace
+def test_running_job_shows_only_its_operations(transport, session, tmp_path):
+    start_job(tmp_path, transport, "pending.c", "healthy")
+    session.start(mount=False)
+    path = "jobs/@all/@all:format=json/communication"
+    wait_until(lambda: "tag: 29" in session.run("read", path, check=False).stdout, "the exchange")
+    for _ in range(20):
+        for entry in session.run_json("read", path)["result"]:
+            messages = {line for line in summarize(entry["content"])[1:] if not line.startswith("collective")}
+            assert messages <= {
+                "receive world 0-5 -1 29 8",
+                "unmatched world 0-5 -1 29 8",
+                "send world 0-5 +1 29 8",
+            }
 
 
 @pytest.mark.parametrize("binding", ["mpi", "mpi_f08"])

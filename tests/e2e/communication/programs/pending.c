@@ -40,6 +40,22 @@ static void start_collectives(void) {
   }
 }
 
+static volatile int configured_root = 4;
+
+__attribute__((noipa)) static void broadcast_from(int root) {
+  MPI_Bcast(received, kLargeCount, MPI_DOUBLE, root, MPI_COMM_WORLD);
+  pause();
+}
+
+// Each rank passes the root 4 in a way that leaves it in no variable.
+__attribute__((noipa)) static void pass_roots(int first_step, int rank_count) {
+  for (int step = first_step; rank == 0; ++step)
+    MPI_Bcast(received, kLargeCount, MPI_DOUBLE, step % rank_count, MPI_COMM_WORLD);
+  if (rank == 1) broadcast_from(4);
+  if (rank == 2) MPI_Bcast(received, kLargeCount, MPI_DOUBLE, configured_root, MPI_COMM_WORLD);
+  pause();
+}
+
 // The libraries allocate further blocks for this many objects.
 static void post_many_receives(void) {
   MPI_Comm copy;
@@ -62,6 +78,10 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_split(MPI_COMM_WORLD, 0, (int[]){3, 0, 5, 1, 4, 2}[rank], &shuffled);
   if (strcmp(arguments[1], "messages") == 0) exchange_messages();
   if (strcmp(arguments[1], "collectives") == 0) start_collectives();
+  if (strcmp(arguments[1], "roots") == 0) pass_roots(10, 6);
+  while (strcmp(arguments[1], "healthy") == 0)
+    MPI_Sendrecv(sent, 1, MPI_DOUBLE, (rank + 1) % 6, 29, received, 1, MPI_DOUBLE, (rank + 5) % 6, 29,
+                 MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   if (strcmp(arguments[1], "many") == 0) post_many_receives();
   if (strcmp(arguments[1], "bridge") == 0) receive_from_other_group();
   for (;;) pause();
