@@ -78,7 +78,7 @@ ChildWait read_child_wait(const Process& process, pid_t thread_id) {
     return process.read_thread_file(thread_id, "wchan") == "do_wait" ? ChildWait::kExit
                                                                      : ChildWait::kPossible;
   const auto number = parse_unsigned<uint64_t>(std::string_view(*text).substr(0, text->find(' ')));
-  if (number == SYS_wait4 || number == SYS_waitid) return ChildWait::kExit;
+  if (number && (*number == SYS_wait4 || *number == SYS_waitid)) return ChildWait::kExit;
   return number && std::ranges::count(kInputSystemCalls, *number) != 0 ? ChildWait::kInput : ChildWait::kNone;
 }
 
