@@ -108,8 +108,12 @@ evidence::Communication read_one_pass(MpiLibrary& library, const std::optional<M
   library.argument_handle =
       call && signature != nullptr ? call->arguments.at(signature->communicator) : std::nullopt;
   Result<State> state = is_open_mpi(library) ? read_open_mpi_state(library) : read_mpich_state(library);
-  if (!state) state = State{.unknown_reason = state.error().message};
+  const bool is_readable = state.has_value();
+  if (!is_readable) state = State{.unknown_reason = state.error().message};
   apply_call(*state, call);
+  for (Request& request : state->requests) {
+    if (!is_readable) request.unknown_reason = state->unknown_reason;
+  }
   return describe_state(*state);
 }
 
