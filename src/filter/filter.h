@@ -71,6 +71,8 @@ class Collector {
 
   // Adds the state of nodes that no earlier state covers. An error leaves the collector unchanged.
   virtual Status add_state(std::string_view state) = 0;
+  // Adds several states faster than `add_state` would, or returns false and leaves the collector unchanged.
+  virtual bool try_add_states(std::span<const std::string_view> /*states*/) { return false; }
 
   // Returns the distinct contents so far. `add_state` only appends slots, and invalidates the span.
   virtual std::span<ContentSlot> get_contents() { return {}; }

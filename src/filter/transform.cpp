@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <array>
 #include "base/common/communication_frames.h"
 #include "base/common/lines.h"
 #include "base/common/stack_formats.h"
@@ -14,18 +15,39 @@ std::optional<Range> find_first_line(LinePattern& pattern, std::string_view cont
   return progress.is_streaming ? pattern.find_line(content, 0) : pattern.find_first_line(content);
 }
 
-void cut_at_communication_frame(Result<Bytes>& member, TransformProgress& progress) {
-  for (std::string_view rest = member->view; !rest.empty();) {
-    if (!is_communication_frame(take_line(rest))) continue;
+class CommunicationCut {
+ public:
+  void operator()(Result<Bytes>& member, TransformProgress& progress) {
+    const std::optional<size_t> end =
+        progress.is_streaming ? find_end(member->view) : find_cached_end(member->view);
+    if (!end) return;
     progress.is_last = true;
+    const std::string_view rest = member->view.substr(*end);
     member->view.remove_suffix(rest.size());
     // The frames that remain are among the inferred ones, so they keep their mark.
     if (rest.find(kInferredCallersFrame) != std::string_view::npos) {
       member = make_bytes(fmt::format("{}{}\n", member->view, kInferredCallersFrame));
     }
-    return;
   }
-}
+
+ private:
+  static std::optional<size_t> find_end(std::string_view stack) {
+    for (std::string_view rest = stack; !rest.empty();) {
+      if (is_communication_frame(take_line(rest))) return stack.size() - rest.size();
+    }
+    return std::nullopt;
+  }
+
+  // A digest takes a tenth of the time of a search, and a node has few distinct stacks.
+  std::optional<size_t> find_cached_end(std::string_view stack) {
+    const Digest digest = compute_digest(stack);
+    auto& entry = ends_[digest.low % ends_.size()];
+    if (entry.first != digest) entry = {digest, find_end(stack)};
+    return entry.second;
+  }
+
+  std::array<std::pair<Digest, std::optional<uint32_t>>, 128> ends_;
+};
 
 struct GrepTransform {
   LinePattern pattern;
@@ -109,7 +131,7 @@ class TransformingFilter final : public Filter {
 }  // namespace
 
 Transform create_cut_transform(FilterOptions& options) {
-  if (options.get_text("cut") == kCommunicationCut) return cut_at_communication_frame;
+  if (options.get_text("cut") == kCommunicationCut) return CommunicationCut();
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
   pattern->ignore_ordinals();

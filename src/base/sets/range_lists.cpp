@@ -13,8 +13,7 @@ namespace {
 // The numbers of a block differ only in their last four digits.
 constexpr size_t kBlockDigitCount = 4;
 constexpr uint32_t kBlockSize = 10'000;
-constexpr size_t kBlocksPerTask = 4;
-// Each label takes six bytes in each block.
+// Each label takes eight bytes in each block.
 constexpr uint32_t kMaxLabelCount = 2048;
 
 // A token is a printed number with the separator before it: the number's offset in its block, and this flag.
@@ -106,16 +105,45 @@ Block sort_tokens(const BlockLabels& labels, uint16_t skipped_label) {
   return block;
 }
 
+// Consecutive blocks, which one thread sorts. A label's tokens are contiguous, so that the hardware
+// prefetches them: the thread that prints them finds them in another core's cache.
+struct Slice {
+  size_t block_count = 0;
+  std::vector<Token> tokens;      // Sorted by label, then by number.
+  std::vector<uint32_t> offsets;  // Of the first token of each label in each block, then the token count.
+
+  std::span<const Token> get_tokens(uint32_t label, size_t block) const {
+    const size_t index = label * block_count + block;
+    return std::span(tokens).subspan(offsets[index], offsets[index + 1] - offsets[index]);
+  }
+};
+
+Slice join_blocks(std::span<const Block> blocks, uint32_t label_count) {
+  Slice slice{.block_count = blocks.size(), .offsets = {0}};
+  size_t token_count = 0;
+  for (const Block& block : blocks) token_count += block.tokens.size();
+  slice.tokens.reserve(token_count);
+  slice.offsets.reserve(blocks.size() * label_count + 1);
+  for (uint32_t label = 0; label < label_count; ++label) {
+    for (const Block& block : blocks) {
+      const std::span<const Token> tokens = block.get_tokens(label);
+      slice.tokens.insert(slice.tokens.end(), tokens.begin(), tokens.end());
+      slice.offsets.push_back(static_cast<uint32_t>(slice.tokens.size()));
+    }
+  }
+  return slice;
+}
+
 class RangeList final : public LazyText {
  public:
-  RangeList(std::shared_ptr<const std::vector<Block>> blocks, uint32_t label)
-      : blocks_(std::move(blocks)), label_(label) {
-    for (const Token token : blocks_->front().get_tokens(label))
+  RangeList(std::shared_ptr<const std::vector<Slice>> slices, size_t block_count, uint32_t label)
+      : slices_(std::move(slices)), label_(label) {
+    for (const Token token : get_tokens(0))
       (first_text_ += get_separator(token)) += fmt::format_int(get_offset(token)).c_str();
-    ends_.reserve(blocks_->size());
+    ends_.reserve(block_count);
     ends_.push_back(static_cast<uint32_t>(first_text_.size()));
-    for (size_t block = 1; block < blocks_->size(); ++block) {
-      const size_t count = (*blocks_)[block].get_tokens(label).size();
+    for (size_t block = 1; block < block_count; ++block) {
+      const size_t count = get_tokens(block).size();
       token_count_ += count;
       ends_.push_back(static_cast<uint32_t>(ends_.back() + count * get_token_size(block)));
     }
@@ -124,8 +152,7 @@ class RangeList final : public LazyText {
   uint64_t size() const override { return std::max(ends_.back(), 1U) - 1; }
 
   uint64_t count_storage_bytes() const override {
-    return token_count_ * sizeof(Token) + first_text_.size() +
-           ends_.size() * (sizeof(uint32_t) + sizeof(uint16_t));
+    return token_count_ * sizeof(Token) + first_text_.size() + ends_.size() * 2 * sizeof(uint32_t);
   }
 
   Bytes render_range(uint64_t offset, uint64_t size) const override {
@@ -145,8 +172,7 @@ class RangeList final : public LazyText {
       begin += (offset - ends_[block - 1]) % get_token_size(block);
     }
     for (; output < begin + size; ++block) {
-      const auto tokens = (*blocks_)[block].get_tokens(label_).subspan(std::exchange(first_token, 0));
-      prefetch_tokens(block + 2);
+      const auto tokens = get_tokens(block).subspan(std::exchange(first_token, 0));
       const size_t needed_count = (begin + size - output - 1) / get_token_size(block) + 1;
       if (!tokens.empty())
         output = write_tokens(output, block, tokens.first(std::min(tokens.size(), needed_count)));
@@ -159,16 +185,9 @@ class RangeList final : public LazyText {
   static uint32_t get_offset(Token token) { return token & ((1 << kRangeEndShift) - 1); }
   static size_t get_token_size(size_t block) { return 1 + count_digits(block, 1) + kBlockDigitCount; }
 
-  // A label's tokens are short pieces of many allocations, which the hardware does not prefetch.
-  void prefetch_tokens(size_t block) const {
-    constexpr size_t kTokensPerLine = 64 / sizeof(Token);
-    constexpr size_t kMaxLineCount = 8;
-    if (block + 2 >= blocks_->size()) return;
-    __builtin_prefetch(&(*blocks_)[block + 2].offsets[label_]);
-    const auto tokens = (*blocks_)[block].get_tokens(label_);
-    for (size_t index = 0; index < std::min(tokens.size(), kMaxLineCount * kTokensPerLine);
-         index += kTokensPerLine)
-      __builtin_prefetch(&tokens[index]);
+  std::span<const Token> get_tokens(size_t block) const {
+    const size_t blocks_per_slice = slices_->front().block_count;
+    return (*slices_)[block / blocks_per_slice].get_tokens(label_, block % blocks_per_slice);
   }
 
   static char* write_tokens(char* output, size_t block, std::span<const Token> tokens) {
@@ -176,9 +195,12 @@ class RangeList final : public LazyText {
     std::array<std::array<char, sizeof(uint64_t)>, 2> heads{{{','}, {'-'}}};
     const fmt::format_int digits(block);
     for (auto& head : heads) std::copy_n(digits.data(), std::min(digits.size(), head.size() - 1), &head[1]);
+    constexpr size_t kPrefetchBytes = 1024;
     const size_t head_size = 1 + digits.size();
 #pragma GCC unroll 4
-    for (const Token token : tokens) {
+    for (const Token& stored_token : tokens) {
+      __builtin_prefetch(reinterpret_cast<const char*>(&stored_token) + kPrefetchBytes);
+      const Token token = stored_token;
       std::memcpy(output, heads[token >> kRangeEndShift].data(), sizeof(uint64_t));
       std::memcpy(output + head_size, kBlockDigits[get_offset(token)].data(), kBlockDigitCount);
       output += head_size + kBlockDigitCount;
@@ -186,7 +208,7 @@ class RangeList final : public LazyText {
     return output;
   }
 
-  std::shared_ptr<const std::vector<Block>> blocks_;
+  std::shared_ptr<const std::vector<Slice>> slices_;
   uint32_t label_;
   uint64_t token_count_ = 0;
   std::string first_text_;      // Of block 0, whose numbers differ in length.
@@ -215,19 +237,24 @@ std::vector<std::shared_ptr<const LazyText>> build_range_lists(const SortedNames
                                                                uint32_t label_count,
                                                                ParallelRunner run_tasks) {
   const uint64_t last_number = names.spans.back().first + names.spans.back().count - 1;
-  const auto blocks = std::make_shared<std::vector<Block>>(last_number / kBlockSize + 1);
+  const size_t block_count = last_number / kBlockSize + 1;
+  // Enough slices for all threads, each of which stays in the L2 cache.
+  const size_t blocks_per_slice = std::clamp<size_t>(block_count / 16, 4, 16);
+  const auto slices = std::make_shared<std::vector<Slice>>((block_count - 1) / blocks_per_slice + 1);
   const auto skipped_label = static_cast<uint16_t>(label_count);
-  run_tasks((blocks->size() - 1) / kBlocksPerTask + 1, [&](size_t task) {
+  run_tasks(slices->size(), [&](size_t index) {
     BlockLabels block_labels;
-    for (size_t block = task * kBlocksPerTask; block < std::min(blocks->size(), (task + 1) * kBlocksPerTask);
+    std::vector<Block> blocks;
+    for (size_t block = index * blocks_per_slice; block < block_count && blocks.size() < blocks_per_slice;
          ++block) {
       gather_labels<Label>(names.spans, labels, block * kBlockSize, skipped_label, block_labels);
-      (*blocks)[block] = sort_tokens(block_labels, skipped_label);
+      blocks.push_back(sort_tokens(block_labels, skipped_label));
     }
+    (*slices)[index] = join_blocks(blocks, label_count);
   });
   std::vector<std::shared_ptr<const LazyText>> lists;
   for (uint32_t label = 0; label < label_count; ++label)
-    lists.push_back(std::make_shared<RangeList>(blocks, label));
+    lists.push_back(std::make_shared<RangeList>(slices, block_count, label));
   return lists;
 }
 

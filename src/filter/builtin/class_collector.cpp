@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "filter/builtin/class_state.h"
-
 namespace tgfs {
 namespace {
 
@@ -33,31 +31,44 @@ class SlotBuilder {
 
 }  // namespace
 
-Status ClassCollector::add_state(std::string_view state) {
+Status ClassCollector::add_states(std::span<const std::string_view> states) {
   return catch_decode_error([&]() -> Status {
-    ClassState input;
-    ByteReader(state).read(input);
-    const std::vector<LabelSummary> summaries = partition_.summarize_labels(input.labels);
-    if (std::ranges::count(std::span(summaries).subspan(1), 0U, &LabelSummary::member_count) != 0) {
-      throw DecodeError("class without members");
+    std::vector<ClassState> inputs(states.size());
+    std::vector<EncodedLabels> labels;
+    for (size_t index = 0; index < states.size(); ++index) {
+      ByteReader(states[index]).read(inputs[index]);
+      labels.push_back(inputs[index].labels);
     }
-    SlotBuilder builder(input.entries);
-    std::vector<uint32_t> translation(summaries.size(), kNoLabel);
-    for (size_t label = 1; label < summaries.size(); ++label) {
-      const ClassEntry& entry = input.entries[label - 1];
-      const LabelSummary& summary = summaries[label];
-      const uint32_t index = digest_index_.find_or_insert(entry.digest, slots_);
-      if (index == slots_.size()) {
-        slots_.push_back(builder.create_slot(entry, members_.get_node(summary.first_index)));
-        first_indexes_.push_back(summary.first_index);
-      }
-      slots_[index].member_count += summary.member_count;
-      first_indexes_[index] = std::min(first_indexes_[index], summary.first_index);
-      translation[label] = index + 1;
+    const auto summaries = partition_.summarize_labels(labels);
+    for (const std::vector<LabelSummary>& summary : summaries) {
+      if (std::ranges::count(std::span(summary).subspan(1), 0U, &LabelSummary::member_count) != 0)
+        throw DecodeError("class without members");
     }
-    partition_.add_labels(input.labels, translation);
+    std::vector<std::vector<uint32_t>> translations;
+    for (size_t index = 0; index < states.size(); ++index)
+      translations.push_back(add_classes(inputs[index].entries, summaries[index]));
+    partition_.add_labels(labels, translations);
     return {};
   });
+}
+
+std::vector<uint32_t> ClassCollector::add_classes(std::span<const ClassEntry> entries,
+                                                  std::span<const LabelSummary> summaries) {
+  SlotBuilder builder(entries);
+  std::vector<uint32_t> translation(summaries.size(), kNoLabel);
+  for (size_t label = 1; label < summaries.size(); ++label) {
+    const ClassEntry& entry = entries[label - 1];
+    const LabelSummary& summary = summaries[label];
+    const uint32_t index = digest_index_.find_or_insert(entry.digest, slots_);
+    if (index == slots_.size()) {
+      slots_.push_back(builder.create_slot(entry, members_.get_node(summary.first_index)));
+      first_indexes_.push_back(summary.first_index);
+    }
+    slots_[index].member_count += summary.member_count;
+    first_indexes_[index] = std::min(first_indexes_[index], summary.first_index);
+    translation[label] = index + 1;
+  }
+  return translation;
 }
 
 void ClassCollector::reassign_holders(const RangeSet& excluded_nodes) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "filter/builtin/class_state.h"
 #include "filter/builtin/digest_index.h"
 #include "filter/builtin/partition.h"
 #include "filter/filter.h"
@@ -25,7 +26,10 @@ class ClassCollector : public Collector {
  public:
   explicit ClassCollector(const MemberTable& members) : members_(members), partition_(members) {}
 
-  Status add_state(std::string_view state) final;
+  Status add_state(std::string_view state) final { return add_states({&state, 1}); }
+  bool try_add_states(std::span<const std::string_view> states) final {
+    return add_states(states).has_value();
+  }
   std::span<ContentSlot> get_contents() final { return slots_; }
   void reassign_holders(const RangeSet& excluded_nodes) final;
   RangeSet find_members(ContentState state) override;
@@ -45,6 +49,11 @@ class ClassCollector : public Collector {
   const MemberTable& get_members() const { return members_; }
 
  private:
+  Status add_states(std::span<const std::string_view> states);
+  // Returns the translation of the labels of `entries`.
+  std::vector<uint32_t> add_classes(std::span<const ClassEntry> entries,
+                                    std::span<const LabelSummary> summaries);
+
   const MemberTable& members_;
   Partition partition_;
   DigestIndex digest_index_;

@@ -14,6 +14,8 @@ using Run = Partition::Run;
 // With shorter runs on average, an array is cheaper.
 constexpr uint32_t kMinMeanRunLength = 32;
 
+constexpr uint32_t kLabelsPerTask = 1 << 16;
+
 RangeSet collect_nodes(const EncodedLabels& labels) {
   RangeSet nodes;
   uint64_t node_count = 0;
@@ -39,27 +41,34 @@ struct LabelSlice {
   uint32_t count = 0;
 };
 
-// The slices of one task, which takes long enough to be worth a thread's wakeup.
-using SliceGroup = std::vector<LabelSlice>;
+// Slices of one state, which take long enough to be worth a thread's wakeup.
+struct LabelTask {
+  size_t state_index = 0;
+  std::vector<LabelSlice> slices;
+};
 
-std::vector<SliceGroup> divide_labels(const EncodedLabels& labels, const MemberTable& members) {
-  constexpr uint32_t kLabelsPerTask = 1 << 16;
-  std::vector<SliceGroup> groups;
-  uint32_t position = 0;
-  for (const NodeRange& range : labels.ranges) {
-    for (Range indexes = get_checked_indexes(range, members); indexes.begin < indexes.end;) {
-      const auto count =
-          static_cast<uint32_t>(std::min<uint64_t>(indexes.end - indexes.begin, kMaxUnpackedCount));
-      groups.resize(position / kLabelsPerTask + 1);
-      groups.back().push_back({position, static_cast<uint32_t>(indexes.begin), count});
-      position += count;
-      indexes.begin += count;
+// Leaves out the states that `unpack_bytes` does not take.
+std::vector<LabelTask> divide_labels(std::span<const EncodedLabels> states, const MemberTable& members) {
+  std::vector<LabelTask> tasks;
+  for (size_t state_index = 0; state_index < states.size(); ++state_index) {
+    if (!can_unpack_bytes(states[state_index])) continue;
+    uint32_t position = 0;
+    for (const NodeRange& range : states[state_index].ranges) {
+      for (Range indexes = get_checked_indexes(range, members); indexes.begin < indexes.end;) {
+        const auto count =
+            static_cast<uint32_t>(std::min<uint64_t>(indexes.end - indexes.begin, kMaxUnpackedCount));
+        if (position == 0 || position - tasks.back().slices.front().position >= kLabelsPerTask)
+          tasks.push_back({state_index});
+        tasks.back().slices.push_back({position, static_cast<uint32_t>(indexes.begin), count});
+        position += count;
+        indexes.begin += count;
+      }
     }
   }
-  return groups;
+  return tasks;
 }
 
-std::vector<LabelSummary> summarize_slices(const EncodedLabels& labels, SliceGroup slices) {
+std::vector<LabelSummary> summarize_slices(const EncodedLabels& labels, std::vector<LabelSlice> slices) {
   // Separate counters for neighbors, so that equal labels do not wait for each other's store.
   constexpr size_t kLaneCount = 4;
   std::array<std::array<uint32_t, kLaneCount>, UINT8_MAX + 1> counts{};
@@ -84,39 +93,16 @@ std::vector<LabelSummary> summarize_slices(const EncodedLabels& labels, SliceGro
   return summaries;
 }
 
-std::vector<LabelSummary> summarize_bytes(const EncodedLabels& labels, const MemberTable& members,
-                                          ParallelRunner run_tasks) {
-  std::vector<SliceGroup> groups = divide_labels(labels, members);
-  std::vector<std::vector<LabelSummary>> parts(groups.size());
-  run_tasks(groups.size(),
-            [&](size_t index) { parts[index] = summarize_slices(labels, std::move(groups[index])); });
-  std::vector<LabelSummary> summaries(size_t{labels.max_label} + 1);
-  uint64_t valid_count = 0;
-  for (const std::vector<LabelSummary>& part : parts) {
-    for (size_t label = 0; label < summaries.size(); ++label) {
-      valid_count += part[label].member_count;
-      summaries[label].member_count += part[label].member_count;
-      summaries[label].first_index = std::min(summaries[label].first_index, part[label].first_index);
-    }
+void store_slices(const EncodedLabels& labels, std::span<const LabelSlice> slices,
+                  std::span<const uint32_t> translation, uint8_t* array) {
+  std::array<uint8_t, UINT8_MAX + 1> elements{};
+  std::ranges::transform(translation, elements.begin(),
+                         [](uint32_t label) { return static_cast<uint8_t>(label - 1); });
+  UnpackBuffer buffer;
+  for (const LabelSlice& slice : slices) {
+    std::ranges::transform(unpack_bytes(labels, slice.position, slice.count, buffer),
+                           array + slice.first_index, [&elements](uint8_t label) { return elements[label]; });
   }
-  if (valid_count != labels.count_members()) throw DecodeError("label out of range");
-  return summaries;
-}
-
-void store_bytes(const EncodedLabels& labels, const MemberTable& members,
-                 std::span<const uint32_t> translation, uint8_t* array, ParallelRunner run_tasks) {
-  const std::vector<SliceGroup> groups = divide_labels(labels, members);
-  run_tasks(groups.size(), [&](size_t index) {
-    std::array<uint8_t, UINT8_MAX + 1> elements{};
-    std::ranges::transform(translation, elements.begin(),
-                           [](uint32_t label) { return static_cast<uint8_t>(label - 1); });
-    UnpackBuffer buffer;
-    for (const LabelSlice& slice : groups[index]) {
-      std::ranges::transform(unpack_bytes(labels, slice.position, slice.count, buffer),
-                             array + slice.first_index,
-                             [&elements](uint8_t label) { return elements[label]; });
-    }
-  });
 }
 
 template <typename Visitor>
@@ -180,16 +166,40 @@ std::vector<std::string> fold_labels(std::vector<Element>& array, const NameTabl
 
 }  // namespace
 
-[[gnu::flatten]] std::vector<LabelSummary> Partition::summarize_labels(const EncodedLabels& labels) const {
-  if (!(collect_nodes(labels) & nodes_).empty()) throw DecodeError("states cover the same node");
-  if (can_unpack_bytes(labels)) return summarize_bytes(labels, members_, run_tasks_);
-  std::vector<LabelSummary> summaries(size_t{labels.max_label} + 1);
-  decode_runs(labels, members_, [data = summaries.data()](const Run& run) {
-    LabelSummary& summary = data[run.label];
-    summary.member_count += run.count;
-    if (run.begin < summary.first_index) summary.first_index = run.begin;
+[[gnu::flatten]] std::vector<std::vector<LabelSummary>> Partition::summarize_labels(
+    std::span<const EncodedLabels> states) const {
+  std::vector<std::vector<LabelSummary>> summaries;
+  RangeSet all_nodes = nodes_;
+  for (const EncodedLabels& labels : states) {
+    const RangeSet nodes = collect_nodes(labels);
+    if (!(nodes & all_nodes).empty()) throw DecodeError("states cover the same node");
+    all_nodes |= nodes;
+    summaries.emplace_back(size_t{labels.max_label} + 1);
+    if (can_unpack_bytes(labels)) continue;
+    decode_runs(labels, members_, [data = summaries.back().data()](const Run& run) {
+      data[run.label].add_members({run.count, run.begin});
+    });
+  }
+
+  const std::vector<LabelTask> tasks = divide_labels(states, members_);
+  std::vector<std::vector<LabelSummary>> parts(tasks.size());
+  run_tasks_(tasks.size(), [&](size_t index) {
+    parts[index] = summarize_slices(states[tasks[index].state_index], tasks[index].slices);
   });
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    uint32_t valid_count = 0;
+    for (size_t label = 0; label < parts[index].size(); ++label) {
+      valid_count += parts[index][label].member_count;
+      summaries[tasks[index].state_index][label].add_members(parts[index][label]);
+    }
+    for (const LabelSlice& slice : tasks[index].slices) valid_count -= slice.count;
+    if (valid_count != 0) throw DecodeError("label out of range");
+  }
   return summaries;
+}
+
+void Partition::set_parallel_runner(ParallelRunner run_tasks) {
+  if (members_.offsets.back() >= 2 * kLabelsPerTask) run_tasks_ = run_tasks;
 }
 
 template <typename Array>
@@ -200,28 +210,41 @@ void Partition::convert_to_array() {
   storage_ = std::move(array);
 }
 
-[[gnu::flatten]] void Partition::add_labels(const EncodedLabels& labels,
-                                            std::span<const uint32_t> translation) {
-  nodes_ |= collect_nodes(labels);
-  max_label_ = std::max(max_label_, std::ranges::max(translation));
+[[gnu::flatten]] void Partition::add_labels(std::span<const EncodedLabels> states,
+                                            std::span<const std::vector<uint32_t>> translations) {
+  uint64_t run_count = 0;
+  for (size_t index = 0; index < states.size(); ++index) {
+    nodes_ |= collect_nodes(states[index]);
+    max_label_ = std::max(max_label_, std::ranges::max(translations[index]));
+    run_count += states[index].get_max_run_count();
+  }
   const Runs* runs = std::get_if<Runs>(&storage_);
-  if (runs == nullptr ||
-      runs->size() + labels.get_max_run_count() > members_.offsets.back() / kMinMeanRunLength) {
+  if (runs == nullptr || runs->size() + run_count > members_.offsets.back() / kMinMeanRunLength) {
     if (max_label_ <= UINT8_MAX) {
       convert_to_array<NarrowArray>();
     } else {
       convert_to_array<WideArray>();
     }
   }
-  if (auto* array = std::get_if<NarrowArray>(&storage_); array != nullptr && can_unpack_bytes(labels))
-    return store_bytes(labels, members_, translation, array->data(), run_tasks_);
-  std::visit(
-      [&](auto& storage) {
-        decode_runs(labels, members_, [translation, write_run = make_run_writer(storage)](const Run& run) {
-          write_run(Run{run.begin, run.count, translation[run.label]});
-        });
-      },
-      storage_);
+  auto* const array = std::get_if<NarrowArray>(&storage_);
+  for (size_t index = 0; index < states.size(); ++index) {
+    if (array != nullptr && can_unpack_bytes(states[index])) continue;
+    std::visit(
+        [&](auto& storage) {
+          decode_runs(states[index], members_,
+                      [translation = translations[index].data(),
+                       write_run = make_run_writer(storage)](const Run& run) {
+                        write_run(Run{run.begin, run.count, translation[run.label]});
+                      });
+        },
+        storage_);
+  }
+  if (array == nullptr) return;
+  const std::vector<LabelTask> tasks = divide_labels(states, members_);
+  run_tasks_(tasks.size(), [&](size_t index) {
+    const auto& [state_index, slices] = tasks[index];
+    store_slices(states[state_index], slices, translations[state_index], array->data());
+  });
 }
 
 void Partition::for_each_run(const std::function<void(const Run&)>& visit) {

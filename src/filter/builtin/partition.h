@@ -8,6 +8,8 @@
 #include <variant>
 #include <vector>
 
+#include <algorithm>
+#include <array>
 #include "base/sets/member_table.h"
 #include "filter/builtin/label_codec.h"
 #include "filter/output.h"
@@ -17,6 +19,11 @@ namespace tgfs {
 struct LabelSummary {
   uint32_t member_count = 0;
   uint32_t first_index = UINT32_MAX;  // The lowest table index with the label.
+
+  void add_members(const LabelSummary& other) {
+    member_count += other.member_count;
+    first_index = std::min(first_index, other.first_index);
+  }
 };
 
 // Stores runs while they are few, and otherwise an array of 8-bit or 32-bit labels.
@@ -32,13 +39,21 @@ class Partition {
   // Every member starts with kNoLabel. `members` outlives the partition.
   explicit Partition(const MemberTable& members) : members_(members) {}
 
-  void set_parallel_runner(ParallelRunner run_tasks) { run_tasks_ = run_tasks; }
+  void set_parallel_runner(ParallelRunner run_tasks);
 
   // Returns a summary for each label from 0 to labels.max_label. Throws DecodeError if `labels` is malformed,
   // does not match the member table, or covers a node that was already added.
-  std::vector<LabelSummary> summarize_labels(const EncodedLabels& labels) const;
+  std::vector<LabelSummary> summarize_labels(const EncodedLabels& labels) const {
+    return summarize_labels(std::span(&labels, 1)).front();
+  }
   // Gives each member of `labels`, which summarize_labels has accepted, the label translation[its label].
-  void add_labels(const EncodedLabels& labels, std::span<const uint32_t> translation);
+  void add_labels(const EncodedLabels& labels, std::span<const uint32_t> translation) {
+    add_labels(std::span(&labels, 1), std::array{std::vector(translation.begin(), translation.end())});
+  }
+  // The same for several states, which then share one wakeup of the threads.
+  std::vector<std::vector<LabelSummary>> summarize_labels(std::span<const EncodedLabels> states) const;
+  void add_labels(std::span<const EncodedLabels> states, std::span<const std::vector<uint32_t>> translations);
+
   // Visits the members that have a label, in index order.
   void for_each_run(const std::function<void(const Run&)>& visit);
   // Returns the folded names of the members with each label, at index `label - 1`.

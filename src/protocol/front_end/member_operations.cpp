@@ -36,6 +36,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     }
     std::vector<PartialResult> known_results;
     if (parameters_.first_read) known_results = parameters_.first_read->take_results();
+    add_known_states(known_results);
     exchange_ = coordinator_.start_exchange({.operation_number = number_,
                                              .body = std::move(parameters_.operation),
                                              .targets = parameters_.membership->nodes,
@@ -51,12 +52,30 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   }
 
  private:
+  // Empties the states that it has added. They still pass through `add_state`, which fetches their contents.
+  void add_known_states(std::vector<PartialResult>& results) {
+    // Many distinct contents take several times the memory of their states, and are counted state by state.
+    constexpr uint64_t kMaxBytesPerMember = 2;
+    std::vector<std::string_view> states;
+    uint64_t byte_count = 0;
+    for (const PartialResult& result : results) {
+      if (result.state) byte_count += states.emplace_back(*result.state).size();
+    }
+    if (states.size() < 2 || byte_count > kMaxBytesPerMember * parameters_.membership->table.names.size() ||
+        !collector_->try_add_states(states))
+      return;
+    for (PartialResult& result : results) {
+      added_nodes_ |= result.covered;
+      if (result.state) result.state.emplace();
+    }
+  }
+
   Status add_state(const RangeSet& nodes, std::string_view state) {
     Status status;
     if (background_merge_) {
       plugin_state_bytes_ += state.size();
       background_merge_->add_state(nodes, state);
-    } else {
+    } else if (!state.empty() || !added_nodes_.includes(nodes)) {
       status = collector_->add_state(state);
     }
     fetch_new_contents();
@@ -152,6 +171,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   ContentFetcher fetcher_;
   std::shared_ptr<BackgroundMerge> background_merge_;  // For a filter that may block.
   uint64_t plugin_state_bytes_ = 0;
+  RangeSet added_nodes_;  // By `add_known_states`.
   GatherId exchange_ = 0;
   std::optional<Coverage> coverage_;
   Coordinator::TimerId omission_timer_;

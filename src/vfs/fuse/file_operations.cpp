@@ -2,7 +2,6 @@
 #include <climits>
 
 #include "vfs/fuse/request.h"
-#include "vfs/namespace/output_vector.h"
 #include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
@@ -23,6 +22,7 @@ fuse_file_info add_file(MountState& state, fuse_ino_t id, int flags, OpenFilePoi
 
 void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
   state.files.erase(handle);
+  state.read_replies.discard_prepared_range();
   --state.inodes.get_inode(id).open_count;
   state.inodes.forget_lookups(id, 1);
 }
@@ -73,18 +73,6 @@ void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t
   start_open(request, path, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
-void reply_chunks(fuse_req_t request, const Chunks& chunks) {
-  // The reply's header takes one of the IOV_MAX vectors.
-  if (chunks.size() >= IOV_MAX) {
-    const std::string joined = join_chunks(chunks);
-    fuse_reply_buf(request, joined.data(), joined.size());
-    return;
-  }
-  std::vector<iovec> vectors(chunks.size());
-  std::transform(chunks.begin(), chunks.end(), vectors.begin(), make_iovec);
-  fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
-}
-
 void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
   // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
@@ -92,12 +80,13 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
     fuse_reply_err(request, EINVAL);
     return;
   }
+  if (offset == 0) state.read_replies.discard_prepared_range();
   const OpenFilePointer file = state.files.at(info->fh).file;
   const auto reply = [&state, request, offset, key = info->fh,
                       is_report = file->has_pending_report()](const ChunkedContent& content) {
     uint64_t& position = state.files.at(key).position;
     if (is_report && position == static_cast<uint64_t>(offset)) position += content.size();
-    reply_chunks(request, content.render_chunks());
+    state.read_replies.send_reply(request, content);
   };
   file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
 }

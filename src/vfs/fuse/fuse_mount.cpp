@@ -81,16 +81,23 @@ class SessionMount final : public FuseMount {
     const int descriptor = fuse_session_fd(state_->session);
     if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0)
       return make_system_error("/dev/fuse");
-    watch_ = loop.watch_descriptor(descriptor, [this](bool, bool) { process_request(); });
+    watch_ = loop.watch_descriptor(descriptor, [this](bool, bool) { process_requests(); });
     return {};
   }
 
  private:
-  void process_request() {
-    const int size = fuse_session_receive_buf(state_->session, &buffer_);
-    if (size > 0) return fuse_session_process_buf(state_->session, &buffer_);
-    // Any other result means that a user has unmounted the directory. The session continues.
-    if (size != -EAGAIN && size != -EINTR) watch_.reset();
+  void process_requests() {
+    constexpr int kMaxRequestsPerTurn = 64;
+    for (int count = 0; count < kMaxRequestsPerTurn; ++count) {
+      const int size = fuse_session_receive_buf(state_->session, &buffer_);
+      if (size <= 0) {
+        // Any other result means that a user has unmounted the directory. The session continues.
+        if (size != -EAGAIN && size != -EINTR) watch_.reset();
+        break;
+      }
+      fuse_session_process_buf(state_->session, &buffer_);
+    }
+    state_->read_replies.flush_replies();
   }
 
   std::shared_ptr<fuse::MountState> state_;

@@ -3,6 +3,7 @@
 
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
+#include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/walk_timer.h"
 #include "vfs/namespace/file_system.h"
 
@@ -32,13 +33,14 @@ struct ListedLookup {
 
 struct MountState : std::enable_shared_from_this<MountState> {
   MountState(EventLoop& loop, FileSystem& served_file_system)
-      : file_system(served_file_system), interrupts(loop) {}
+      : file_system(served_file_system), interrupts(loop), read_replies(loop) {}
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
   bool may_splice_from_cache = false;  // See kGeneratedInodeSize.
   InodeTable inodes;
   InterruptMonitor interrupts;
+  ReadReplies read_replies;
   WalkTimer walk_timer;
   ListedLookup listed_lookup;  // The latest by a thread that is listing the file's directory.
   absl::flat_hash_map<uint64_t, FileHandle> files;

@@ -125,7 +125,7 @@ void FrameStream::render_payload() {
 
 void FrameStream::flush_output() {
   // A client that reads as fast as this loop sends must not keep the event loop to itself.
-  constexpr ssize_t kMaxBytesPerTurn = 4 << 20;
+  constexpr ssize_t kMaxBytesPerTurn = kPayloadSliceBytes;
   for (ssize_t turn_size = 0; !output_.empty() && turn_size < kMaxBytesPerTurn;) {
     std::vector<iovec> vectors(std::min<size_t>(output_.size(), IOV_MAX));
     for (size_t index = 0; index < vectors.size(); ++index) vectors[index] = make_iovec(output_[index]);

@@ -1,0 +1,35 @@
+// Renders and sends the replies to reads.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "base/common/chunked_content.h"
+#include "runtime/transport/event_loop.h"
+
+namespace tgfs::fuse {
+
+class ReadReplies {
+ public:
+  explicit ReadReplies(EventLoop& loop) : timer_(loop.create_timer([this] { flush_replies(); })) {}
+
+  // A large reply waits until the loop has taken the other requests that are ready. They would otherwise seem
+  // later than they are, and miss the sample of their open.
+  void send_reply(fuse_req_t request, const ChunkedContent& content);
+  // Sends the waiting replies, on several cores if there are several.
+  void flush_replies();
+  // Frees the result to which the prepared range belongs.
+  void discard_prepared_range() { prepared_ = {}; }
+
+ private:
+  struct PreparedRange {
+    ChunkedContent content;
+    Chunks chunks;
+  };
+
+  std::unique_ptr<Timer> timer_;
+  std::vector<std::pair<fuse_req_t, ChunkedContent>> replies_;
+  PreparedRange
+      prepared_;  // What a single reader asks for next. It is rendered while that reader prepares its buffer.
+};
+
+}  // namespace tgfs::fuse
