@@ -139,18 +139,9 @@ Bytes SimulatedProcess::read_communication() const {
   return context_->table->get_communication(job, (rank_ + step_count_) % job.rank_count);
 }
 
-// A frame's line number depends only on its function and its callee, as that of a call site does.
 Bytes SimulatedProcess::read_stack_source() const {
-  const Bytes stack = read_stack();
-  std::string text;
-  text.reserve(2 * stack.view.size());
-  for (std::string_view frames = stack.view; !frames.empty();) {
-    const std::string_view frame = take_line(frames);
-    const size_t line_number = 3 * frame.size() + frames.substr(0, frames.find('\n')).size() + 1;
-    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{} at {}.cpp:{}\n"), frame, context_->job->name,
-                   line_number);
-  }
-  return make_bytes(std::move(text));
+  const JobRow& job = *context_->job;
+  return context_->table->get_stack_source(job, (rank_ + step_count_) % job.rank_count);
 }
 
 Bytes SimulatedProcess::read_thread_stacks() const { return format_only_thread(read_stack()); }
@@ -188,13 +179,25 @@ Bytes SimulatedProcess::read_progress() const {
 }
 
 Bytes SimulatedProcess::read_evidence(std::optional<uint64_t> first_step_count) const {
+  const Bytes stack = read_stack_source();
+  const std::optional<bool> has_stepped =
+      first_step_count ? std::optional(*first_step_count != step_count_) : std::nullopt;
+  if (stack.owner) return make_bytes(format_evidence(stack.view, has_stepped));
+  const std::lock_guard lock(context_->mutex);
+  auto& shared_text = context_->evidence_texts[{stack.view.data(), is_stopped(), has_stepped}];
+  auto text = shared_text.lock();
+  if (!text)
+    shared_text = text = std::make_shared<const std::string>(format_evidence(stack.view, has_stepped));
+  return {*text, text};
+}
+
+std::string SimulatedProcess::format_evidence(std::string_view stack, std::optional<bool> has_stepped) const {
   evidence::Evidence evidence;
   evidence::Thread& thread = evidence.threads.emplace_back(evidence::Thread{.wait = get_wait()});
-  const Bytes stack = read_stack_source();
-  std::string_view program_frames = stack.view;
+  std::string_view program_frames = stack;
   std::string_view location;
   std::string_view call;
-  for (std::string_view rest = stack.view; !rest.empty() && call.empty();) {
+  for (std::string_view rest = stack; !rest.empty() && call.empty();) {
     const std::string_view frame = take_line(rest);
     (is_communication_frame(frame) ? call : location) = frame;
   }
@@ -202,17 +205,17 @@ Bytes SimulatedProcess::read_evidence(std::optional<uint64_t> first_step_count) 
   if (is_in_call) program_frames = program_frames.substr(0, call.data() - program_frames.data());
   thread.location = location;
   thread.is_busy = !is_in_call && !is_stopped();
-  if (first_step_count == step_count_) {
+  if (has_stepped == false) {
     thread.activity = thread.is_busy ? evidence::Activity::kRepeats : evidence::Activity::kIdle;
     if (thread.is_busy) thread.memory_change = evidence::MemoryChange::kNone;
-  } else if (first_step_count) {
+  } else if (has_stepped) {
     thread.activity = evidence::Activity::kAdvances;
   }
-  std::string text = format_evidence(evidence);
-  text.reserve(2 * stack.view.size());
+  std::string text = evidence::format_evidence(evidence);
+  text.reserve(text.size() + stack.size() + stack.size() / 4);
   while (!program_frames.empty()) evidence::append_frame(text, take_line(program_frames));
   if (is_in_call) evidence::append_frame(text, evidence::get_function_name(call));
-  return make_bytes(std::move(text));
+  return text;
 }
 
 Bytes SimulatedProcess::read_registers() const {

@@ -6,6 +6,8 @@
 #include <memory>
 #include <string>
 
+#include <map>
+#include <mutex>
 #include "base/common/control_command.h"
 #include "base/evidence/evidence.h"
 #include "provider/simulated/workload_table.h"
@@ -22,6 +24,11 @@ struct JobContext {
   const JobRow* job = nullptr;
   uint32_t node_index = 0;
   mutable std::atomic<uint32_t> exited_process_count = 0;
+  // Processes in equal states share one text while a read holds it. The key is the stack in the table,
+  // whether the process is stopped, and whether it has stepped.
+  mutable std::map<std::tuple<const char*, bool, std::optional<bool>>, std::weak_ptr<const std::string>>
+      evidence_texts;
+  mutable std::mutex mutex;
 };
 
 // Only `has_exited` and `resume_if_stopped` may run concurrently with `apply_command`.
@@ -65,6 +72,7 @@ class SimulatedProcess {
     uint64_t lease_holder_count = 0;
   };
 
+  std::string format_evidence(std::string_view stack, std::optional<bool> has_stepped) const;
   void apply_signal(int signal_number);
   bool is_stopped() const;
   evidence::Wait get_wait() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/common/lines.h"
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "provider/entry/basic_entries.h"
@@ -11,6 +12,22 @@ namespace tgfs {
 namespace {
 
 constexpr std::string_view kNodeNamePrefix = "sim";
+
+// A frame's line number depends only on its function and its callee, as that of a call site does.
+std::string add_source_lines(std::string_view frames, std::string_view job_name) {
+  std::string text;
+  while (!frames.empty()) {
+    const std::string_view frame = take_line(frames);
+    const size_t line_number = 3 * frame.size() + frames.substr(0, frames.find('\n')).size() + 1;
+    text.append(frame)
+        .append(" at ")
+        .append(job_name)
+        .append(".cpp:")
+        .append(std::to_string(line_number))
+        .push_back('\n');
+  }
+  return text;
+}
 
 // Formats `ranks` for an error message.
 std::string abbreviate_ranks(const RangeSet& ranks) {
@@ -108,7 +125,12 @@ class TableBuilder {
     for (const StackRule& stack : job.stacks) {
       stack.ranks.for_each([&](uint64_t rank) { columns_[offset + rank] = stacks_.size(); });
       const bool has_placeholder = stack.text.find(kRankPlaceholder) != std::string::npos;
-      stacks_.push_back({text_.size(), text_.size() + stack.text.size(), has_placeholder});
+      const std::string source = has_placeholder ? "" : add_source_lines(stack.text, job.name);
+      text_ += source;
+      stacks_.push_back({.text_begin = text_.size(),
+                         .text_end = text_.size() + stack.text.size(),
+                         .has_placeholder = has_placeholder,
+                         .source_size = static_cast<uint32_t>(source.size())});
       text_ += stack.text;
       if (!stack.operations) continue;
       evidence::Communication communication{
@@ -178,6 +200,13 @@ Bytes WorkloadTable::get_stack(const JobRow& job, uint32_t rank) const {
   const std::string_view frames(bytes.data(), bytes.size());
   if (!stack.has_placeholder) return {frames, nullptr};
   return make_bytes(expand_placeholder(frames, kRankPlaceholder, std::to_string(rank)));
+}
+
+Bytes WorkloadTable::get_stack_source(const JobRow& job, uint32_t rank) const {
+  const StackRow& stack = stacks[columns[job.stack_column_offset + rank]];
+  if (stack.has_placeholder) return make_bytes(add_source_lines(get_stack(job, rank).view, job.name));
+  const std::span<const char> bytes = text.get_span(stack.text_begin - stack.source_size, stack.text_begin);
+  return {{bytes.data(), bytes.size()}, nullptr};
 }
 
 Bytes WorkloadTable::get_communication(const JobRow& job, uint32_t rank) const {

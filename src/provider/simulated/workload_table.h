@@ -67,6 +67,7 @@ struct StackRow {
   size_t text_end = 0;
   bool has_placeholder = false;
   uint32_t communication_size = 0;  // That text follows the stack's. 0 if the workload has none.
+  uint32_t source_size = 0;         // The stack with source lines precedes the stack. 0 with a placeholder.
 };
 
 struct WorkloadTable {
@@ -81,6 +82,7 @@ struct WorkloadTable {
   uint32_t get_delay_ms(const JobRow& job, uint32_t rank) const;
   // Returns the initial stack of `rank`: a view into this table, unless it has a placeholder.
   Bytes get_stack(const JobRow& job, uint32_t rank) const;
+  Bytes get_stack_source(const JobRow& job, uint32_t rank) const;
   // Returns the content of `communication` that belongs to that stack.
   Bytes get_communication(const JobRow& job, uint32_t rank) const;
 };
