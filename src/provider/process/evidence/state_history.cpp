@@ -51,7 +51,7 @@ bool is_current_second(uint64_t value) {
 Change compare_samples(const StateSample& earlier, const StateSample& later) {
   const double elapsed_seconds = std::chrono::duration<double>(later.time - earlier.time).count();
   Change change = Change::kNone;
-  bool has_wrapped = false;
+  bool has_falling_counter = false;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
   for (const StateWord& word : later.words) {
     const auto match = std::ranges::lower_bound(earlier.words, uint64_t{word.key}, {},
@@ -65,8 +65,8 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     }
     const int64_t step = subtract_counters(word.value, match->value);
     if (!word.is_on_heap && counter_step == 0) counter_step = std::abs(step);
-    // On the heap, any counter may grow and one may wrap, as the microseconds in libevent's cache do.
-    const bool is_counter = word.is_on_heap ? step > 0 || (is_fraction && !std::exchange(has_wrapped, true))
+    // On the heap, any counter may grow and one may fall, as a library's flag or microseconds do.
+    const bool is_counter = word.is_on_heap ? step > 0 || !std::exchange(has_falling_counter, true)
                                             : std::abs(step) == counter_step;
     if (step == 0 || !is_counter) return Change::kOther;
     change = Change::kCounter;

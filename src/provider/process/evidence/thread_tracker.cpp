@@ -143,8 +143,8 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   for (const ThreadSample& sample : samples) add_sample(round, sample);
   const bool has_iterated =
       last_time_ > epoch_timer_expiry_ && (!is_busy() || counters.cpu_time > epoch_cpu_time_);
-  // The epoch covers at least half of the observation.
-  if (memory_epoch && has_iterated && round + 2 >= 2 * *memory_epoch)
+  // The epoch covers half of the observation, unless the timers of a polled library may have started it.
+  if (memory_epoch && has_iterated && (has_polled() || round + 2 >= 2 * *memory_epoch))
     unverified_changes_[round] = get_change(full_history_);
 }
 
