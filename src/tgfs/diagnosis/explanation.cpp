@@ -138,7 +138,8 @@ std::string Explainer::describe_other_ranks(const RankGroup& suspect) const {
   const RankGroup* largest = nullptr;
   uint64_t largest_count = 0;
   for (const RankGroup& group : groups_) {
-    const uint64_t count = group.ranks.size() - (suspect.ranks & group.ranks).size();
+    const uint64_t count =
+        group.ranks.size() - (group.ranks.contains(suspect.ranks.front()) ? suspect.ranks.size() : 0);
     if (group.has_exited() || group.finding.state < State::kAwaitsRankLock || count <= largest_count)
       continue;
     largest = &group;
@@ -190,6 +191,7 @@ Suspect Explainer::explain_suspect(const Culprits& culprits) const {
     prepend_clause(format_subject(culprits.ranks, "has", "have") +
                    " omitted a message for which other ranks wait");
   Suspect suspect{culprits.ranks, reason, list_frames(group.finding)};
+  if (group.ranks == culprits.ranks) return suspect;
   size_t stack_count = 1;
   for (auto other = groups_.begin(); other != groups_.end() && stack_count < kMaxStackCount; ++other) {
     const RangeSet ranks = other->ranks & culprits.ranks;

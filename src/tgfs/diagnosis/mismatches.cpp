@@ -179,7 +179,7 @@ std::optional<Culprits> find_message_mismatch(const WaitGraph& graph) {
 }
 
 std::optional<Culprits> find_cycle_mismatch(const WaitGraph& graph) {
-  const RangeSet& cycle_ranks = graph.get_cycle_ranks();
+  const RangeSet& cycle_ranks = graph.find_cycle_ranks();
   if (auto culprits = find_peer_mismatch(graph); culprits && cycle_ranks.includes(culprits->ranks))
     return culprits;
   for (const ArgumentFormatter format_argument : {format_communicator, format_tag}) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "tgfs/diagnosis/rank_bitmap.h"
+
 namespace tgfs::diagnosis {
 namespace {
 
@@ -22,14 +24,13 @@ bool may_be_idle_by_design(const RankGroup& group, uint64_t rank_count) {
 }
 
 // Returns the groups that make no progress and wait for no rank, unless no rank waits for them either.
-Groups list_sinks(const Groups& groups, const WaitGraph& graph, const RangeSet& waiting_ranks) {
+Groups list_sinks(const Groups& groups, const WaitGraph& graph) {
   const uint64_t rank_count = graph.get_all_ranks().size();
-  const auto awaited_ranks = waiting_ranks.empty() ? std::nullopt : graph.find_awaited_ranks(waiting_ranks);
   Groups sinks;
   std::ranges::copy_if(groups, std::back_inserter(sinks), [&](const RankGroup& group) {
     return group.finding.state >= State::kDeadlocked && !group.finding.awaits_ranks() &&
-           (group.finding.state <= State::kStopped || group.has_exited() || !awaited_ranks ||
-            !(*awaited_ranks & group.ranks).empty());
+           (group.finding.state <= State::kStopped || group.has_exited() ||
+            graph.may_be_awaited(group.ranks));
   });
   std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
     const State state = group.finding.state;
@@ -49,7 +50,7 @@ Suspects select_by_arguments(const Groups& groups, const WaitGraph& graph) {
   const RangeSet owners = graph.find_awaited_ranks(lock_waiters).value_or(RangeSet()) - lock_waiters;
   if (!owners.empty()) return {{owners, Role::kLockOwner}};
 
-  const RangeSet& cycle_ranks = graph.get_cycle_ranks();
+  const RangeSet& cycle_ranks = graph.find_cycle_ranks();
   Suspects suspects;
   for (const auto find_mismatch : {find_message_mismatch, find_cycle_mismatch, find_collective_mismatch}) {
     auto culprits = suspects.empty() ? find_mismatch(graph) : std::nullopt;
@@ -82,9 +83,9 @@ Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
     return std::pair(is_only_rank_zero(part.ranks), get_size(part));
   });
   Suspects suspects;
-  RangeSet all_ranks;
+  RankBitmap all_ranks;
   for (const RankGroup& part : parts) {
-    all_ranks |= part.ranks;
+    all_ranks.add_ranks(part.ranks);
     // Groups of ranks use one function on several communicators by design.
     const bool may_be_other_communicator = graph.has_unknown_peers() &&
                                            part.finding.call->name == largest.finding.call->name &&
@@ -92,7 +93,8 @@ Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
     if (get_size(part) < get_size(largest) ? !may_be_other_communicator : has_skipped_collective(part, graph))
       suspects.push_back({part.ranks});
   }
-  return suspects.empty() && !graph.has_unknown_peers() ? Suspects{{all_ranks, Role::kCycle}} : suspects;
+  return suspects.empty() && !graph.has_unknown_peers() ? Suspects{{all_ranks.make_set(), Role::kCycle}}
+                                                        : suspects;
 }
 
 // `senders` are in one collective, and `receivers` wait for messages.
@@ -113,8 +115,11 @@ Suspects select_beside_collective(const RangeSet& senders, const RangeSet& recei
 Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const RangeSet& waiting_ranks) {
   // A rank that nobody waits for is no cause.
   RangeSet awaited_ranks = waiting_ranks;
-  for (size_t count = 0; count < kMaxTrimCount; ++count)
-    awaited_ranks = awaited_ranks & graph.find_awaited_ranks(awaited_ranks).value_or(awaited_ranks);
+  for (size_t count = 0; count < kMaxTrimCount; ++count) {
+    const auto ranks = graph.find_awaited_ranks(awaited_ranks);
+    if (!ranks || ranks->includes(awaited_ranks)) break;
+    awaited_ranks = awaited_ranks & *ranks;
+  }
   Groups collectives;
   RangeSet receivers;
   for (const RankGroup& group : groups) {
@@ -134,11 +139,8 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
 }  // namespace
 
 Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
-  RangeSet waiting_ranks;
-  for (const RankGroup& group : groups) {
-    if (group.finding.awaits_ranks()) waiting_ranks |= group.ranks;
-  }
-  const Groups sinks = list_sinks(groups, graph, waiting_ranks);
+  const RangeSet& waiting_ranks = graph.get_waiting_ranks();
+  const Groups sinks = list_sinks(groups, graph);
   const bool has_clear_sink =
       !sinks.empty() && !may_be_idle_by_design(sinks.front(), graph.get_all_ranks().size());
   Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);

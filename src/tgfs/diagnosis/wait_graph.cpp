@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/sets/name_set.h"
+#include "tgfs/diagnosis/rank_bitmap.h"
 
 namespace tgfs::diagnosis {
 namespace {
@@ -44,36 +45,65 @@ bool WaitGraph::Edge::awaits_peer() const {
          operation.peer.kind >= MessagePeer::Kind::kRelative;
 }
 
+RangeSet WaitGraph::Edge::parse_members() const {
+  if (operation.kind != OperationKind::kCollective || !operation.communicator) return {};
+  return parse_range_list(operation.communicator->members).value_or(RangeSet());
+}
+
 WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup>& groups) {
   const bool has_calls =
       std::ranges::any_of(groups, [](const RankGroup& group) { return group.finding.call.has_value(); });
   std::vector<CommunicationClass> communications;
   if (has_calls && observation.read_communications) communications = observation.read_communications();
+  RankBitmap waiting_ranks;
+  RankBitmap unknown_ranks;
+  RankBitmap other_ranks;
+  // By function. The call site of a message does not matter, and would scatter the ranks of its edge.
+  std::map<std::string, std::pair<const RankGroup*, RankBitmap>> callers;
   for (const RankGroup& group : groups) {
-    all_ranks_ |= group.ranks;
-    if (group.finding.awaits_ranks()) add_edges(group, communications);
+    (group.finding.awaits_ranks() ? waiting_ranks : other_ranks).add_ranks(group.ranks);
+    if (!group.finding.awaits_ranks()) continue;
+    if (group.finding.call && !group.is_in_collective()) {
+      callers.try_emplace(group.finding.call->name, &group, RankBitmap())
+          .first->second.second.add_ranks(group.ranks);
+    } else {
+      unknown_ranks.add_ranks(add_edges(group.ranks, group, communications));
+    }
   }
+  for (const auto& [name, caller] : callers)
+    unknown_ranks.add_ranks(add_edges(caller.second.make_set(), *caller.first, communications));
+  waiting_ranks_ = waiting_ranks.make_set();
+  ranks_with_unknown_peers_ = unknown_ranks.make_set();
+  all_ranks_ = waiting_ranks_ | other_ranks.make_set();
   world_size_ = static_cast<int64_t>(all_ranks_.get_ranges().back().end);
-
-  // A rank on a cycle waits for such a rank, and is awaited by one.
-  size_t range_count = 1;
-  for (const Edge& edge : edges_) {
-    if (!edge.awaits_peer()) continue;
-    cycle_ranks_ |= edge.ranks;
-    range_count += edge.ranks.get_ranges().size();
-  }
-  for (size_t count = 0; count < std::min(kMaxTrimCount, kMaxTrimmedRangeCount / range_count); ++count) {
-    const RangeSet previous =
-        std::exchange(cycle_ranks_, find_intermediate_ranks(cycle_ranks_, cycle_ranks_));
-    if (previous == cycle_ranks_) return;
-  }
-  // A long chain loses only its two ends each time.
-  RangeSet ranks;
-  for (const RankWait& wait : find_cycle(cycle_ranks_)) ranks |= wait.ranks;
-  cycle_ranks_ = ranks | find_intermediate_ranks(ranks, cycle_ranks_);
 }
 
-void WaitGraph::add_edges(const RankGroup& group, std::span<const CommunicationClass> communications) {
+const RangeSet& WaitGraph::find_cycle_ranks() const {
+  if (cycle_ranks_) return *cycle_ranks_;
+  // A rank on a cycle waits for such a rank, and is awaited by one.
+  RangeSet& candidates = cycle_ranks_.emplace(waiting_ranks_);
+  size_t range_count = 1;
+  for (const Edge& edge : edges_) range_count += edge.awaits_peer() ? edge.ranks.get_ranges().size() : 0;
+  for (size_t count = 0; count < std::min(kMaxTrimCount, kMaxTrimmedRangeCount / range_count); ++count) {
+    const RangeSet previous = std::exchange(candidates, find_intermediate_ranks(candidates, candidates));
+    if (previous == candidates) return candidates;
+  }
+  // A long chain loses only its two ends each time.
+  RankBitmap cycle;
+  for (const RankWait& wait : find_cycle(candidates)) cycle.add_ranks(wait.ranks);
+  cycle.add_ranks(find_intermediate_ranks(cycle.make_set(), candidates));
+  return candidates = cycle.make_set();
+}
+
+bool WaitGraph::may_be_awaited(const RangeSet& ranks) const {
+  return waiting_ranks_.empty() || has_unknown_peers() || std::ranges::any_of(edges_, [&](const Edge& edge) {
+           return !(edge.awaits_peer() ? find_ranks_with_peer(edge, ranks) : edge.parse_members() & ranks)
+                       .empty();
+         });
+}
+
+RangeSet WaitGraph::add_edges(const RangeSet& member_ranks, const RankGroup& group,
+                              std::span<const CommunicationClass> communications) {
   RangeSet known_ranks;
   for (const auto& [ranks, wait] : group.peer_waits) {
     const bool is_relative = wait.peer.kind == evidence::Peer::Kind::kRelativeRank;
@@ -83,10 +113,20 @@ void WaitGraph::add_edges(const RankGroup& group, std::span<const CommunicationC
         {ranks, {.kind = OperationKind::kReceive, .call = wait.system_call, .peer = peer}, &group});
     known_ranks |= ranks;
   }
-  for (const auto& [class_ranks, communication] : communications) {
-    const RangeSet ranks =
-        group.finding.call && !communication.operations.empty() ? class_ranks & group.ranks : RangeSet();
-    if (ranks.empty()) continue;
+  RangeSet remaining_ranks = group.finding.call ? member_ranks : RangeSet();
+  while (!remaining_ranks.empty()) {
+    // Most pairs of a group and a class are disjoint, so the search starts without intersections.
+    auto match = std::ranges::find_if(communications, [&](const CommunicationClass& other) {
+      return other.ranks.contains(remaining_ranks.front());
+    });
+    if (match == communications.end())
+      match = std::ranges::find_if(communications, [&](const CommunicationClass& other) {
+        return !(other.ranks & remaining_ranks).empty();
+      });
+    if (match == communications.end()) break;
+    const evidence::Communication& communication = match->communication;
+    const RangeSet ranks = match->ranks & remaining_ranks;
+    remaining_ranks -= ranks;
     std::optional<bool> has_known_peers;
     for (const Operation& operation : communication.operations) {
       if (operation.kind != OperationKind::kUnmatched && !is_awaited(operation, group)) continue;
@@ -99,7 +139,7 @@ void WaitGraph::add_edges(const RankGroup& group, std::span<const CommunicationC
     }
     if (has_known_peers == true) known_ranks |= ranks;
   }
-  ranks_with_unknown_peers_ |= group.ranks - known_ranks;
+  return member_ranks - known_ranks;
 }
 
 RangeSet WaitGraph::shift_ranks(const RangeSet& ranks, int64_t offset) const {
@@ -127,36 +167,39 @@ RangeSet WaitGraph::find_peers(const Edge& edge, const RangeSet& ranks) const {
 RangeSet WaitGraph::find_ranks_with_peer(const Edge& edge, const RangeSet& peers) const {
   const MessagePeer& peer = edge.operation.peer;
   if (peer.kind == MessagePeer::Kind::kRelative)
-    return shift_ranks(shift_ranks(edge.ranks, peer.number) & peers, -peer.number);
+    return peers.get_ranges().size() <= edge.ranks.get_ranges().size()
+               ? shift_ranks(peers, -peer.number) & edge.ranks
+               : shift_ranks(shift_ranks(edge.ranks, peer.number) & peers, -peer.number);
   return peer.kind == MessagePeer::Kind::kAbsolute && peers.contains(peer.number) ? edge.ranks : RangeSet();
 }
 
 std::optional<RangeSet> WaitGraph::find_awaited_ranks(const RangeSet& ranks) const {
   if (!(ranks & ranks_with_unknown_peers_).empty()) return std::nullopt;
-  RangeSet awaited;
+  RankBitmap awaited;
   // A collective waits for the members that are not in it.
   std::map<std::pair<const RankGroup*, evidence::Communicator>, RangeSet> participants;
   for (const Edge& edge : edges_) {
-    if (edge.awaits_peer()) awaited |= find_peers(edge, ranks);
+    if (edge.awaits_peer()) awaited.add_ranks(find_peers(edge, ranks));
     if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator)
       participants[{edge.group, *edge.operation.communicator}] |= edge.ranks;
   }
   for (const auto& [collective, members] : participants) {
     if (!(members & ranks).empty())
-      awaited |= parse_range_list(collective.second.members).value_or(all_ranks_) - members;
+      awaited.add_ranks((parse_range_list(collective.second.members).value_or(all_ranks_) & all_ranks_) -
+                        members);
   }
-  return awaited & all_ranks_;
+  return awaited.make_set() & all_ranks_;
 }
 
 RangeSet WaitGraph::find_intermediate_ranks(const RangeSet& ranks, const RangeSet& candidates) const {
-  RangeSet awaited;
-  RangeSet waiting;
+  RankBitmap awaited;
+  RankBitmap waiting;
   for (const Edge& edge : edges_) {
     if (!edge.awaits_peer()) continue;
-    awaited |= find_peers(edge, ranks);
-    waiting |= find_ranks_with_peer(edge, ranks);
+    awaited.add_ranks(find_peers(edge, ranks));
+    waiting.add_ranks(find_ranks_with_peer(edge, ranks));
   }
-  return awaited & waiting & candidates;
+  return awaited.make_set() & waiting.make_set() & candidates;
 }
 
 // A depth-first search. One step follows an edge as long as it stays within one range of its ranks.
@@ -216,32 +259,33 @@ std::vector<RankWait> WaitGraph::find_cycle(const RangeSet& candidates) const {
 
 std::vector<RankWait> WaitGraph::list_waits(const RangeSet& suspects) const {
   std::vector<RankWait> waits;
-  if (!(suspects & cycle_ranks_).empty()) waits = find_cycle(cycle_ranks_);
+  if (waiting_ranks_.includes(suspects) && !(suspects & find_cycle_ranks()).empty())
+    waits = find_cycle(find_cycle_ranks());
   if (!waits.empty() && waits.size() <= kMaxChainLength) return waits;
 
   waits.clear();
   RangeSet listed_ranks;
   for (RangeSet targets = suspects; !targets.empty() && waits.size() < kMaxChainLength;) {
-    std::map<std::string, RankWait> level;  // By operation.
+    std::map<std::string, std::pair<RankBitmap, RankBitmap>> level;  // By operation.
     for (const Edge& edge : edges_) {
       RankWait part;
       if (edge.awaits_peer()) {
         part.ranks = find_ranks_with_peer(edge, targets) - listed_ranks;
         part.awaited_ranks = find_peers(edge, part.ranks);
-      } else if (edge.operation.kind == OperationKind::kCollective && edge.operation.communicator) {
+      } else if (!listed_ranks.contains(edge.ranks.front())) {
         const RangeSet absent = targets - (targets == suspects ? edge.ranks : edge.group->ranks);
-        part = {edge.ranks - listed_ranks,
-                parse_range_list(edge.operation.communicator->members).value_or(RangeSet()) & absent};
+        part = {edge.ranks - listed_ranks, edge.parse_members() & absent};
       }
       if (part.ranks.empty() || part.awaited_ranks.empty()) continue;
-      RankWait& wait = level[describe_operation(edge)];
-      wait.ranks |= part.ranks;
-      wait.awaited_ranks |= part.awaited_ranks;
+      auto& [ranks, awaited_ranks] = level[describe_operation(edge)];
+      ranks.add_ranks(part.ranks);
+      awaited_ranks.add_ranks(part.awaited_ranks);
+      if (waits.size() + level.size() > kMaxChainLength) break;
     }
     targets = {};
-    for (const auto& [operation, wait] : level) {
-      if (waits.size() < kMaxChainLength) waits.push_back({wait.ranks, wait.awaited_ranks, operation});
-      targets |= wait.ranks;
+    for (const auto& [operation, ranks] : level) {
+      waits.push_back({ranks.first.make_set(), ranks.second.make_set(), operation});
+      targets |= waits.back().ranks;
     }
     listed_ranks |= targets;
   }

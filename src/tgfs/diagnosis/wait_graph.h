@@ -12,10 +12,11 @@ class WaitGraph {
   struct Edge {
     RangeSet ranks;
     evidence::Operation operation;
-    const RankGroup* group = nullptr;
+    const RankGroup* group = nullptr;  // Outside a collective, any group in the same function.
     std::optional<int64_t> total_collective_count;
 
-    bool awaits_peer() const;  // Whether it is a send or receive with one known peer.
+    bool awaits_peer() const;        // Whether it is a send or receive with one known peer.
+    RangeSet parse_members() const;  // Of a collective, if they are known.
   };
 
   // The arguments outlive it.
@@ -23,6 +24,7 @@ class WaitGraph {
 
   const std::vector<Edge>& get_edges() const { return edges_; }
   const RangeSet& get_all_ranks() const { return all_ranks_; }
+  const RangeSet& get_waiting_ranks() const { return waiting_ranks_; }
   bool has_unknown_peers() const { return !ranks_with_unknown_peers_.empty(); }
 
   // Adds `offset` to each rank, modulo the size of the world.
@@ -33,21 +35,26 @@ class WaitGraph {
   RangeSet find_ranks_with_peer(const Edge& edge, const RangeSet& peers) const;
   // Returns the ranks that `ranks` wait for, or nothing if that is unknown.
   std::optional<RangeSet> find_awaited_ranks(const RangeSet& ranks) const;
-  // The ranks on cycles of messages or locks.
-  const RangeSet& get_cycle_ranks() const { return cycle_ranks_; }
+  // Whether any rank may be waiting for one of `ranks`, which wait for nobody.
+  bool may_be_awaited(const RangeSet& ranks) const;
+  // Returns the ranks on cycles of messages or locks.
+  const RangeSet& find_cycle_ranks() const;
   // Returns a cycle if `suspects` are on one, or else the waits that lead to them, the nearest last.
   std::vector<RankWait> list_waits(const RangeSet& suspects) const;
 
  private:
-  void add_edges(const RankGroup& group, std::span<const CommunicationClass> communications);
+  // `member_ranks` wait as `group` does. Returns those of them that may wait for unknown peers.
+  RangeSet add_edges(const RangeSet& member_ranks, const RankGroup& group,
+                     std::span<const CommunicationClass> communications);
   // Returns the ranks of `candidates` that both wait for one of `ranks` and are awaited by one.
   RangeSet find_intermediate_ranks(const RangeSet& ranks, const RangeSet& candidates) const;
   std::vector<RankWait> find_cycle(const RangeSet& candidates) const;
 
   std::vector<Edge> edges_;
   RangeSet all_ranks_;
+  RangeSet waiting_ranks_;
   RangeSet ranks_with_unknown_peers_;
-  RangeSet cycle_ranks_;
+  mutable std::optional<RangeSet> cycle_ranks_;  // Computed on demand.
   int64_t world_size_ = 0;
 };
 
