@@ -85,11 +85,27 @@ RangeSet RangeSet::operator|(const RangeSet& other) const {
   return result;
 }
 
+namespace {
+
+// As find_overlapping, for ascending queries: drops the ranges before `range` with an exponential search.
+std::span<const Range> seek_overlapping(std::span<const Range>& ranges, Range range) {
+  size_t bound = 1;
+  while (bound < ranges.size() && ranges[bound - 1].end <= range.begin) bound *= 2;
+  const std::span prefix = ranges.first(std::min(bound, ranges.size()));
+  ranges = ranges.subspan(std::ranges::upper_bound(prefix, range.begin, {}, &Range::end) - prefix.begin());
+  size_t count = 0;
+  while (count < ranges.size() && ranges[count].begin < range.end) ++count;
+  return ranges.first(count);
+}
+
+}  // namespace
+
 RangeSet RangeSet::operator-(const RangeSet& other) const {
   RangeSet result;
+  std::span<const Range> remainder = other.get_ranges();
   for (const Range& range : ranges_) {
     uint64_t begin = range.begin;
-    for (const Range& removed : other.find_overlapping(range)) {
+    for (const Range& removed : seek_overlapping(remainder, range)) {
       result.insert_range(begin, removed.begin);
       begin = removed.end;
     }
@@ -101,8 +117,9 @@ RangeSet RangeSet::operator-(const RangeSet& other) const {
 RangeSet RangeSet::operator&(const RangeSet& other) const {
   if (other.ranges_.size() < ranges_.size()) return other & *this;
   RangeSet result;
+  std::span<const Range> remainder = other.get_ranges();
   for (const Range& range : ranges_) {
-    for (const Range& match : other.find_overlapping(range)) {
+    for (const Range& match : seek_overlapping(remainder, range)) {
       result.insert_range(std::max(range.begin, match.begin), std::min(range.end, match.end));
     }
   }

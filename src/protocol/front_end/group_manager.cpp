@@ -221,6 +221,11 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
   if (*membership != handle->membership) handle->memory.reset();
   handle->membership = std::move(*membership);
   handle->path.options = path.options;
+  handle->files.file_group = 0;
+  if (!handle->files.relative_path.empty() && !is_shareable_path(handle->path)) {
+    coordinator_.add_group(handle->files.file_group = coordinator_.begin_operation());
+    coordinator_.end_operation(handle->files.file_group);
+  }
   queues_.retain_queue(handle->queue);
   return add_handle(std::move(*handle));
 }
@@ -243,7 +248,9 @@ Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
 void GroupManager::close_group(GroupHandle handle) {
   first_reads_.discard_stored_read(handle);
   const auto entry = handles_.extract(handle);
-  if (!entry.empty()) queues_.release_queue(entry.mapped().queue);
+  if (entry.empty()) return;
+  if (const uint64_t group = entry.mapped().files.file_group) coordinator_.remove_group(group);
+  queues_.release_queue(entry.mapped().queue);
 }
 
 std::string GroupManager::format_members(GroupHandle handle) {

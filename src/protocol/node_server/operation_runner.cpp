@@ -202,6 +202,7 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
   if (!members) return resources_.handler.finish_operation(context, forward_error(members));
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return resources_.handler.finish_operation(context, forward_error(filter));
+  if (operation.files.file_group != 0) keep_generated_files(operation.files, *members);
   start_node_read(resources_, context, std::move(operation), std::move(*members), std::move(*filter));
 }
 
@@ -238,6 +239,22 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
   auto selected = std::make_shared<Members>();
   indexes->for_each([&](uint64_t index) { selected->push_back(members[index]); });
   return selected;
+}
+
+void OperationRunner::keep_generated_files(MemberFiles& files, std::shared_ptr<const Members>& members) {
+  if (!groups_.contains(files.file_group)) {
+    auto entries = std::make_shared<Members>(*members);
+    for (EntryPointer& entry : *entries) {
+      for (const std::string& name : files.relative_path) {
+        entry = entry->find_child(name, Blocking::kForbidden).value_or(nullptr);
+        if (!entry) return;
+      }
+      if (entry->get_size()) return;
+    }
+    groups_[files.file_group] = std::move(entries);
+  }
+  members = groups_[files.file_group];
+  files.relative_path.clear();
 }
 
 bool OperationRunner::has_members(uint64_t group) const {

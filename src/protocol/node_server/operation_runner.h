@@ -34,6 +34,8 @@ class OperationRunner {
 
   void finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
                    const Predicate& predicate, std::vector<std::string> job_names);
+  // Replaces `members` with the generated files that the first read of `files` found, if there are such.
+  void keep_generated_files(MemberFiles& files, std::shared_ptr<const Members>& members);
   Result<std::shared_ptr<const Members>> select_members(uint64_t group, std::string_view argument) const;
 
   CallScheduler& scheduler_;

@@ -128,8 +128,10 @@ struct OpenRecord {
 struct MemberFiles {
   uint64_t group = 0;
   std::vector<std::string> relative_path;  // From each member to its file; empty if the members are files.
+  // Unless it is 0, a node keeps those files as the group with this number, since they may have a history.
+  uint64_t file_group = 0;
 
-  TGFS_FIELDS(group, relative_path)
+  TGFS_FIELDS(group, relative_path, file_group)
 };
 
 // State: the filter's.

@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+import tgfs
 from tgfs_testing import wait_until
 from tgfs_testing.processes import run_in_pid_namespace, run_target
 
@@ -118,7 +119,9 @@ def test_comparison_names_the_ranks_that_moved(simulation, tmp_path):
 
 def start_watch(session, report_path):
     command = [session.program, "watch", "--after", "1s", "--output", report_path]
-    return subprocess.Popen(command, env=session.environment, stdout=subprocess.PIPE, text=True)
+    return subprocess.Popen(
+        command, env=session.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    )
 
 
 @run_in_pid_namespace
@@ -213,3 +216,67 @@ def test_children_appear_below_their_rank(session):
             ] == [(True, True, " 2")]
 
         wait_until(has_nested_stack, "the child's stack below its rank's")
+
+
+@run_in_pid_namespace
+def test_watch_follows_a_restart_under_another_job_name(session, tmp_path):
+    """The launcher has torchrun's name and variables, and starts one attempt for each line of its input."""
+    launcher = tmp_path / "torchrun"
+    launcher.write_text(
+        "import subprocess, sys\n"
+        "for attempt, source in enumerate(sys.stdin):\n"
+        "    env = dict(RANK='0', WORLD_SIZE='1', MASTER_ADDR='host', MASTER_PORT=str(attempt + 1))\n"
+        "    env.update(TORCHELASTIC_RESTART_COUNT=str(attempt))\n"
+        "    subprocess.run([sys.executable, '-c', source], env=env)\n"
+        "    print(flush=True)\n"
+    )
+    session.start(mount=False)
+    with psutil.Popen(
+        [sys.executable, launcher], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as agent:
+        agent.stdin.write(b"import time; time.sleep(600)\n")
+        with start_watch(session, tmp_path / "report.json") as watch:
+            assert "undetermined" in watch.stderr.readline()
+            agent.children()[0].kill()
+            agent.stdout.readline()
+            with pytest.raises(subprocess.TimeoutExpired):
+                watch.wait(timeout=1)
+            agent.stdin.write(b"import signal; signal.pause()\n")
+            assert watch.communicate()[0].startswith("hung")
+        agent.children()[0].kill()
+
+
+def test_each_open_evidence_file_of_a_named_group_has_its_own_history(simulation):
+    with (
+        tgfs.Session(simulation.session_directory) as client,
+        client.create_group("jobs/sim/@0-3") as group,
+        client.open(f"{group}/@1-2/evidence") as evidence,
+    ):
+        assert b"activity: unknown" in evidence.read_bytes()
+        assert b"activity: idle" in evidence.read_bytes()
+        assert b"activity: unknown" in client.read_bytes(f"{group}/@1-2/evidence")
+
+
+def test_cycle_of_a_wrong_tag_is_in_each_format(session, tmp_path):
+    def make_stack(ranks, **operation):
+        return {"ranks": ranks, "frames": ["main", "PMPI_Sendrecv"], "operations": [operation]}
+
+    stacks = [
+        make_stack("0-1,3-63", kind="receive", peer=-1, tag=5),
+        make_stack("2", kind="send", peer=1, tag=777),
+    ]
+    workload, report = tmp_path / "workload.json", tmp_path / "report.json"
+    job = {"name": "ring", "rank_count": 64, "placement": "block", "stacks": stacks}
+    workload.write_text(json.dumps({"node_count": 4, "jobs": [job]}))
+    session.start("--workload", workload, mount=False)
+    report.write_text(session.run("diagnose", "-n", 2, "--interval", "1ms", "--format", "json").stdout)
+    diagnosis = session.run_json("stacks", "--load", report, "--format", "json")["diagnosis"]
+    assert diagnosis["suspects"][0]["reason"].startswith(
+        "Rank 2 sends tag 777 to rank 3, which receives tag 5"
+    )
+    assert {(wait["members"], wait["waits_for"]) for wait in diagnosis["waits"]} == {("2", "3"), ("3", "2")}
+    for output_format in ["text", "html"]:
+        assert (
+            "MPI_Sendrecv (send, tag 777)"
+            in session.run("stacks", "--load", report, "--format", output_format).stdout
+        )
