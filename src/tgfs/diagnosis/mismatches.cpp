@@ -50,6 +50,15 @@ RangeSet find_callers(const WaitGraph& graph, const Edge& edge) {
   return edge.operation.kind == OperationKind::kUnmatched ? graph.find_peers(edge, edge.ranks) : edge.ranks;
 }
 
+// Whether most ranks wait for a message from or to rank 0.
+bool has_manager(const WaitGraph& graph) {
+  RangeSet workers;
+  for (const Edge& edge : graph.get_edges()) {
+    if (edge.awaits_peer()) workers |= graph.find_ranks_with_peer(edge, RangeSet::from_value(0));
+  }
+  return workers.size() >= kRuleFactor && 2 * workers.size() > graph.get_all_ranks().size();
+}
+
 // Returns the ranks with other values than that of a strict majority.
 std::optional<Culprits> find_minority(RanksByValue ranks_by_value) {
   ranks_by_value.erase("");
@@ -169,6 +178,9 @@ std::optional<Culprits> find_message_mismatch(const WaitGraph& graph) {
       if (!is_exception(pair.other_value, pair.value)) culprits.ranks |= pair.ranks;
       if (!is_exception(pair.value, pair.other_value)) culprits.ranks |= pair.other_ranks;
     }
+    // A manager treats its workers alike, so the one worker that disagrees with it is the exception.
+    if (culprits.ranks.size() == 2 && culprits.ranks.front() == 0 && has_manager(graph))
+      culprits.ranks.erase(0);
     if (format_argument == format_communicator) {
       culprits.mismatch->value.insert(0, "on ");
       culprits.mismatch->other_value.insert(0, "on ");

@@ -76,7 +76,7 @@ bool has_skipped_collective(const RankGroup& part, const WaitGraph& graph) {
 }
 
 // `parts` are in several collectives, and wait for each other. The minority has left the path of the others.
-Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
+Suspects select_among_collectives(Groups parts, const WaitGraph& graph, bool has_unknown_peers) {
   const auto get_size = [](const RankGroup& part) { return part.ranks.size(); };
   const RankGroup largest = std::ranges::max(parts, {}, get_size);
   std::ranges::stable_sort(parts, {}, [&](const RankGroup& part) {
@@ -87,14 +87,13 @@ Suspects select_among_collectives(Groups parts, const WaitGraph& graph) {
   for (const RankGroup& part : parts) {
     all_ranks.add_ranks(part.ranks);
     // Groups of ranks use one function on several communicators by design.
-    const bool may_be_other_communicator = graph.has_unknown_peers() &&
+    const bool may_be_other_communicator = has_unknown_peers &&
                                            part.finding.call->name == largest.finding.call->name &&
                                            get_size(part) > 1 && 3 * get_size(part) > get_size(largest);
     if (get_size(part) < get_size(largest) ? !may_be_other_communicator : has_skipped_collective(part, graph))
       suspects.push_back({part.ranks});
   }
-  return suspects.empty() && !graph.has_unknown_peers() ? Suspects{{all_ranks.make_set(), Role::kCycle}}
-                                                        : suspects;
+  return suspects.empty() && !has_unknown_peers ? Suspects{{all_ranks.make_set(), Role::kCycle}} : suspects;
 }
 
 // `senders` are in one collective, and `receivers` wait for messages.
@@ -104,10 +103,12 @@ Suspects select_beside_collective(const RangeSet& senders, const RangeSet& recei
   // Of several receivers with unknown peers, any may only wait for the culprit.
   if (awaited.empty())
     return receivers.size() == 1 && senders.size() > 1 ? Suspects{{receivers}} : Suspects();
-  const bool has_skipped_receive = std::ranges::any_of(graph.get_edges(), [&](const WaitGraph::Edge& edge) {
-    return edge.operation.kind == evidence::OperationKind::kUnmatched && !(edge.ranks & awaited).empty();
+  // It has also skipped a receive, or has sent its message to another rank.
+  const bool has_stray_message = std::ranges::any_of(graph.get_edges(), [&](const WaitGraph::Edge& edge) {
+    return edge.operation.kind == evidence::OperationKind::kUnmatched &&
+           !((edge.ranks | graph.find_peers(edge, senders)) & awaited).empty();
   });
-  if (has_skipped_receive || awaited.size() < receivers.size()) return {{awaited, Role::kAwaitedPeer}};
+  if (has_stray_message || awaited.size() < receivers.size()) return {{awaited, Role::kAwaitedPeer}};
   return {{receivers}, {awaited, Role::kAwaitedPeer}};
 }
 
@@ -127,7 +128,11 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
     if (!ranks.empty() && group.is_in_collective()) collectives.push_back({ranks, group.finding});
     if (!ranks.empty() && !group.is_in_collective()) receivers |= group.ranks;
   }
-  Suspects suspects = collectives.size() > 1 ? select_among_collectives(collectives, graph) : Suspects();
+  Suspects suspects =
+      collectives.size() > 1
+          ? select_among_collectives(collectives, graph,
+                                     !(awaited_ranks & graph.get_ranks_with_unknown_peers()).empty())
+          : Suspects();
   // The root of a reduction waits, by design, for the rank that is the cause.
   if (!receivers.empty() && (suspects.empty() || is_only_rank_zero(suspects.front().ranks))) {
     const Suspects first = select_beside_collective(waiting_ranks - receivers, receivers, graph);
@@ -144,8 +149,14 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
   const bool has_clear_sink =
       !sinks.empty() && !may_be_idle_by_design(sinks.front(), graph.get_all_ranks().size());
   Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);
-  if (suspects.empty() && sinks.empty())
-    return groups.size() == 1 ? Suspects{{waiting_ranks}} : select_by_calls(groups, graph, waiting_ranks);
+  if (suspects.empty() && sinks.empty()) {
+    if (groups.size() == 1) return {{waiting_ranks}};
+    suspects = select_by_calls(groups, graph, waiting_ranks);
+    // The ranks with known peers can form a deadlock by themselves.
+    return suspects.empty() && graph.has_unknown_peers()
+               ? select_by_calls(groups, graph, waiting_ranks - graph.get_ranks_with_unknown_peers())
+               : suspects;
+  }
   // The others have finished, and these ranks wait for something that nobody owed them.
   if (suspects.empty() && !has_clear_sink && sinks.front().has_exited() && !waiting_ranks.empty())
     suspects.push_back({waiting_ranks});

@@ -25,6 +25,7 @@ class WaitGraph {
   const std::vector<Edge>& get_edges() const { return edges_; }
   const RangeSet& get_all_ranks() const { return all_ranks_; }
   const RangeSet& get_waiting_ranks() const { return waiting_ranks_; }
+  const RangeSet& get_ranks_with_unknown_peers() const { return ranks_with_unknown_peers_; }
   bool has_unknown_peers() const { return !ranks_with_unknown_peers_.empty(); }
 
   // Adds `offset` to each rank, modulo the size of the world.

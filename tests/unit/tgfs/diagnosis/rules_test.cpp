@@ -272,6 +272,29 @@ TEST(WaitGraph, BothEndsOfAMismatchAreSuspectsWithoutARule) {
             "2-3");
 }
 
+TEST(WaitGraph, WorkerThatDisagreesWithItsManagerComesFirst) {
+  Operation task = make_receive(0, 1);
+  task.peer.kind = evidence::MessagePeer::Kind::kAbsolute;
+  EXPECT_EQ(find_first_suspect(
+                {{"1-5", "PMPI_Recv", {task}}, {"0", "PMPI_Recv", {make_receive(4), make_unmatched(4, 99)}}}),
+            "4");
+}
+
+TEST(WaitGraph, SenderToAWrongRankPrecedesItsReceiver) {
+  const Operation barrier = make_collective("world", "0-7");
+  EXPECT_EQ(find_first_suspect({{"0-3,5,7", "PMPI_Barrier", {barrier}},
+                                {"6", "PMPI_Barrier", {barrier, make_unmatched(-1)}},
+                                {"4", "PMPI_Recv", {make_receive(1)}}}),
+            "5");
+}
+
+TEST(WaitGraph, KnownCycleIsNamedBesideUnknownCommunicators) {
+  EXPECT_EQ(find_first_suspect({{"0-3", "PMPI_Barrier", {make_collective("world", "0-7")}},
+                                {"4,6-7", "PMPI_Allreduce", {}},
+                                {"5", "PMPI_Allreduce", {make_collective("3@1", "1,5")}}}),
+            "1,5");
+}
+
 TEST(WaitGraph, ChainsIntoACycleAreNoSuspects) {
   EXPECT_THAT(list_suspects(diagnose_waits({{"0-1001", "PMPI_Recv", {make_receive(1)}},
                                             {"1002", "PMPI_Recv", {make_receive(-2)}},
