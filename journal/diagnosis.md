@@ -1,5 +1,7 @@
 # Diagnosis
 
+The first design. [proof-of-a-hang.md](proof-of-a-hang.md) replaced its rules.
+
 ## Problem
 
 Merged stacks leave three questions to the reader: is the job hung, which ranks cause it, and where. "The smallest class

@@ -1,0 +1,80 @@
+# Proof of a hang
+
+## Problem
+
+Users cancel jobs on `hung`. Release 0.2.0 gave it to healthy jobs: a checkpoint inside one slow `write`, generated code, a
+search whose state is a vector on the heap, and a training loop whose function mentions `os.path.exists`. Two rule engines
+([diagnosis.md](diagnosis.md)) had gained about one rule for each missed hang, and each took "not seen to change" for "unchanged".
+
+## Design
+
+Nodes report facts, and one table in the tool decides. A loop is proven endless only if two samples from different reads have
+the same registers, stack and writable memory.
+
+The memory cannot be read in one stop. So a pass digests it while the rank runs, a block that differs in the next pass is
+split down to pages, and the few pages that change are then copied inside each stop. Further passes show that nothing else
+changes. Only ranks whose frames repeat pay for this. A rank in a blocking call gets a sample of 1,024 pages instead, which
+can show progress, but not its absence.
+
+| option | result |
+| --- | --- |
+| Soft-dirty bits | Not built. Clearing them changes the job's page tables, and two clients would share them. |
+| Series of values for each word (0.2.0) | Replaced by digests and one reference sample for each position. "One counter" now means that all differing words have one step. |
+| Python: only the objects that the frames reach | Unsound: NumPy buffers, module state and deep containers are outside any bounded walk. |
+| Python: raw bytes | Cannot recur, because of free lists, inline caches and dictionary versions. |
+| Python: a sum over the live blocks of each pool, without heap addresses | Chosen. The first version masked every word above 2^40 as an address, and called `sum(itertools.repeat(0, 10**13))` hung. |
+| A sleeping poller: the MPI library's variables change (0.2.0) | Failed with MPICH. |
+| Return addresses below the stack pointer | Not built. They can be left over from before the loop. |
+| A CPU timer that stays armed between reads | Chosen. It catches the microseconds in `MPI_Test`, and needs `perf_event_open`. |
+
+Wrong guesses:
+
+- "A polled library changes only growing counters." libevent keeps lone microseconds, and a flag on MPICH's heap toggles. Both
+  libraries also touch a further page after some seconds. For pollers, one heap word may now fall, and such a page does not restart the proof.
+- "`write_bytes` adds to `wchar`." It counts a page for each small write, so a heartbeat file looked like bulk output.
+- "A runnable thread computes." On a loaded host, a thread that has just woken is sampled behind its system call, at a position
+  that the first read lacked.
+
+## Right verdicts that the proof cost
+
+Each was `hung` in 0.2.0, and is `undetermined` now.
+
+| hang | the healthy job that looks the same |
+| --- | --- |
+| An iteration on a NaN with a counter | A bounded loop over data with a NaN |
+| A Python loop that tests for a file and counts | Slow steps after a test for a file |
+| A wait for a condition, or a polling loop, beside a heartbeat thread | A thread that counts down and then signals |
+| A Python loop around `Event.wait` or `Queue.get` with a timeout | The same loop with work in place. The memory of these calls does not recur. |
+| A wait for a GPU of over a minute | A long kernel |
+| A blocked rank while others are unobserved, or a rank that exited before any node saw it | A rank that works on a host outside the session |
+
+## What is still not proven
+
+- A loop that polls a clock and stores no time recurs exactly.
+- A loop of blocking calls whose only state is a few words on the heap looks like one call, if its messages use neither TCP nor
+  shared memory and change few sampled pages.
+- A loop that spends most of its time in `MPI_Iprobe`, and whose only results are integer counters, is a poller.
+
+The node's code did not shrink. The rules went, but the comparison of all memory is larger than they were.
+
+## The wait-for graph
+
+An edge stands for a class: a set of ranks and a relative peer. Cycles come from trimming ranks without a predecessor or a
+successor. A long chain loses only two ranks in each step, so after 64 steps a depth-first search takes over, which crosses a
+whole range in one step.
+
+CPU seconds of the decision, for ranks that are scattered over 40 call sites (one run each, on a loaded host):
+
+| version | wrong tag in a ring, 512,000 ranks | 5,120,000 | one blocked rank, the others in collectives, 5,120,000 |
+| --- | --- | --- | --- |
+| Edges for each call site | 1.78 | 22.5 | 0.76 |
+| Edges for each MPI function | 0.018 | 0.15 | 1.28 (unchanged code) |
+| With exponential search in set operations | 0.009 | 0.087 | 0.48 |
+
+Of 20 programs that were written without knowledge of the rules (model-labelled), 17 were right at the first try.
+
+| miss | change |
+| --- | --- |
+| An eager send to a wrong rank: its intended receiver came first | An unmatched message of the awaited rank puts that rank first. |
+| A worker's wrong tag: the manager was named too | If most ranks wait for rank 0, the worker is the exception. |
+| A wrong communicator under MPICH 5, whose shared-memory collectives have no request: no suspect | The ranks with known peers are searched by themselves. That names both members of their cycle. |
