@@ -23,6 +23,8 @@ void configure_allocator(Role role) {
 
 void enlarge_new_arenas() { ::mallopt(M_TOP_PAD, 1 << 20); }
 
+void map_large_allocations() { ::mallopt(M_MMAP_THRESHOLD, 128 << 10); }
+
 void fill_heap_gaps() {
   constexpr size_t kSizeStep = 16;
   constexpr size_t kMaxCachedSize = 1032;  // The thread's cache serves only requests of a chunk's own size.

@@ -14,6 +14,10 @@ void configure_allocator(Role role);
 // page.
 void enlarge_new_arenas();
 
+// For a process that will fork: large temporary buffers then leave no gaps in the heap, whose page tables
+// each child would copy.
+void map_large_allocations();
+
 // Allocates the free chunks within the heap for ever. A daemon that is forked afterwards then has its objects
 // on adjacent pages, as a new process does, and not between the remains of its parent's.
 void fill_heap_gaps();

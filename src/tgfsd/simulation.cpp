@@ -1,6 +1,7 @@
 #include "tgfsd/simulation.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "runtime/session/host_logs.h"
@@ -12,9 +13,10 @@
 namespace tgfs {
 namespace {
 
-// Each batch of nodes has its own supervisor, so that batches are forked and reaped in parallel.
-constexpr size_t kBatchSize = 1024;
-// For one supervisor. Keeps the front end's listen backlog from overflowing, which would cost a second.
+// Each batch of nodes and their relays has its own supervisor, so that they are forked and reaped in
+// parallel.
+constexpr size_t kBatchNodeCount = 256;
+// For one supervisor. Keeps a listen backlog from overflowing, which would cost a second.
 constexpr size_t kMaxStartingDaemonCount = 64;
 constexpr size_t kLoopbackAddressCount = 250;
 
@@ -37,6 +39,31 @@ void start_relay_log(const DaemonSettings& settings) {
 
 using DaemonSpan = std::span<const PlannedDaemon>;
 
+struct Batch {
+  std::vector<PlannedDaemon> relays;
+  DaemonSpan nodes;
+};
+
+// `daemons` has the relays first. The first batch also has the relays that are no node's parent.
+std::vector<Batch> split_into_batches(DaemonSpan daemons) {
+  const DaemonSpan relays = daemons.first(std::ranges::count(daemons, Role::kRelay, &PlannedDaemon::role));
+  std::vector<Batch> batches;
+  std::map<std::string_view, size_t> batch_indexes;  // By relay.
+  for (DaemonSpan nodes = daemons.subspan(relays.size()); batches.empty() || !nodes.empty();) {
+    size_t count = std::min(nodes.size(), kBatchNodeCount);
+    while (count < nodes.size() && !nodes[count].preferred_parent.empty() &&
+           nodes[count].preferred_parent == nodes[count - 1].preferred_parent) {
+      ++count;
+    }
+    for (const PlannedDaemon& node : nodes.first(count))
+      batch_indexes[node.preferred_parent] = batches.size();
+    batches.push_back({.nodes = nodes.first(count)});
+    nodes = nodes.subspan(count);
+  }
+  for (const PlannedDaemon& relay : relays) batches[batch_indexes[relay.name]].relays.push_back(relay);
+  return batches;
+}
+
 struct Simulation {
   [[noreturn]] void run_daemon(const PlannedDaemon& daemon, const ReadinessCallback& on_readiness) const {
     startup.release_caller();
@@ -44,7 +71,7 @@ struct Simulation {
     own_settings.config.identity.name = daemon.name;
     own_settings.config.identity.role = daemon.role;
     own_settings.config.identity.preferred_parent = daemon.preferred_parent;
-    // A node whose relay is on another machine joins through any local one.
+    // A daemon whose relay is on another machine joins through any local one.
     if (const auto relay = relay_addresses.lower_bound(daemon.preferred_parent); !relay_addresses.empty()) {
       own_settings.config.join_relay_address =
           (relay != relay_addresses.end() ? relay : relay_addresses.begin())->second;
@@ -75,27 +102,28 @@ struct Simulation {
     return supervisor.wait_for_readiness(0);
   }
 
-  [[noreturn]] void supervise_batch(DaemonSpan daemons, const ReadinessCallback& on_readiness) const {
+  // The relays join first, so that nodes can join through them, and none has to change its parent.
+  Status start_batches(std::span<const Batch> batches, Supervisor& supervisor) {
+    Status status = start_daemons(batches.front().relays, supervisor);
+    relay_addresses.merge(supervisor.take_addresses());
+    for (const Batch& batch : batches.subspan(1)) {
+      if (!status) break;
+      status = supervisor.fork_daemon(
+          "simulation", [&](const auto& on_readiness) { supervise_batch(batch, on_readiness); });
+    }
+    return status.and_then([&] { return start_daemons(batches.front().nodes, supervisor); });
+  }
+
+  [[noreturn]] void supervise_batch(const Batch& batch, const ReadinessCallback& on_readiness) {
     startup.release_caller();
     const Status status = run_supervisor(
-        nullptr, [&](Supervisor& supervisor) { return start_daemons(daemons, supervisor); },
+        nullptr,
+        [&](Supervisor& supervisor) {
+          return start_batches({&batch, 1}, supervisor);
+        },
         [&] { on_readiness({}); });
     if (!status) on_readiness(forward_error(status));
     _exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
-  }
-
-  // The relays join first, so that nodes can join through them, and none has to change its parent.
-  Status start_cluster(DaemonSpan daemons, Supervisor& supervisor) {
-    const size_t relay_count = std::ranges::count(daemons, Role::kRelay, &PlannedDaemon::role);
-    Status status = start_daemons(daemons.first(relay_count), supervisor);
-    relay_addresses = supervisor.take_addresses();
-    DaemonSpan nodes = daemons.subspan(relay_count);
-    for (; status && nodes.size() > kBatchSize; nodes = nodes.subspan(kBatchSize)) {
-      status = supervisor.fork_daemon("simulation", [&](const auto& on_readiness) {
-        supervise_batch(nodes.first(kBatchSize), on_readiness);
-      });
-    }
-    return status.and_then([&] { return start_daemons(nodes, supervisor); });
   }
 
   const DaemonSettings& settings;
@@ -108,6 +136,7 @@ struct Simulation {
 }  // namespace
 
 Status run_simulation(const DaemonOptions& options, const DaemonSettings& settings, Startup& startup) {
+  map_large_allocations();
   const auto workload = options.workload_file.empty()
                             ? create_hung_job_workload(options.simulated_node_count, options.ranks_per_node)
                             : load_workload(options.workload_file);
@@ -121,7 +150,9 @@ Status run_simulation(const DaemonOptions& options, const DaemonSettings& settin
   Simulation simulation{settings, *workload, *files, startup};
   return run_supervisor(
       settings.session ? &*settings.session : nullptr,
-      [&](Supervisor& supervisor) { return simulation.start_cluster(*daemons, supervisor); },
+      [&](Supervisor& supervisor) {
+        return simulation.start_batches(split_into_batches(*daemons), supervisor);
+      },
       [&] { startup.report_ready(settings.config.join_address); });
 }
 
