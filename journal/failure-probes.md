@@ -25,3 +25,10 @@ The deterministic simulator rejected two versions, each for a healthy member tha
 In the last version a parent sends one more heartbeat each tick (50 ms) while it has an unanswered probe. A parent that is
 cut off or starved gets no answers, so its probes do not age, and the old timeouts apply. They also apply to a parent
 whose children all hang.
+
+## One operation's limit became everybody's
+
+An expired probe made the child suspect, so a client with `timeout=2s` gave up a paused node for a client with `timeout=30s`.
+Each operation now compares the probe's age with its own limit, and health changes only after the regular 3 s. The age
+stays with the child, so the next short operation still does not wait. The exception is a child whose host acknowledges
+nothing: it is suspect after 1 s whatever the timeout, since load does not silence a kernel.

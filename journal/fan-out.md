@@ -50,3 +50,17 @@ fan-out in turn, 100 reads a run. This loop checked only that the first result w
 
 Here the depth decides: each level costs 3 to 5 ms, and the width little. The default stays 32. It is the best on
 loopback, and has the same depth as 64 for 1,000 machines (two network levels) and for 16,000 (three).
+
+## One subtree for each machine
+
+A simulated cluster on 32 machines of 8 cores gives each machine a contiguous share of each level, so many edges below the
+top cross the network. [host-subtrees.patch](alternatives/host-subtrees.patch) keeps only the preferred parents on a
+daemon's own host, and puts each host's remaining subtrees under one of its relays. Open plus read, p50 in ms, on commit a0b8b8f:
+
+| nodes | preferred parents | one subtree for each machine |
+| --- | --- | --- |
+| 16,000, three alternating runs | 34.5, 33.0, 33.3 | 29.2, 28.6, 29.4 |
+| 160,000, one run of 7 reads | 248 | 237 |
+
+It was not adopted. It overrides `--parent`, and gives a relay up to 47 children at a fan-out of 32. And it gains only where
+a host has hundreds of daemons, whereas a real cluster has one node server on each.

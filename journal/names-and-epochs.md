@@ -22,6 +22,26 @@ groups that were open on the nodes that had joined earlier. The release was neve
 reach only nodes that answered its open, and the open replaces any older group with that ID. Without it, 8,000 of 8,000
 seeds pass.
 
+The join's epoch was not enough. A delayed heartbeat of a dead front end could reach a daemon after it had sent its join,
+with the epoch that the new front end then had too. The daemon answered a new open from its ledger. The epoch now travels with the
+roster's random ID. A front end that a daemon's state supersedes does not count as contact, so the daemon joins again, and any
+such join raises the epoch.
+
+## The nodes that it does not know
+
+Such a front end said `complete` over the 1 of 17 nodes that had joined so far.
+
+| option | outcome |
+| --- | --- |
+| Be partial until no old daemon has joined for a while | Rejected on paper: a paused node is then left out silently. |
+| Every daemon keeps all names | Rejected on paper: names that do not fold take megabytes on each node. |
+| A flag that each operation checks | Rejected on paper: targets are chosen before an operation and judged after it, and every tool would need the new cause. |
+| **Heartbeats carry the count and a checksum of the names; the rest is one roster entry that is down** | Every layer already reports a missing node, and `tgfs remove` already clears one. |
+
+That left the time before the first old daemon joins, up to 8 s, in which a restarted node server beside the front end made a
+complete session of one. The front end's own children now retry every 250 ms, so a front end with a fixed port and an
+empty roster waits 1 s. A predecessor's children that are all paused or cut off during that second remain unknowable.
+
 ## A machine that hangs with its relays
 
 Each failed relay's children move to a new parent, which presumes them up and needs 3 s to suspect them. A node under two
