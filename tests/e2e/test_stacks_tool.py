@@ -183,20 +183,21 @@ def test_frames_stay_text_in_each_format(start_jobs):
 PAGE_DRIVER = """<script>
 const observations = {imageCount: document.images.length};
 const readTree = () => document.querySelector("#tree").innerText.split("\\n");
-for (const query of ["1", "66", "HALO", "no such function", ""]) {
+for (const query of ["1", "66", "HALO", "no such function", "rank 1", "0-2", "pmpi_", "5", "128", ""]) {
   document.querySelector("input").value = query;
   document.querySelector("input").dispatchEvent(new Event("input"));
   observations[query] = [...document.querySelectorAll("td:first-child")].map(cell => cell.textContent);
   observations[`tree ${query}`] = readTree();
+  observations[`summary ${query}`] = document.querySelector("#search-summary").textContent;
 }
+observations.problems = document.querySelector("#problems").textContent;
 document.querySelector("summary").click();
 observations.collapsed = readTree();
 document.body.textContent = JSON.stringify(observations);
 </script>"""
 
 
-def test_html_page_searches_and_collapses_in_chromium(start_jobs, tmp_path):
-    page = start_jobs(make_job(innermost_frame=MARKUP_FRAME)).run("stacks", "--format", "html").stdout
+def observe_page(page, tmp_path):
     (tmp_path / "stacks.html").write_text(page + PAGE_DRIVER)
     command = [
         "chromium",
@@ -213,7 +214,23 @@ def test_html_page_searches_and_collapses_in_chromium(start_jobs, tmp_path):
     ]
     command += ["--host-resolver-rules=MAP * ~NOTFOUND", *(["--no-sandbox"] if os.geteuid() == 0 else [])]
     document = subprocess.check_output([*command, "--dump-dom", tmp_path / "stacks.html"], text=True)
-    observations = json.loads(html.unescape(re.search("<body>(.*)</body>", document, re.DOTALL)[1]))
+    return json.loads(html.unescape(re.search("<body>(.*)</body>", document, re.DOTALL)[1]))
+
+
+def test_html_page_tells_unanswered_ranks_from_absent_ones(start_jobs, tmp_path):
+    cluster = start_jobs(make_job() | {"delays": [{"ranks": "5-127/2", "delay_ms": 3_600_000}]})
+    observations = observe_page(cluster.run("stacks", "--format", "html").stdout, tmp_path)
+    assert re.match(r"no stack from 5,7,[\d,]{,40}…: ", observations["problems"])
+    assert observations["summary 5"] == observations["problems"]
+    assert observations["summary 128"].startswith("The report has no such rank")
+
+
+def test_html_page_searches_and_collapses_in_chromium(start_jobs, tmp_path):
+    page = start_jobs(make_job(innermost_frame=MARKUP_FRAME)).run("stacks", "--format", "html").stdout
+    observations = observe_page(page, tmp_path)
+    assert observations["rank 1"] == [ESCAPED_FRAME]
+    assert observations["0-2"] == [ESCAPED_FRAME, "halo"]
+    assert observations["summary pmpi_"] == "Ranks with a matching frame: 3-127"
     assert observations["imageCount"] == 0
     assert observations[""] == [ESCAPED_FRAME, "halo", "PMPI_Recv", "PMPI_Barrier"]
     assert observations["66"] == ["PMPI_Recv"]

@@ -1,11 +1,14 @@
 #include "tgfs/stacks/job_observer.h"
 
 #include <thread>
+
 #include "base/sets/abbreviation.h"
+#include "tgfs/stacks/group_selection.h"
 
 namespace tgfs::stacks {
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
+  if (const Status status = check_member_names(session, options); !status) return forward_error(status);
   return session.open_file(options.format_selection(options.ranks) + ":format=json/evidence")
       .map([&](client::File&& file) { return JobObserver(session, options, std::move(file)); });
 }
@@ -28,7 +31,7 @@ bool JobObserver::has_live_rank() const {
 diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) const {
   const nlohmann::json& document = last_result_.document;
   const bool has_all_nodes = document.value("missing_nodes", "").empty();
-  diagnosis::Observation observation{.is_whole_job = options_.ranks == "all" && has_all_nodes,
+  diagnosis::Observation observation{.is_whole_job = options_.selects_whole_job() && has_all_nodes,
                                      .sample_count = sample_count_,
                                      .duration = last_sample_time_ - first_sample_time_};
   for (const tools::ContentClass& content_class : last_result_.get_classes()) {

@@ -29,7 +29,8 @@ Status send_command(client::Session& session, const std::string& control_path, s
 
 Result<bool> run_with_job_stopped(client::Session& session, const std::string& session_directory,
                                   const Options& options, const std::function<void()>& take_snapshot) {
-  const auto group = session.create_group(options.format_selection(options.ranks));
+  const Result<std::string> group =
+      options.group ? options.group->path : session.create_group(options.format_selection(options.ranks));
   if (!group) {
     if (group.error().code != ENOENT && group.error().code != EHOSTUNREACH) return forward_error(group);
     take_snapshot();  // It names the cause.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,12 +10,24 @@
 #include "base/common/error.h"
 #include "base/common/time.h"
 #include "tgfs/command/options.h"
+#include "tgfs/stacks/rank_names.h"
 
 namespace tgfs::stacks {
+
+// A named group whose members take the role of a job's ranks.
+struct ProcessGroup {
+  std::string path;
+  std::string members;
+  bool is_rank_selection = false;  // The members are named by their ranks, not by their PIDs.
+  bool is_part_of_job = false;
+};
 
 struct Options {
   std::string job;  // Empty selects the only job.
   std::string ranks = "all";
+  std::string group_name;
+  std::string pids;
+  std::optional<ProcessGroup> group;                 // From `group_name` or `pids`.
   std::string cut = std::string(kCommunicationCut);  // Empty keeps all frames.
   std::string format = "text";
   std::string timeout = "5s";
@@ -33,6 +46,16 @@ struct Options {
   std::string compare_path;                   // An earlier report.
   std::vector<std::string> launch_arguments;  // For `tgfs up`.
 
+  bool selects_group() const { return !group_name.empty() || !pids.empty(); }
+  bool selects_whole_job() const { return ranks == "all" && !(group && group->is_part_of_job); }
+
+  // A member of the group has the same value in each result.
+  RankNames make_rank_names() const {
+    RankNames names;
+    if (group) names.parse_set(group->members);
+    return names;
+  }
+
   // A job that this tool has stopped gives no evidence.
   bool needs_diagnosis() const {
     return sample_count > 1 && !stops_job && format != "dot" && format != "folded";
@@ -45,7 +68,8 @@ struct Options {
 
   // Returns the path of the directories of `rank_set` in the job. More selector options can be appended.
   std::string format_selection(std::string_view rank_set) const {
-    return fmt::format("jobs/{}/@{}:timeout={}", job, escape_selector_set(std::string(rank_set)), timeout);
+    return fmt::format("{}/@{}:timeout={}", group ? group->path : "jobs/" + job,
+                       escape_selector_set(std::string(rank_set)), timeout);
   }
 };
 

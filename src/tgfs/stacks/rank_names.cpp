@@ -1,5 +1,6 @@
 #include "tgfs/stacks/rank_names.h"
 
+#include "base/common/parsing.h"
 #include "base/sets/name_set.h"
 #include "client/client.h"
 
@@ -36,7 +37,7 @@ std::string RankNames::format_set(const RangeSet& values) const {
 uint64_t RankNames::get_rank(uint64_t value) const {
   if (value < kFirstQualifiedValue) return value;
   const std::string& name = qualified_names_[value - kFirstQualifiedValue];
-  return std::stoull(name.substr(name.rfind('/') + 1));
+  return parse_leading_number(name.substr(name.rfind('/') + 1));
 }
 
 }  // namespace tgfs::stacks

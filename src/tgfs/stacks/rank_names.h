@@ -9,14 +9,15 @@
 
 namespace tgfs::stacks {
 
-// A rank is its own value. In a report that release 0.1.0 saved, a rank that two nodes claim is named
-// `NODE/RANK`, and gets a value above all ranks.
+// A rank is its own value. A qualified name gets a value above all ranks: `NODE/PID` in a named group, or
+// `NODE/RANK` for a rank that two nodes claim in a report of release 0.1.0.
 class RankNames {
  public:
   RangeSet parse_set(const std::string& text);
   std::string format_set(const RangeSet& values) const;
   // Returns the rank of `value`, without any node.
   uint64_t get_rank(uint64_t value) const;
+  bool has_qualified_names() const { return !qualified_names_.empty(); }
 
  private:
   std::vector<std::string> qualified_names_;

@@ -15,8 +15,11 @@ std::string format_counted_set(const Report& report, const RangeSet& ranks);
 // The same, but always abbreviated. `ranks` has the first ranges of `rank_count` ranks.
 std::string format_abbreviated_set(const Report& report, const RangeSet& ranks, uint64_t rank_count);
 std::string format_abbreviated_set(const Report& report, const RankSet& ranks);
-// Returns a line with the status and counts, then one for each cause of a rank's absence.
-std::vector<std::string> format_header_lines(const Report& report);
+// Returns a line with the status and counts.
+std::string format_title(const Report& report);
+// Returns the title, then a line for each cause of a rank's absence. Long sets are always abbreviated on a
+// terminal.
+std::vector<std::string> format_header_lines(const Report& report, bool is_abbreviated = false);
 // Returns a line such as `hung, after 5 samples in 0.8 s`.
 std::string format_verdict(const JobDiagnosis& diagnosis);
 std::string serialize_json(const nlohmann::ordered_json& value, int indent);

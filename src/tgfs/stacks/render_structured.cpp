@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/common/stack_formats.h"
+#include "base/common/text.h"
 #include "base/sets/abbreviation.h"
 #include "tgfs/stacks/class_labels.h"
 #include "tgfs/stacks/render.h"
@@ -126,7 +127,16 @@ std::string render_html(const Report& report) {
          {"ending", node.ending_class != nullptr ? describe_class(report, *node.ending_class) : Json()}});
     if (node.ending_class != nullptr) nodes.back()["ending"]["callers"] = callers.at(node.ending_class);
   }
-  const Json data = {{"header", format_header_lines(report)},
+  Json problems = Json::array();
+  for (const tools::Problem& problem : report.accounting.problems) {
+    problems.push_back(
+        {{"members", problem.members},
+         {"cause", fmt::format("{} ({})", escape_control_characters(problem.message), problem.error_name)}});
+  }
+  const Json data = {{"title", format_title(report)},
+                     {"problems", std::move(problems)},
+                     {"stopped", report.rank_names.format_set(report.stopped_ranks)},
+                     {"unstopped", report.rank_names.format_set(report.unstopped_ranks)},
                      {"verdict", report.diagnosis ? format_verdict(*report.diagnosis) : ""},
                      {"diagnosis", report.diagnosis ? describe_diagnosis(report) : Json()},
                      {"samples", describe_samples(report)},
@@ -140,7 +150,7 @@ std::string render_dot(const Report& report) {
   std::string text = fmt::format(
       "digraph stacks {{\n  label={};\n  labelloc=t;\n  node [shape=box, fontname=monospace];\n  root "
       "[shape=point];\n",
-      format_dot_label(format_header_lines(report)));
+      format_dot_label(format_header_lines(report, /*is_abbreviated=*/true)));
   const std::vector<TreeNode> nodes = build_prefix_tree(report, kAbbreviationRangeCount);
   for (size_t index = 0; index < nodes.size(); ++index) {
     const TreeNode& node = nodes[index];

@@ -193,21 +193,31 @@ std::string format_verdict(const JobDiagnosis& diagnosis) {
                      diagnosis.sample_count, std::chrono::duration<double>(diagnosis.duration).count());
 }
 
-std::vector<std::string> format_header_lines(const Report& report) {
-  std::vector<std::string> lines = {
+std::string format_title(const Report& report) {
+  return escape_control_characters(
       fmt::format("{}: job {}, {} in {} class{}", report.accounting.document.value("status", ""), report.job,
                   format_rank_count(report.sampled_ranks.size()), report.classes.size(),
-                  report.classes.size() == 1 ? "" : "es")};
+                  report.classes.size() == 1 ? "" : "es"));
+}
+
+std::vector<std::string> format_header_lines(const Report& report, bool is_abbreviated) {
+  std::vector<std::string> lines;
   for (const tools::Problem& problem : report.accounting.problems) {
-    lines.push_back(fmt::format("no stack from {}: {} ({})", tools::abbreviate_members(problem.members),
-                                problem.message, problem.error_name));
+    lines.push_back(fmt::format(
+        "no stack from {}: {} ({})",
+        is_abbreviated ? abbreviate_set(problem.members) : tools::abbreviate_members(problem.members),
+        problem.message, problem.error_name));
   }
   const auto add_set = [&](std::string_view label, const RangeSet& ranks) {
-    if (!ranks.empty()) lines.push_back(fmt::format("{}: [{}]", label, format_counted_set(report, ranks)));
+    if (ranks.empty()) return;
+    lines.push_back(fmt::format("{}: [{}]", label,
+                                is_abbreviated ? format_abbreviated_set(report, ranks, ranks.size())
+                                               : format_counted_set(report, ranks)));
   };
   add_set("read without a confirmed stop", report.unstopped_ranks);
   add_set("stopped by a signal or a debugger", report.stopped_ranks);
   for (std::string& line : lines) line = escape_control_characters(line);
+  lines.insert(lines.begin(), format_title(report));
   return lines;
 }
 

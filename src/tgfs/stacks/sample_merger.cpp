@@ -47,6 +47,8 @@ void SampleMerger::add_sample(tools::GroupReport result) {
   RangeUnion in_new_state;
   for (const tools::SharedClass& content_class : result.get_shared_classes()) {
     RankSet ranks(content_class.members, content_class.count);
+    if (report_.rank_names.has_qualified_names())
+      ranks = report_.rank_names.parse_set(std::string(content_class.members.view));
     if (content_class.members.view.empty())
       ranks = RangeSet::from_range(placeholder_count_, placeholder_count_ + content_class.count);
     placeholder_count_ += content_class.count;

@@ -13,8 +13,8 @@ class SampleMerger {
  public:
   // `cut_pattern` matches the last frame to keep. It may be null, and outlives the merger. With
   // `has_threads`, contents have the format of `thread_stacks`.
-  SampleMerger(const RE2* cut_pattern, bool has_threads)
-      : cut_pattern_(cut_pattern), has_threads_(has_threads) {}
+  SampleMerger(const RE2* cut_pattern, bool has_threads, RankNames rank_names)
+      : cut_pattern_(cut_pattern), has_threads_(has_threads), report_{.rank_names = std::move(rank_names)} {}
 
   // Takes a result of the filter `classes`. With `counts_only`, the classes get disjoint placeholders as
   // ranks.

@@ -19,11 +19,12 @@ constexpr size_t kMaxRepresentativeCount = 1000;
 
 // Returns the directories of `ranks`. For a few ranks, the path leads only to their nodes; its selectors
 // apply in each pair of a node and a rank.
-std::string select_ranks(client::File& stacks, const Options& options, std::span<const uint64_t> ranks) {
+std::string select_ranks(client::File& stacks, const Options& options, const RankNames& names,
+                         const RangeSet& ranks) {
   constexpr size_t kMaxLocatedRankCount = 128;
-  const std::string rank_set = fmt::to_string(fmt::join(ranks, ","));
+  const std::string rank_set = names.format_set(ranks);
   const std::string nodes =
-      ranks.size() <= kMaxLocatedRankCount ? stacks.find_nodes(rank_set).value_or("") : "";
+      !options.group && ranks.size() <= kMaxLocatedRankCount ? stacks.find_nodes(rank_set).value_or("") : "";
   const std::string prefix = nodes.empty() ? "" : fmt::format("nodes/@{}/", escape_selector_set(nodes));
   return prefix + options.format_selection(rank_set);
 }
@@ -34,19 +35,20 @@ void find_representatives(client::Session& session, const Options& options, clie
   const auto classes =
       std::span(report.classes).first(std::min(report.classes.size(), kMaxRepresentativeCount));
   if (classes.empty()) return;
-  std::vector<uint64_t> ranks;
-  for (const StackClass& stack_class : classes)
-    ranks.push_back(report.rank_names.get_rank(stack_class.ranks.front()));
+  RangeSet ranks;
+  for (const StackClass& stack_class : classes) ranks.insert(stack_class.ranks.front());
   for (size_t index = 0; report.diagnosis && index < report.diagnosis->suspects.size(); ++index)
-    ranks.push_back(report.rank_names.get_rank(report.diagnosis->suspects[index].ranks.front()));
-  const std::string selection = select_ranks(stacks, options, ranks);
+    ranks.insert(report.diagnosis->suspects[index].ranks.front());
+  const std::string selection = select_ranks(stacks, options, report.rank_names, ranks);
   auto file = session.open_file(selection + ":format=json/status", O_RDONLY | TGFS_O_READ_AT_OPEN);
   const auto statuses = file.and_then(tools::read_report);
   if (!statuses)
     return print_diagnostic("cannot read the hosts and PIDs of the ranks: " + statuses.error().message);
 
   for (const tools::ContentClass& status : statuses->get_classes()) {
-    const uint64_t member = parse_leading_number(status.members.substr(status.members.rfind('/') + 1));
+    const uint64_t member = options.group
+                                ? report.rank_names.parse_set(status.members).front()
+                                : parse_leading_number(status.members.substr(status.members.rfind('/') + 1));
     Representative representative{report.rank_names.get_rank(member)};
     representative.host = find_field(status.content, "node").value_or("");
     representative.pid = parse_leading_number(find_field(status.content, "pid").value_or(""));
@@ -87,7 +89,8 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
 
   const RE2 cut_pattern(options.cut);
-  SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads);
+  SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads,
+                      options.make_rank_names());
   TimePoint next_sample_time;
   TimePoint end_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {
@@ -121,13 +124,12 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
 }
 
 RangeSet find_stopped_ranks(client::Session& session, const Options& options, Report& report) {
-  // Usually no rank is stopped, and the open fails.
-  const auto result = session
-                          .open_file(options.format_selection(options.ranks) +
-                                         ":where=state=stopped:filter=count:format=json/status",
-                                     O_RDONLY | TGFS_O_READ_AT_OPEN)
-                          .and_then([](client::File&& file) { return tools::read_report(file); });
-  return result ? report.rank_names.parse_set(result->get_members("ok")) & report.sampled_ranks : RangeSet();
+  auto file = session.open_file(
+      options.format_selection(options.ranks) + ":filter=grep:pattern=^state%3A stopped:format=json/status",
+      O_RDONLY | TGFS_O_READ_AT_OPEN);
+  const auto classes = file.and_then(tools::read_report).map(&tools::GroupReport::get_classes);
+  if (!classes || classes->empty()) return {};
+  return report.rank_names.parse_set(classes->front().members) & report.sampled_ranks;
 }
 
 void complete_report(client::Session& session, const Options& options, client::File& file, Report& report) {

@@ -8,6 +8,7 @@
 #include "tgfs/command/options.h"
 #include "tgfs/file_tools/display.h"
 #include "tgfs/stacks/comparison.h"
+#include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/job_stop.h"
 #include "tgfs/stacks/render.h"
@@ -90,6 +91,10 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
 
 Result<ExitStatus> print_stacks(client::Session& session, const std::string& session_directory,
                                 Options options) {
+  if (options.selects_group())
+    return select_group(session, options).and_then([&] {
+      return print_job(session, session_directory, options);
+    });
   // A job's exact name saves the listing, which reaches every node. The ID of a Slurm job is an alias
   // that can name a different step on each node.
   if (RE2::FullMatch(options.job, R"(\w[\w.-]*)") && !RE2::FullMatch(options.job, R"(\d+)")) {
@@ -169,6 +174,7 @@ CLI::App& add_job_command(CommandLine& command_line, const std::string& name, co
       name, description, [options](const CommandContext& context) { return run_stacks(context, *options); });
   command.add_option("JOB", options->job, "The job's name. Optional if there is only one job.");
   add_sampling_options(command, *options);
+  add_group_options(command, *options);
   add_launch_options(command, options->launch_arguments);
   return command;
 }

@@ -4,6 +4,7 @@
 
 #include "runtime/session/private_file.h"
 #include "tgfs/stacks/elastic_launcher.h"
+#include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/render.h"
@@ -60,6 +61,9 @@ Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& opt
 }
 
 Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
+  if (options.selects_group()) {
+    if (const Status status = select_group(session, options); !status) return forward_error(status);
+  }
   const std::string requested_job = options.job;
   // A batch script can run further steps, and its end also ends this command.
   const bool awaits_later_jobs = requested_job.empty() && std::getenv("SLURM_JOB_ID") != nullptr;
@@ -68,6 +72,7 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
   std::string last_summary;
   std::optional<ElasticLauncher> launcher;
   const auto find_job = [&]() -> Result<std::string> {
+    if (options.group) return options.job;
     auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
     if (job && !launcher) launcher = ElasticLauncher::find(session, *job);
     if (job || job.error().code != ENOENT) return job;
@@ -82,7 +87,7 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
     return may_continue ? make_error(EHOSTUNREACH, "the job has no visible rank") : job;
   };
   while (true) {
-    RankNames rank_names;
+    RankNames rank_names = options.make_rank_names();
     const auto job = find_job();
     if (job && Clock::now() < next_window_time) {
       std::this_thread::sleep_for(get_interval(options));
@@ -96,7 +101,9 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
     if (!diagnosis) {
       const int code = diagnosis.error().code;
       if (code != ENOENT && code != EHOSTUNREACH) return forward_error(diagnosis);
-      if (!job && code == ENOENT && has_seen_job && !awaits_later_jobs) return ExitStatus::kComplete;
+      // The membership of a group is fixed, so no restart can follow the exit of its members.
+      if (code == ENOENT && (options.group || (!job && has_seen_job && !awaits_later_jobs)))
+        return ExitStatus::kComplete;
       std::this_thread::sleep_for(get_interval(options));
       continue;
     }
@@ -136,5 +143,6 @@ void tgfs::add_watch_command(CommandLine& command_line) {
   add_text_option(command, "-o,--output", "FILE", options->output_path,
                   "The report (default: tgfs-report.json).");
   add_timeout_option(command, options->timeout);
+  stacks::add_group_options(command, *options);
   stacks::add_launch_options(command, options->launch_arguments);
 }
