@@ -60,6 +60,36 @@ so is deterministic in the simulator. Twelve equal files of 64 MB are one comple
    Hedges around relays still send a part more than once: at 200 Mbit/s the front end received 181 MB. A window that
    adapts to the delay would avoid that, and was not built.
 
+## One budget for everything
+
+On 0965db2 the budget counted only reads and results. Six fixed counts, and two further budgets for large requests and
+followed files, stood beside it, and relays had none. 256 clients that each wrote 512 KiB while one node was paused took the
+front end past 600 MB: each write was held four times there, and once more in the queue of every slow link.
+
+| option for pending writes | verdict |
+| --- | --- |
+| Refuse a write that does not fit with all its copies | Nine concurrent `cp` commands to a large group would fail, after their files were truncated. |
+| Let writes wait for the budget | The waiting ones fill it with their data, and then none can start. |
+| Close a link whose queue the budget refuses | A daemon's own lack of memory would mark a healthy child as failed. |
+| A window in the front end | Chosen. Its reservation always has room for the largest admitted write, so one can start whenever it is empty. A write counts once for each link of one fan-out, which also bounds every relay. Link queues are counted but never refused. Large library requests wait in their sockets. |
+
+Peak memory of the front end in MiB, with 8 nodes:
+
+| load | peak | outcome |
+| --- | --- | --- |
+| 30 opens with 510,000 ranges each, one node paused | 171 | 1 runs, 29 are refused |
+| 4 paths of 20,000,000 components | 48 | Refused before they are parsed |
+| 16 clients that open 1,000 groups each | 33 | 9 clients succeed |
+| 6 writes of 63 MiB | 138 | All complete |
+| 3 listings of 5,120,000 ranks (160 nodes) | 117 | 2 complete. A listing stays folded, since expanded it would exceed the budget. |
+| 96,000 lookups of two names of 900 bytes through the mount | 305 | See below. |
+
+We had overlooked the mount's inodes, which live as long as the kernel caches them. Refusing lookups would be permanent,
+because no client can free them. `fuse_lowlevel_notify_inval_entry` takes a lock that a pending lookup holds, so it needs a
+second thread, and a crash during that call could leave the mount hanging. Giving a top-level directory a new inode makes the
+kernel drop its subtree without either risk: 240,000 such lookups then peak at 72 MiB. A walk that never passes the root
+again is not bounded by it.
+
 ## Selectors
 
 A set stays folded until it is compared with the members. Then it takes memory for each range, each name of a range

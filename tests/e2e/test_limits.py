@@ -183,6 +183,18 @@ def test_listing_of_many_ranks_fits_in_a_small_budget(start_cluster):
     assert sorted(map(int, os.listdir(cluster.mount / "jobs/sim"))) == list(range(320000))
 
 
+def test_inodes_that_the_kernel_caches_are_evicted(small_cluster):
+    jobs = small_cluster.mount / "jobs"
+    descriptor = os.open(jobs, os.O_PATH)
+    for index in range(1000):
+        os.close(os.open(jobs / f"{index:0900}", os.O_PATH))
+    link = Path(f"/proc/self/fd/{descriptor}")
+    wait_until(lambda: jobs.is_dir() and link.readlink() != jobs, "the eviction of the directory")
+    assert os.stat("sim/0/stack", dir_fd=descriptor).st_size == 0
+    os.close(descriptor)
+    small_cluster.model.check_stacks(small_cluster.read_job_file("stack"))
+
+
 def test_directory_beyond_the_budget_is_refused(small_cluster, tmp_path):
     # Hard links need no inodes, but a file has at most 65,000.
     for index in range(32 * MEBIBYTE // 255 + 1):

@@ -34,7 +34,7 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   const size_t entry_size = fuse_add_direntry_plus(list.request, nullptr, 0, name, nullptr, 0);
   if (entry_size > buffer.size()) return entry_size;
   // A file is left to its own lookup, which gives it a new inode and its size.
-  if (is_directory(status) && entry.name != "." && entry.name != "..") {
+  if (is_directory(status) && entry.name != "." && entry.name != ".." && !state.inodes.is_full()) {
     parameters = add_entry(state, std::move(path), status);
     parameters.attr_timeout = kListedAttributesTimeoutSeconds;
   }

@@ -6,19 +6,35 @@
 
 namespace tgfs::fuse {
 
-InodeTable::InodeTable() { add_lookup("", {{FileType::kDirectory}}); }
+constexpr uint64_t kInodeOverheadBytes = 256;
+
+InodeTable::InodeTable(const std::shared_ptr<MemoryBudget>& budget)
+    : max_cached_bytes_(budget->get_limit_bytes() / 32), memory_(budget) {
+  add_lookup("", {{FileType::kDirectory}});
+}
+
+// The excess is not counted: no client could free it, and it would make their calls fail.
+void InodeTable::set_byte_count(uint64_t byte_count) {
+  byte_count_ = byte_count;
+  memory_.force_size(std::min(byte_count, max_cached_bytes_));
+}
 
 std::string InodeTable::get_child_path(fuse_ino_t parent, std::string_view name) {
   return fmt::format("{}/{}", get_inode(parent).path, name);
 }
 
 fuse_ino_t InodeTable::add_lookup(std::string path, const FileStatus& status) {
+  // A top-level directory then gets a new inode, which makes the kernel forget all unused inodes below the
+  // old one. A notification would do so too, but needs a lock that a lookup holds while it waits for this
+  // thread.
+  if (is_full() && path.rfind('/') == 0) unlink_directory(path);
   if (const auto found = directories_.find(path); found != directories_.end() && is_directory(status)) {
     Inode& inode = get_inode(found->second);
     ++inode.lookup_count;
     inode.status = status;
     return found->second;
   }
+  set_byte_count(byte_count_ + kInodeOverheadBytes + path.size());
   const Inode& inode = inodes_[++last_id_] = {std::move(path), status, 1};
   if (is_directory(status)) directories_.emplace(inode.path, last_id_);
   return last_id_;
@@ -31,6 +47,7 @@ void InodeTable::forget_lookups(fuse_ino_t id, uint64_t lookup_count) {
   if (const auto found = directories_.find(inode.path); found != directories_.end() && found->second == id) {
     directories_.erase(found);
   }
+  set_byte_count(byte_count_ - kInodeOverheadBytes - inode.path.size());
   inodes_.erase(id);
 }
 

@@ -20,7 +20,7 @@ struct Inode {
 // on an inode, and one tool's slow write must not block another's.
 class InodeTable {
  public:
-  InodeTable();
+  explicit InodeTable(const std::shared_ptr<MemoryBudget>& budget);
 
   Inode& get_inode(fuse_ino_t id) { return inodes_.at(id); }
   std::string get_child_path(fuse_ino_t parent, std::string_view name);
@@ -30,9 +30,17 @@ class InodeTable {
   // Makes the next lookup of `path` create an inode: the kernel refuses to reuse that of a removed directory.
   void unlink_directory(const std::string& path) { directories_.erase(path); }
 
+  bool is_full() const { return byte_count_ > max_cached_bytes_; }
+
  private:
+  void set_byte_count(uint64_t byte_count);
+
   absl::node_hash_map<fuse_ino_t, Inode> inodes_;
   absl::flat_hash_map<std::string_view, fuse_ino_t> directories_;  // The keys point into `inodes_`.
+  // The kernel keeps unused inodes until it needs the memory. Beyond this size, they are evicted.
+  uint64_t max_cached_bytes_;
+  uint64_t byte_count_ = 0;
+  MemoryReservation memory_;
   fuse_ino_t last_id_ = FUSE_ROOT_ID - 1;
 };
 

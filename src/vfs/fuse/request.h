@@ -33,7 +33,10 @@ struct ListedLookup {
 
 struct MountState : std::enable_shared_from_this<MountState> {
   MountState(EventLoop& loop, FileSystem& served_file_system)
-      : file_system(served_file_system), interrupts(loop), read_replies(loop) {}
+      : file_system(served_file_system),
+        inodes(served_file_system.get_budget()),
+        interrupts(loop),
+        read_replies(loop) {}
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
