@@ -5,6 +5,7 @@
 
 #include <mutex>
 #include <unordered_map>
+#include <utility>
 
 #include "provider/process/polling.h"
 
@@ -17,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSettlingTimeout = 1s;
 // Such a thread is back in its stop or sleep after about 10 us of CPU time.
 constexpr Duration kMaxSettlingCpuTime = 4ms;
+// A virtual machine charges a thread for the time in which its CPU was descheduled, but in one update.
+constexpr int kMaxSettlingUpdateCount = 3;
 constexpr Duration kRecordLifetime = 10min;
 
 struct ThreadRecord {
@@ -124,7 +127,9 @@ class StateObserver {
         record_.resting_state == 'S' && observation_time_ < record_.update_time + kSettlingTimeout;
     if (!may_be_stopped_ && !may_be_sleeping) return true;
     const Duration cpu_time = read_thread_cpu_time(process_, thread_id_);
-    if (!initial_cpu_time_) initial_cpu_time_ = cpu_time;
+    if (!initial_cpu_time_) initial_cpu_time_ = last_cpu_time_ = cpu_time;
+    if (std::exchange(last_cpu_time_, cpu_time) != cpu_time) ++cpu_time_update_count_;
+    if (cpu_time_update_count_ <= kMaxSettlingUpdateCount) return false;
     return cpu_time - *initial_cpu_time_ > kMaxSettlingCpuTime && accept_state();
   }
 
@@ -153,6 +158,8 @@ class StateObserver {
   const TimePoint start_time_ = Clock::now();
   const uint64_t initial_call_count_ = get_records().get_record(thread_id_).started_call_count;
   std::optional<Duration> initial_cpu_time_;
+  Duration last_cpu_time_{};
+  int cpu_time_update_count_ = 0;
   // Of the last observation.
   TimePoint observation_time_;
   Result<ThreadStatus> status_;
