@@ -1,5 +1,6 @@
 """Signals that reach a thread while it waits for the mount."""
 
+import contextlib
 import errno
 import signal
 import subprocess
@@ -8,6 +9,7 @@ import sys
 import pytest
 
 from tgfs_testing import generate_workload
+from tgfs_testing.file_server import run_file_server, suspend_file_server
 from tgfs_testing.processes import run_target, wait_until_blocked_in_mount
 
 # Makes a use of freed memory crash the front end.
@@ -21,34 +23,51 @@ for number in (signal.SIGALRM, signal.SIGCHLD, signal.SIGPROF, signal.SIGWINCH):
 library = ctypes.CDLL(None, use_errno=True)
 descriptor = os.open(sys.argv[1], os.O_RDONLY)
 print(flush=True)
+input()
 sys.exit(0 if library.read(descriptor, ctypes.create_string_buffer(1), 1) == 1 else ctypes.get_errno())
 """
 
 
-def signal_pending_read(start_cluster, delay_ms, signal_numbers):
-    """Return the exit status of a reader that gets the signals during a read of `delay_ms`."""
-    cluster = start_cluster(generate_workload(2, 1, delays_ms={1: delay_ms}))
-    path = cluster.mount / "jobs/sim/@all:timeout=200s/stack"
-    with run_target(sys.executable, "-c", READ_SCRIPT, path) as reader:
-        wait_until_blocked_in_mount(reader.pid)
-        for number in signal_numbers:
-            reader.send_signal(number)
-            cluster.run("status")  # Lets the front end handle this signal before the next one.
-        return reader.wait(30)
+@pytest.fixture
+def signal_pending_read(start_cluster, tmp_path, require_fuse):
+    """A function that sends signals to a reader of a hung file, and returns that and the file's server."""
+    storage, remote = tmp_path / "storage", tmp_path / "remote"
+    storage.mkdir()
+    remote.mkdir()
+    (storage / "log").write_text("content")
+    with contextlib.ExitStack() as stack:
+
+        def send_signals(signal_numbers):
+            server = stack.enter_context(run_file_server(storage, remote))
+            cluster = start_cluster(generate_workload(1, 1), "--export", f"data={remote}")
+            path = cluster.mount / "nodes/@all:timeout=200s/files/data/log"
+            reader = stack.enter_context(run_target(sys.executable, "-c", READ_SCRIPT, path))
+            suspend_file_server(server)
+            reader.stdin.write(b"\n")
+            wait_until_blocked_in_mount(reader.pid)
+            for number in signal_numbers:
+                reader.send_signal(number)
+                cluster.run("status")  # Lets the front end handle this signal before the next one.
+            return reader, server
+
+        yield send_signals
 
 
 @pytest.mark.parametrize(
     "signal_numbers", [[signal.SIGSTOP, signal.SIGCONT], [signal.SIGCHLD, signal.SIGPROF, signal.SIGWINCH]]
 )
-def test_job_control_and_notifications_do_not_fail_a_read(start_cluster, signal_numbers):
-    assert signal_pending_read(start_cluster, 500, signal_numbers) == 0
+def test_job_control_and_notifications_do_not_fail_a_read(signal_pending_read, signal_numbers):
+    reader, server = signal_pending_read(signal_numbers)
+    server.resume()
+    assert reader.wait(60) == 0
 
 
 @pytest.mark.parametrize(
     ("signal_number", "expected_status"), [(signal.SIGALRM, errno.EINTR), (signal.SIGKILL, -signal.SIGKILL)]
 )
-def test_second_signal_ends_a_read(start_cluster, signal_number, expected_status):
-    assert signal_pending_read(start_cluster, 600_000, [signal.SIGCHLD, signal_number]) == expected_status
+def test_second_signal_ends_a_read(signal_pending_read, signal_number, expected_status):
+    reader, _ = signal_pending_read([signal.SIGCHLD, signal_number])
+    assert reader.wait(30) == expected_status
 
 
 def test_signal_during_a_deferred_lookup_keeps_the_front_end_running(start_cluster, tmp_path, monkeypatch):

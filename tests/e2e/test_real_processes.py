@@ -62,7 +62,7 @@ def test_interrupted_read_leaves_no_thread_stopped(session, killed_role):
         with run_target(
             sys.executable, "-c", f"print(flush=True)\nwhile True: open('{path}').read()"
         ) as reader:
-            wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP, "a ptrace stop")
+            wait_until(lambda: process.status() == psutil.STATUS_TRACING_STOP, "a ptrace stop", interval_s=0)
             if killed_role == "node":
                 session.kill_daemons(node)
             reader.send_signal(signal.SIGTERM)

@@ -14,6 +14,8 @@ from tgfs_testing.mpi import MPI_ENVIRONMENT
 from tgfs_testing.processes import run_in_pid_namespace
 
 MIN_SAMPLE_COUNT = 3  # Of each file, over all runs.
+# An emulated machine is over ten times slower, so a run still lasts longer there.
+WORK_DIVISOR = 10 if "TGFS_TEST_GUEST" in os.environ else 1
 
 
 def list_readable_files(session):
@@ -60,7 +62,7 @@ def test_mpi_program_computes_the_same_result(session, tmp_path, implementation)
     program = tmp_path / "relaxation"
     source = Path(__file__).with_name("relaxation.c")
     subprocess.run([f"mpicc.{implementation}", "-g", "-O0", "-o", program, source], check=True)
-    command = [f"mpirun.{implementation}", "-n", "2", program]
+    command = [f"mpirun.{implementation}", "-n", "2", program, str(100 // WORK_DIVISOR)]
     check_results_under_sampling(
         session, command, MPI_ENVIRONMENT | {"TMPDIR": str(tmp_path)}, str.splitlines
     )
@@ -70,6 +72,7 @@ def test_mpi_program_computes_the_same_result(session, tmp_path, implementation)
 @pytest.mark.parametrize("compute_microseconds", [0, 1000])
 @run_in_pid_namespace
 def test_socket_transfer_has_no_short_count(session, compute_microseconds):
-    command = [BUILD_DIRECTORY / "tests/bin/transfer_target", "2000", str(compute_microseconds)]
+    block_count = 2000 // WORK_DIVISOR
+    command = [BUILD_DIRECTORY / "tests/bin/transfer_target", str(block_count), str(compute_microseconds)]
     variables = {"PMI_JOBID": "transfer", "PMI_RANK": "0", "PMI_SIZE": "1"}
     check_results_under_sampling(session, command, variables, lambda output: output.splitlines()[1:])

@@ -10,18 +10,8 @@ import psutil
 import pytest
 
 from tgfs_testing import wait_until
+from tgfs_testing.file_server import run_file_server, suspend_file_server
 from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
-
-
-@contextlib.contextmanager
-def run_file_server(storage, mount_point):
-    with psutil.Popen(["bindfs", "-f", "--no-allow-other", storage, mount_point]) as server:
-        try:
-            wait_until(mount_point.is_mount, "the mount")
-            yield server
-        finally:
-            server.kill()
-            subprocess.run(["fusermount3", "-uzq", mount_point], check=False)
 
 
 @pytest.mark.usefixtures("require_fuse")
@@ -42,7 +32,9 @@ def test_ranks_with_a_hung_executable_can_be_read_and_controlled(session, tmp_pa
         remote_rank = remote_processes.enter_context(
             run_target(remote / "program", "sleep", job="job", rank=1)
         )
-        server.suspend()
+        wait_channel = Path(f"/proc/{remote_rank.pid}/wchan")
+        wait_until(lambda: re.search("pause|poll", wait_channel.read_text()), "the call of pause")
+        suspend_file_server(server)
         for _ in range(3):
             session.run("read", "jobs/job/@all:timeout=200ms/stack_source")
         assert session.run("read", "jobs/job/@all/status").returncode == 0
@@ -75,7 +67,7 @@ def test_blocked_rank_is_named_and_hides_no_other(session, tmp_path, operation, 
         rank = remote_processes.enter_context(
             run_target(program, remote / "data", operation, job="job", rank=1)
         )
-        server.suspend()
+        suspend_file_server(server)
         rank.stdin.write(b"\n")
         wait_until(
             lambda: not re.search("pipe|^0$", Path(f"/proc/{rank.pid}/wchan").read_text()), "the block"
@@ -97,6 +89,6 @@ def test_evidence_reads_no_page_of_a_hung_file(session, tmp_path):
     session.start(mount=False)
     with contextlib.ExitStack() as remote_processes, run_file_server(storage, remote) as server:
         remote_processes.enter_context(run_target(program, remote / "data", job="job"))
-        server.suspend()
+        suspend_file_server(server)
         for name in ("wait", "progress"):
             assert session.run("read", f"jobs/job/@all/{name}").returncode == 0

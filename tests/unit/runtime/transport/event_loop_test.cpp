@@ -48,6 +48,7 @@ TEST(EventLoop, TimerUsesOnlyItsLastExpiry) {
 
 TEST(WorkerPool, StalledJobsDoNotBlockOthersAndIdleThreadsEnd) {
   constexpr int kStalledJobCount = 100;
+  std::thread([] {}).join();  // ThreadSanitizer starts a thread of its own with the first one.
   const auto initial_thread_count = count_threads();
   const auto loop = create_event_loop();
   WorkerPool pool(*loop, {.idle_timeout = 10ms});
