@@ -14,7 +14,7 @@ import pytest
 
 from tgfs_testing import BUILD_DIRECTORY, Session, SimulatedCluster, generate_workload, is_fuse_available
 
-os.environ["TGFS_LIBRARY"] = str(BUILD_DIRECTORY / "lib/libtgfs.so")  # For `import tgfs`.
+os.environ.setdefault("TGFS_LIBRARY", str(BUILD_DIRECTORY / "lib/libtgfs.so"))  # For `import tgfs`.
 
 
 @pytest.fixture

@@ -42,7 +42,7 @@ void name_rank_candidates(client::Session& session, const Options& options, Repo
     const std::string message = fmt::format("ambiguous: the candidates are {}{}", fmt::join(candidates, ", "),
                                             has_more ? ", ..." : "");
     for (tools::Problem& problem : report.accounting.problems) {
-      if (problem.message == error.at("message")) problem.message = message;
+      if (problem.message == error.at("message").get<std::string>()) problem.message = message;
     }
     error["message"] = message;
   }
