@@ -4,19 +4,20 @@ CMAKE_OPTIONS ?=
 AARCH64_BUILD_DIRECTORY ?= build-aarch64
 AARCH64_TARGETS ?= libtgfs man_pages
 # The glibc that `make test` and `make dist` link against, for the architecture $(1). Empty: the system's.
-GLIBC_SYSROOT ?= $$(scripts/get-glibc-sysroot $(1))
+GLIBC_SYSROOT ?= $$(scripts/get-glibc-sysroot $(1) $(sysroot_option))
 GUEST_DIRECTORY ?= build-guests
 PREFIX ?= /usr/local
 PYTEST_OPTIONS ?=
 PYTHON ?= /usr/bin/python3
-export BUILD_DIRECTORY AARCH64_BUILD_DIRECTORY GUEST_DIRECTORY
+export BUILD_DIRECTORY AARCH64_BUILD_DIRECTORY GUEST_DIRECTORY PYTHON
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 configure_release = sysroot=$(call GLIBC_SYSROOT,$(shell uname -m)) && $(configure) -DTGFS_GLIBC_SYSROOT="$$sysroot"
 # Writes the packages of the build directory $(1) into dist/.
 build_packages = cpack --config $(1)/CPackConfig.cmake -B dist && rm -rf dist/_CPack_Packages dist/*.json
 
-.PHONY: all demo configure-tests build-tests test fuzz bench lint install dist aarch64 dist-aarch64 guests test-emulated clean
+.PHONY: all demo configure-tests build-tests test test-sanitized fuzz bench lint install dist aarch64 dist-aarch64 guests test-emulated \
+  test-emulated-short clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin, for this system's glibc.
@@ -42,6 +43,12 @@ test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses=logical --maxprocesses=12 $(PYTEST_OPTIONS)
 
+# Runs the unit tests and some end-to-end tests under ASan with UBSan, and under TSan. See docs/testing.md.
+test-sanitized: configure-tests
+	cmake --build $(BUILD_DIRECTORY) --target libtgfs
+	scripts/test-sanitized address,undefined $(PYTEST_OPTIONS)
+	scripts/test-sanitized thread $(PYTEST_OPTIONS)
+
 # Runs each fuzz target for a few seconds under sanitizers. See docs/testing.md.
 fuzz:
 	scripts/fuzz
@@ -56,6 +63,8 @@ lint: configure-tests
 
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
+
+dist dist-aarch64: sysroot_option = --required
 
 # Writes a Debian package, an RPM, a relocatable tarball and a wheel into dist/. See docs/install.md.
 dist:
@@ -81,16 +90,22 @@ dist-aarch64: aarch64
 # Builds the emulated machines of scripts/run-in-guest, and the programs that they run.
 guests: build-tests
 	scripts/install-packages emulation
-	$(MAKE) aarch64 AARCH64_TARGETS=all CMAKE_OPTIONS="$(CMAKE_OPTIONS) -DBUILD_TESTING=ON"
+	$(MAKE) aarch64 AARCH64_TARGETS="$(AARCH64_TARGETS) unwind_test process_test" \
+	  CMAKE_OPTIONS="$(CMAKE_OPTIONS) -DBUILD_TESTING=ON"
 	scripts/create-guest amd64 $(GUEST_DIRECTORY)/amd64
 	scripts/create-guest arm64 $(GUEST_DIRECTORY)/arm64
 	scripts/build-guest-kernel $(GUEST_DIRECTORY)/kernel-64k
 
 # Runs the tests of real processes on Linux 6.1, on x86-64 and aarch64. See docs/platforms.md.
 test-emulated: guests
-	for machine in x86_64 aarch64 aarch64-64k; do \
-	  scripts/run-in-guest $$machine tests/emulation/run_tests $(PYTEST_OPTIONS) || exit; done
-	$(PYTHON) -m pytest tests/emulation/test_mixed_session.py
+	scripts/test-emulated $(PYTEST_OPTIONS)
+
+# Runs a few of them on x86-64, which needs no second build.
+test-emulated-short: build-tests
+	scripts/install-packages emulation
+	scripts/create-guest amd64 $(GUEST_DIRECTORY)/amd64
+	scripts/run-in-guest x86_64 python3 -m pytest -q $(PYTEST_OPTIONS) \
+	  tests/e2e/test_real_processes.py tests/emulation/test_yama.py
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) $(AARCH64_BUILD_DIRECTORY) $(GUEST_DIRECTORY) dist

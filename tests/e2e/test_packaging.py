@@ -3,6 +3,7 @@
 import json
 import re
 import shlex
+import shutil
 import subprocess
 
 import pytest
@@ -81,6 +82,17 @@ def test_installed_copy_runs_the_main_job(install, tmp_path, monkeypatch, regist
         cluster.model.check_stacks(json.loads(output))
     assert (prefix / "share/bash-completion/completions/tgfs").is_file()
     assert run_command("man", "--where", "tgfs", PATH=cluster.environment["PATH"]).startswith(str(prefix))
+
+
+def test_make_dist_fails_without_micromamba(tmp_path):
+    for program in ["bash", "dirname", "make", "nproc", "uname"]:
+        (tmp_path / program).symlink_to(shutil.which(program))
+    variables = {"PATH": str(tmp_path), "HOME": tmp_path, "TGFS_SKIP_SETUP": "1"}
+    command = ["make", "-C", SOURCE_DIRECTORY, "dist", f"BUILD_DIRECTORY={tmp_path}/build"]
+    process = subprocess.run(command, env=variables, capture_output=True, text=True)
+    assert process.returncode != 0
+    error, _ = process.stderr.splitlines()  # The other line is make's.
+    assert "micromamba, which installs it, is not on PATH" in error
 
 
 @pytest.mark.parametrize(("program", "expected_text"), [("tgfs", "tgfs sim start"), ("tgfsd", "--key-file")])
