@@ -83,7 +83,8 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
       {activity == Activity::kAdvances,
        is_polling && data == Volume::kNone ? State::kChanges : State::kAdvances},
       {activity == Activity::kUnknown, State::kNeedsSamples},
-      {data == Volume::kLittle, State::kChanges},
+      {data == Volume::kLittle || (traffic == Volume::kBulk && thread.wait.kind == WaitKind::kCondition),
+       State::kChanges},
       {thread.has_pending_timer && thread.wait.timeout_ms <= kMaxTimerMs, State::kAwaitsTimer},
       {memory == MemoryChange::kPending, State::kNeedsSamples},
       {!is_idle && !recurs, State::kChanges}};

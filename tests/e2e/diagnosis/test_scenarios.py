@@ -39,6 +39,7 @@ MPI_SCENARIOS = {
     "wait_beside_heartbeat": ("undetermined", None),
     "sleeping_heap_state": (NOT_HUNG, None),
     "work_between_probes": (NOT_HUNG, None),
+    "brief_subcommands": (NOT_HUNG, None),
     "spin_until_deadline": (NOT_HUNG, None),
     "long_sleep": ("undetermined", None),
     "serial_phase": ("progressing", None),

@@ -144,10 +144,12 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, const Eviden
   const auto descendants = sources.scanner.list_descendants(process);
   if (!descendants) return forward_error(descendants);
   std::map<uint64_t, Child> children;
-  for (uint32_t index = 0; index < std::min(descendants->size(), kMaxChildCount); ++index) {
+  for (uint32_t index = 0; index < std::min(descendants->size(), kMaxChildCount + 1); ++index) {
     const Process& descendant = *(*descendants)[index];
     Child& child = children_[descendant.get_key()];
-    const Status status = start_round(child.observer, descendant, sources, queries, read_time);
+    const Status status = index == kMaxChildCount
+                              ? Status(make_error(E2BIG, "more than {} descendants", kMaxChildCount))
+                              : start_round(child.observer, descendant, sources, queries, read_time);
     if (status || status.error().code != ESRCH)
       children[descendant.get_key()] = {index, status.has_value(), std::move(child.observer)};
   }

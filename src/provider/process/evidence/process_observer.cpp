@@ -231,7 +231,9 @@ evidence::Evidence ProcessObserver::describe_process() const {
   std::erase_if(evidence.threads, [&](const evidence::Thread& thread) {
     const bool is_working =
         (thread.is_busy && thread.activity != Activity::kRepeats) || thread.moved_data == Volume::kBulk;
-    const bool may_do_work = !thread.is_library_thread || thread.is_busy ||
+    const bool was_signaled = thread.wait.kind == WaitKind::kCondition && !thread.wait.system_call.empty() &&
+                              !thread.wait.timeout_ms && thread.activity > Activity::kIdle;
+    const bool may_do_work = !thread.is_library_thread || was_signaled || thread.is_busy ||
                              thread.activity == Activity::kAdvances || thread.wait.kind == WaitKind::kSleep ||
                              thread.wait.kind == WaitKind::kFile;
     // Such as a `threading.Timer`, which has only frames of the standard library.

@@ -263,7 +263,8 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
     case Change::kCounter:
       return awaits_event && is_alone ? Activity::kAdvances : Activity::kChanges;
     default:
-      if (stopped_round_count_ > 0) return Activity::kChanges;
+      // What a child did that has ended since is unknown.
+      if (stopped_round_count_ > 0 || shown_thread_.wait.kind == WaitKind::kChild) return Activity::kChanges;
       return is_in_call || (is_in_library_wait_ && 2 * running_count_ < sample_count_) ? Activity::kIdle
                                                                                        : Activity::kRepeats;
   }

@@ -251,6 +251,10 @@ static void run_spin_until_deadline(void) {
   while (time(NULL) < deadline) continue;
 }
 
+static void run_brief_subcommands(void) {
+  for (signal_if(1); rank == 0 && system("echo >> results") == 0;) continue;
+}
+
 static void reduce_slowly(void* input, void* output, int* count, MPI_Datatype* type) {
   for (long index = 1; index < (1L << 60); ++index) sink = sqrt(sink + (double)index);
 }
@@ -296,6 +300,7 @@ static const struct {
                  SCENARIO(sleeping_heap_state),
                  SCENARIO(work_between_probes),
                  SCENARIO(spin_until_deadline),
+                 SCENARIO(brief_subcommands),
                  SCENARIO(slow_reduction_function)};
 
 int main(int argument_count, char** arguments) {

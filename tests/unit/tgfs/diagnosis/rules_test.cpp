@@ -178,6 +178,11 @@ TEST(Rules, TrafficInsideOneCallIsNoHang) {
             Verdict::kUndetermined);
 }
 
+TEST(Rules, WaitForADownloadOfALibraryThreadIsNoHang) {
+  const std::string waiter = make_thread("thread 0", "idle", "f at a.c:1", "  waits_for: condition\n");
+  EXPECT_EQ(diagnose_classes({{"0", "traffic: bulk\n" + waiter}}).verdict, Verdict::kUndetermined);
+}
+
 TEST(Rules, SmallClassOfReceiversIsNoEvidence) {
   const Diagnosis diagnosis = diagnose_classes(
       {{"0-4,6-7", make_caller("PMPI_Send")}, {"5", make_caller("PMPI_Recv", "main at a.c:12")}});
