@@ -76,9 +76,18 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
 
 }  // namespace
 
-void StateHistory::add_sample(uint32_t round, StateSample sample) {
+void StateHistory::start_round(uint32_t round) {
+  for (auto& [position, reference] : references_) {
+    if (reference.initial_change == Change::kUnknown)
+      reference.initial_change = reference.round == first_round_ ? Change::kNone : last_change_;
+  }
   if (!first_round_) first_round_ = last_compared_round_ = round;
-  if (std::exchange(last_round_, round) != round) last_change_ = Change::kUnknown;
+  last_round_ = round;
+  last_change_ = Change::kUnknown;
+}
+
+void StateHistory::add_sample(uint32_t round, StateSample sample) {
+  if (!first_round_ || round != last_round_) start_round(round);
   if (round != first_round_) ++later_sample_count_;
   std::ranges::stable_sort(sample.words, {}, [](const StateWord& word) -> uint64_t { return word.key; });
 
@@ -88,7 +97,12 @@ void StateHistory::add_sample(uint32_t round, StateSample sample) {
   if (first_rounds_.size() < kMaxDigestCount) first_rounds_.emplace(digest, round);
 
   if (const auto entry = references_.find(sample.position); entry != references_.end()) {
-    record_match(entry->second.round, compare_samples(entry->second.sample, sample));
+    const Reference& reference = entry->second;
+    const Change change = compare_samples(reference.sample, sample);
+    record_match(reference.round, change);
+    if (reference.initial_change == Change::kUnknown) return;
+    last_change_ = std::min(last_change_, std::max(change, reference.initial_change));
+    last_compared_round_ = round;
   } else if (word_count_ < kMaxWordCount) {
     word_count_ += sample.words.size() + 1;
     references_[sample.position] = {round, sample};
@@ -98,10 +112,6 @@ void StateHistory::add_sample(uint32_t round, StateSample sample) {
 void StateHistory::record_match(uint32_t earlier_round, Change change) {
   // Within one round, the thread may have executed nothing between two samples.
   if (earlier_round == last_round_) return;
-  if (earlier_round == first_round_) {
-    last_change_ = std::min(last_change_, change);
-    last_compared_round_ = last_round_;
-  }
   if (change < Change::kOther && 2 * earlier_round <= *first_round_ + last_round_)
     match_numbers_[static_cast<size_t>(change)] = later_sample_count_;
 }

@@ -44,8 +44,10 @@ class StateHistory {
   struct Reference {
     uint32_t round;
     StateSample sample;
+    Change initial_change = Change::kUnknown;  // From the first round to `round`.
   };
 
+  void start_round(uint32_t round);
   void record_match(uint32_t earlier_round, Change change);
 
   std::map<uint64_t, Reference> references_;   // By position.

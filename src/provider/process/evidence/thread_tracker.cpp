@@ -222,10 +222,11 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   has_other_position_ |= sample.is_complete && state.position != first_position_;
   frame_history_.add_sample(round, std::move(state));
   if (memory_epoch_ && !thread.location.empty()) {
-    has_unknown_registers_ = !is_computing && !knows_registers(*own_frame);
+    const bool has_registers = is_computing || knows_registers(*own_frame);
     state = extract_state(sample, frame_count, is_computing);
     state.words.insert(state.words.end(), sample.memory_words.begin(), sample.memory_words.end());
-    if (!has_unknown_registers_) full_history_.add_sample(round, std::move(state));
+    if (has_registers) full_history_.add_sample(round, std::move(state));
+    has_unknown_registers_ = full_history_.count_bytes() == 0;
   }
 
   const bool is_package_wait = is_interpreting && own_frame->origin == CodeOrigin::kInstalled &&
