@@ -52,8 +52,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
   CodeMemory& memory = address_space->get_code_memory();
-  ThreadSampler sampler(process, *address_space, modules, channels, resolve_peer,
-                        queries.get_times().deadline);
+  ThreadSampler sampler(process, *address_space, modules, channels, resolve_peer);
+  sampler.set_deadline(queries.get_times().deadline);
 
   const python::Interpreter* interpreter = sampler.find_interpreter();
   has_interpreter_ = interpreter != nullptr;
@@ -75,6 +75,7 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   auto sampled_threads = sampler.sample_threads(verifier_.get());
   if (!sampled_threads) return forward_error(sampled_threads);
   const TimePoint deadline = std::max(read_time + kMaxSamplingTime, Clock::now() + kMaxSamplingTime / 8);
+  sampler.set_deadline(deadline + kMaxSamplingTime / 2);
   FrameNamer namer(queries);
   std::map<pid_t, ObservedThread> live_threads;
   for (SampledThread& thread : *sampled_threads) {

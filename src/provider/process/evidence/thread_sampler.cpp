@@ -75,10 +75,9 @@ std::vector<pid_t> list_namespace_ids(PythonCapture& python, std::vector<pid_t> 
 }  // namespace
 
 ThreadSampler::ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
-                             ChannelScanner& channels, const PeerResolver& resolve_peer, TimePoint deadline)
+                             ChannelScanner& channels, const PeerResolver& resolve_peer)
     : process_(process),
       address_space_(address_space),
-      deadline_(deadline),
       python_(process, address_space, modules.python_installations),
       thread_ids_(process.list_threads().value_or(std::vector<pid_t>())),
       namespace_thread_ids_(list_namespace_ids(python_, thread_ids_)),

@@ -19,8 +19,9 @@ struct SampledThread {
 class ThreadSampler {
  public:
   ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
-                ChannelScanner& channels, const PeerResolver& resolve_peer, TimePoint deadline = kNever);
+                ChannelScanner& channels, const PeerResolver& resolve_peer);
 
+  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   // Neither stops a thread nor reads its stack. The samples have only a wait.
   std::vector<SampledThread> sample_waits();
   // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
@@ -42,7 +43,7 @@ class ThreadSampler {
 
   const Process& process_;
   AddressSpace& address_space_;
-  TimePoint deadline_;
+  TimePoint deadline_ = kNever;
   PythonCapture python_;
   std::vector<pid_t> thread_ids_;
   std::vector<pid_t> namespace_thread_ids_;

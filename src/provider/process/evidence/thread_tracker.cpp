@@ -221,7 +221,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
   frame_history_.add_sample(round, std::move(state));
-  if (memory_epoch_ && !thread.location.empty()) {
+  // A thread that mostly waits is rarely sampled twice at one point between its waits.
+  if (memory_epoch_ && !thread.location.empty() && (!is_computing || is_busy())) {
     const bool has_registers = is_computing || knows_registers(*own_frame);
     state = extract_state(sample, frame_count, is_computing);
     state.words.insert(state.words.end(), sample.memory_words.begin(), sample.memory_words.end());
