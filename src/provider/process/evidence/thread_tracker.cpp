@@ -12,6 +12,7 @@ using evidence::MemoryChange;
 using evidence::Volume;
 using evidence::WaitKind;
 
+constexpr uint32_t kMaxStopAttemptCount = 4;
 constexpr size_t kMaxLoopLocationCount = 8;
 constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template that only forwards the call.
 constexpr uint64_t kMinBulkBytes = 16 << 10;
@@ -127,15 +128,17 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   if (round_count_++ == 0) {
     first_counters_ = counters_ = counters;
     first_time_ = last_sample.time;
-    timer_expiry_ = get_timer_expiry(last_sample);
   }
   if (std::exchange(memory_epoch_, memory_epoch) != memory_epoch) {
     full_history_ = {};
     unverified_changes_.clear();
     verified_change_ = Change::kUnknown;
-    epoch_timer_expiry_ = get_timer_expiry(last_sample);
+    epoch_timer_expiry_ = kNever;
     epoch_cpu_time_ = counters.cpu_time + kMinIterationCpuTime;
   }
+  // The timeout of a brief sleep can be overwritten before it is read.
+  timer_expiry_ = std::min(timer_expiry_, get_timer_expiry(last_sample));
+  epoch_timer_expiry_ = std::min(epoch_timer_expiry_, get_timer_expiry(last_sample));
   if (last_sample.wait.kind == WaitKind::kStopped) ++stopped_round_count_;
   record_transfer(last_sample, counters);
   counters_ = counters;
@@ -227,7 +230,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     state = extract_state(sample, frame_count, is_computing);
     state.words.insert(state.words.end(), sample.memory_words.begin(), sample.memory_words.end());
     if (has_registers) full_history_.add_sample(round, std::move(state));
-    has_unknown_registers_ = full_history_.count_bytes() == 0;
+    has_unknown_registers_ =
+        full_history_.count_bytes() == 0 && round > *memory_epoch_ + kMaxStopAttemptCount;
   }
 
   const bool is_package_wait = is_interpreting && own_frame->origin == CodeOrigin::kInstalled &&

@@ -87,7 +87,7 @@ class ThreadTracker {
   uint32_t transfer_round_count_ = 0;  // In which data moved within one call.
   TimePoint first_time_;
   TimePoint last_time_;
-  TimePoint timer_expiry_;  // Of the first wait that was seen.
+  TimePoint timer_expiry_ = kNever;  // Of the first wait that was seen.
   ThreadCounters first_counters_;
   ThreadCounters counters_;
   evidence::Wait last_wait_;
