@@ -80,8 +80,11 @@ Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& opti
   const TimePoint deadline = Clock::now() + options.max_extension;
   while (true) {
     JobDiagnosis diagnosis = observer.diagnose(rank_names);
-    const bool can_be_decided =
-        diagnosis.decision_delay && *diagnosis.decision_delay <= options.max_extension;
+    const bool can_be_decided = diagnosis.decision_delay
+                                    ? *diagnosis.decision_delay <= options.max_extension
+                                    : diagnosis.verdict == diagnosis::Verdict::kUndetermined &&
+                                          diagnosis.suspects.empty() &&
+                                          diagnosis.sample_count < options.sample_count;
     if (!can_be_decided || Clock::now() + options.interval > deadline) return diagnosis;
     std::this_thread::sleep_for(options.interval);
     if (const Status status = observer.take_sample(); !status) return forward_error(status);

@@ -78,7 +78,9 @@ def check_diagnosis(session, directory, source, scenario, expected):
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
     session.start(mount=False)
     verdict, culprits = expected
-    diagnosis = session.run_json("diagnose", "--interval", "150ms", "--format", "json")["diagnosis"]
+    diagnosis = session.run_json("diagnose", "--interval=150ms", "--timeout=60s", "--format", "json")[
+        "diagnosis"
+    ]
     print(diagnosis)
     assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])

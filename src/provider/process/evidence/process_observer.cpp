@@ -20,8 +20,9 @@ constexpr size_t kCallSampleCount = 4;
 constexpr uint32_t kTimerRoundCount = 16;
 constexpr uint64_t kMaxPollingSleepMs = 100;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
-// In one read, for all threads and children of a process. Both fit in the default interval between reads.
-constexpr Duration kMaxVerificationTime = std::chrono::milliseconds(120);
+// In one read. Both fit in the default interval between reads, but the first doubles for a large process.
+constexpr Duration kMinVerificationTime = std::chrono::milliseconds(120);
+constexpr int kMaxDoublingCount = 4;
 constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
 // A stop and the return to the sleep are two voluntary context switches.
 constexpr uint64_t kSwitchesPerStop = 2;
@@ -62,9 +63,11 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
       verifier_ = std::make_unique<MemoryVerifier>(
           has_interpreter_ ? std::optional(python::HeapDigester(*interpreter, memory)) : std::nullopt);
     }
-    verifier_->continue_pass(
-        memory, list_writable_memory(process, thread_memory_), round_count_,
-        std::max(read_time + kMaxVerificationTime, Clock::now() + kMaxVerificationTime / 8));
+    const TimePoint start_time = Clock::now();
+    const TimePoint pause_time = start_time + std::min(kMinVerificationTime * (1 << paused_pass_count_),
+                                                       (queries.get_times().deadline - start_time) / 3);
+    verifier_->continue_pass(memory, list_writable_memory(process, thread_memory_), round_count_, pause_time);
+    if (Clock::now() >= pause_time && paused_pass_count_ < kMaxDoublingCount) ++paused_pass_count_;
     for (auto& [thread_id, observed] : threads_)
       observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
   }

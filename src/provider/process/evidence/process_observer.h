@@ -45,6 +45,7 @@ class ProcessObserver {
   // Catches the main thread between two sleeps, which it may spend in a few microseconds of MPI_Test.
   std::unique_ptr<UserModeTimer> poll_timer_;
   std::unique_ptr<MemoryReservation> reservation_;
+  int paused_pass_count_ = 0;
   uint32_t round_count_ = 0;
   TimePoint first_round_time_;
   std::optional<uint64_t> first_socket_byte_count_;
