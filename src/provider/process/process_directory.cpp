@@ -99,17 +99,6 @@ uint64_t make_call_key(const Process& process, std::string_view path) {
   return compute_digest(path).low + process.get_key();
 }
 
-// A first read takes milliseconds to load the mappings, and so gets a worker thread of its own.
-void offer_stack_steps(const StackRead& read, QueryContext& queries) {
-  if (!read.target->is_prepared) return;
-  queries.offer_steps([read, steps = make_stack_read_steps(read)](QueryContext& context) -> StepResult {
-    StepResult step = steps(context);
-    const auto* content = std::get_if<Result<Bytes>>(&step);
-    if (content == nullptr || *content || content->error().code != ESRCH) return step;
-    return retry_after_exec(*read.target->process, [&] { return read_stacks(read, context); });
-  });
-}
-
 class ProcessFile : public Entry {
  public:
   ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, const FileType& type)
@@ -137,7 +126,8 @@ class ProcessFile : public Entry {
     if (!type_.stack_format) return make_would_block_error();
     const StackRead read = make_stack_read(range);
     if (auto content = read_unchanged_stack(read, queries)) return std::move(*content);
-    offer_stack_steps(read, queries);
+    // A first read takes milliseconds to load the mappings, and so gets a worker thread of its own.
+    if (read.target->is_prepared) queries.offer_steps(make_stack_read_steps(read));
     return make_would_block_error();
   }
 

@@ -75,6 +75,7 @@ std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& f
     if (!file_rules) return no_rules;
     rules = std::move(*file_rules);
   }
+  if (rules) rules->compiled = compile_rules(*rules);
   auto shared_rules = rules ? std::make_shared<const FrameRules>(std::move(*rules)) : no_rules;
   file->code->rules.store_value(address, shared_rules);
   return shared_rules;

@@ -4,11 +4,64 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <memory>
 
 #include "provider/arch/signal_frame.h"
 
 namespace tgfs::unwind {
+namespace {
+
+constexpr size_t kMaxSavedWordCount = 16;
+
+}  // namespace
+
+bool CompiledRules::apply(Registers& registers, Memory& memory) const {
+  if (!registers[base_register]) return false;
+  const uint64_t frame_address = *registers[base_register] + base_offset;
+  std::array<uint64_t, kMaxSavedWordCount> words;
+  const auto bytes = std::as_writable_bytes(std::span(words).first(word_count));
+  if (frame_address <= registers[kStackPointer] ||
+      memory.read_bytes(frame_address + first_offset, bytes) != bytes.size())
+    return false;
+  for (const auto& [number, index] : std::span(saved_words).first(saved_count))
+    registers[number] = words[index];
+  registers[kStackPointer] = frame_address;
+  const uint64_t return_address = *std::exchange(registers[kReturnAddressColumn], std::nullopt);
+  registers[kProgramCounter] = strip_signature(return_address);
+  return true;
+}
+
+std::optional<CompiledRules> compile_rules(const FrameRules& rules) {
+  const auto is_small = [](uint64_t offset) { return std::in_range<int32_t>(static_cast<int64_t>(offset)); };
+  if (rules.is_signal_frame || rules.frame_address.size() != 1) return std::nullopt;
+  const Dwarf_Op& base = rules.frame_address[0];
+  if (base.atom != DW_OP_bregx || base.number >= kRegisterCount || !is_small(base.number2))
+    return std::nullopt;
+  std::map<int64_t, RegisterNumber> slots;  // By offset.
+  bool has_return_address = false;
+  for (const auto& [number, location] : rules.saved_registers) {
+    has_return_address |= number == kReturnAddressColumn;
+    if ((number != kReturnAddressColumn && std::ranges::count(kCalleeSavedRegisters, number) == 0) ||
+        location.size() != 2 || location[0].atom != DW_OP_call_frame_cfa ||
+        location[1].atom != DW_OP_plus_uconst || !is_small(location[1].number) ||
+        location[1].number % sizeof(uint64_t) != 0 ||
+        !slots.emplace(location[1].number, RegisterNumber{number}).second) {
+      return std::nullopt;
+    }
+  }
+  CompiledRules compiled{.base_register = static_cast<RegisterNumber>(base.number),
+                         .base_offset = static_cast<int32_t>(base.number2)};
+  if (!has_return_address || slots.size() > compiled.saved_words.size()) return std::nullopt;
+  compiled.first_offset = static_cast<int32_t>(slots.begin()->first);
+  for (const auto& [offset, number] : slots) {
+    const size_t index = (offset - compiled.first_offset) / sizeof(uint64_t);
+    if (index >= kMaxSavedWordCount) return std::nullopt;
+    compiled.saved_words[compiled.saved_count++] = {number, index};
+    compiled.word_count = index + 1;
+  }
+  return compiled;
+}
 
 bool FrameRules::keeps_link_register() const {
   return kHasLinkRegister && is_defined() && !is_outermost &&

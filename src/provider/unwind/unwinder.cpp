@@ -43,13 +43,15 @@ class FrameCollector {
 class Unwinder {
  public:
   Unwinder(Memory& memory, CodeMap& code_map, const UnwindOptions& options)
-      : code_map_(code_map), options_(options), finder_(memory, code_map) {}
+      : memory_(memory), code_map_(code_map), options_(options), finder_(memory, code_map) {}
 
   Stack unwind_stack(Cursor cursor) && {
     bool has_inferred_link_register = false;
     for (size_t index = 0; index < kMaxStepCount && cursor.registers[kProgramCounter]; ++index) {
       if (!reserve_frames(index)) break;
-      const auto step = add_frame(cursor);
+      auto region = code_map_.find_region(cursor.get_address());
+      if (region && region->file && add_compiled_frame(cursor, region->file)) continue;
+      const auto step = add_frame(cursor, region);
       if (!step || !accept_stack_switch(cursor, step->caller)) break;
       if (step->is_inferred && !std::exchange(has_inferred_frames_, true)) {
         collector_.add_frame({.text = std::string(kInferredCallersFrame)});
@@ -72,9 +74,26 @@ class Unwinder {
            options_.reserve_bytes(2 * (count + kFramesPerReservation) * sizeof(Frame));
   }
 
+  // A shortcut for `add_frame` and its step. Moves `cursor` and `file` only if it returns true.
+  bool add_compiled_frame(Cursor& cursor, LoadedFilePointer& file) {
+    // Only a caller's cursor is sure to have no register that the step must clear.
+    if (options_.keeps_registers || !cursor.is_return_address) return false;
+    const auto rules = code_map_.find_rules(file, cursor.get_address());
+    const uint64_t address = cursor.get_address() - file->load_bias;
+    const uint64_t stack_pointer = cursor.get_stack_pointer();
+    if (!rules->compiled || rules->function_end == address + 1 ||
+        !rules->compiled->apply(cursor.registers, memory_))
+      return false;
+    collector_.add_frame({.file = std::move(file),
+                          .address = address,
+                          .function_start = rules->function_start,
+                          .stack_pointer = stack_pointer,
+                          .frame_address = cursor.get_stack_pointer()});
+    return true;
+  }
+
   // Returns the step to the frame's caller.
-  std::optional<Step> add_frame(Cursor& cursor) {
-    auto region = code_map_.find_region(cursor.get_address());
+  std::optional<Step> add_frame(Cursor& cursor, std::optional<CodeRegion>& region) {
     if (!region) {
       if (cursor.is_return_address) return std::nullopt;
       collector_.add_frame({.text = "[invalid address]", .stack_pointer = cursor.get_stack_pointer()});
@@ -127,6 +146,7 @@ class Unwinder {
     return !caller.is_return_address || code_map_.find_call(caller.get_address() + 1);
   }
 
+  Memory& memory_;
   CodeMap& code_map_;
   const UnwindOptions& options_;
   CallerFinder finder_;

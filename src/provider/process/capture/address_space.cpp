@@ -79,7 +79,9 @@ void AddressSpace::refresh_layout() {
   auto layout = std::make_shared<CodeLayout>();
   layout->fixed_page_count = get_fixed_page_count();
   layout->thread_id = thread_id_;
-  layout->page_fault_count = process_.read_stat().value_or(ProcessStat()).page_fault_count;
+  const ProcessStat stat = process_.read_stat().value_or(ProcessStat());
+  layout->is_forked = stat.is_forked;
+  layout->page_fault_count = stat.page_fault_count;
   page_fault_time_ = layout->page_fault_time = layout->read_time = Clock::now();
   all_mappings_.clear();
   if (auto queried = query_code_mappings(get_maps_file())) {

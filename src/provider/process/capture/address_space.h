@@ -23,6 +23,9 @@ class AddressSpace : public unwind::CodeMap {
   AddressSpace(const Process& process, pid_t thread_id, ModuleCache& modules, FileDescriptor memory_file,
                FileDescriptor maps_file = {});
 
+  AddressSpaceFiles take_files() && {
+    return {thread_id_, memory_.get_direct_memory().take_file(), std::move(maps_file_)};
+  }
   CaptureTarget& get_target() const { return *target_; }
   // May be stale. Valid until the next call of another method.
   CodeLayout& get_layout();

@@ -18,6 +18,7 @@ struct CodeLayout {
   uint64_t fixed_page_count = 0;
   pid_t thread_id = 0;  // Through which the mappings and files were read.
   bool has_mapping_query = false;
+  bool is_forked = false;         // After a vfork, the parent keeps the address space alive.
   TimePoint read_time;            // Precedes the reading of the mappings.
   std::vector<Mapping> mappings;  // Sorted. Immutable, as are the members above.
   std::atomic<bool> lacks_interpreter = false;

@@ -13,6 +13,7 @@ class RemoteMemory : public unwind::Memory {
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
   // Whether the memory no longer exists, because the process has exited or called execve.
   bool is_released() const;
+  FileDescriptor take_file() { return std::move(file_); }
 
  private:
   FileDescriptor file_;

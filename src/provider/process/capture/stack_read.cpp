@@ -50,6 +50,8 @@ class StackReader {
   explicit StackReader(StackRead read) : read_(std::move(read)) {}
   StackReader(const StackReader&) = delete;
 
+  const StackRead& get_read() const { return read_; }
+
   // All calls have the same `queries`.
   StepResult advance(QueryContext& queries) {
     if (!capture_) {
@@ -73,14 +75,29 @@ class StackReader {
       const std::lock_guard lock(target.mutex);
       std::swap(target.sleeping_stacks[static_cast<size_t>(read_.view)], sleeping_stack_);
     }
+    if (are_stacks_complete_ && !address_space_->get_layout().is_forked) {
+      AddressSpaceFiles files = std::move(*address_space_).take_files();
+      const std::lock_guard lock(target.mutex);
+      std::swap(target.files, files);
+    }
     return format_stacks(read_, stacks_, rules_->take_missing_addresses(), queries);
   }
 
  private:
   Status start_capture(QueryContext& queries) {
-    auto address_space = open_address_space(*read_.target->process, *read_.modules);
-    if (!address_space) return forward_error(address_space);
-    address_space_.emplace(std::move(*address_space));
+    CaptureTarget& target = *read_.target;
+    std::unique_lock lock(target.mutex);
+    AddressSpaceFiles files = std::move(target.files);
+    lock.unlock();
+    has_earlier_files_ = static_cast<bool>(files.memory);
+    if (has_earlier_files_) {
+      address_space_.emplace(*target.process, files.thread_id, *read_.modules, std::move(files.memory),
+                             std::move(files.maps));
+    } else if (auto address_space = open_address_space(*target.process, *read_.modules)) {
+      address_space_.emplace(std::move(*address_space));
+    } else {
+      return forward_error(address_space);
+    }
     address_space_->set_start_time(queries.get_times().start_time);
     address_space_->set_file_rule_source(&rules_.emplace(queries));
     discover_interpreter();
@@ -109,6 +126,9 @@ class StackReader {
   }
 
   Result<bool> add_thread(CapturedThread& thread) {
+    are_stacks_complete_ &= thread.stack.is_complete;
+    if (!are_stacks_complete_ && has_earlier_files_)
+      return make_error(ESRCH, "the process may have called execve");
     if (discover_interpreter() || (python_ && !python_->accept_thread(thread))) return false;
     if (thread.index == 0) read_.target->was_main_thread_running = !thread.snapshot.blocked_context;
     if (!thread.snapshot.blocked_context || !thread.stack.is_complete ||
@@ -127,6 +147,8 @@ class StackReader {
   std::optional<symbols::QueriedRules> rules_;
   std::optional<PythonCapture> python_;
   SnapshotHook hook_;
+  bool has_earlier_files_ = false;
+  bool are_stacks_complete_ = true;
   std::shared_ptr<StackSet> stacks_;
   std::optional<ProcessCapture> capture_;
 };
@@ -141,18 +163,24 @@ std::optional<Result<Bytes>> read_unchanged_stack(const StackRead& read, QueryCo
 
 QueryContext::Steps make_stack_read_steps(StackRead read) {
   return [reader = std::make_shared<StackReader>(std::move(read))](QueryContext& queries) {
-    return reader->advance(queries);
+    StepResult step = reader->advance(queries);
+    const auto* content = std::get_if<Result<Bytes>>(&step);
+    if (content != nullptr && !*content && content->error().code == ESRCH)
+      step = read_stacks(reader->get_read(), queries);
+    return step;
   };
 }
 
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
-  StackReader reader(read);
-  StepResult step;
-  run_steps([&] {
-    step = reader.advance(queries);
-    return std::holds_alternative<TimePoint>(step) ? std::get<TimePoint>(step) : NextStep();
+  return retry_after_exec(*read.target->process, [&] {
+    StackReader reader(read);
+    StepResult step;
+    run_steps([&] {
+      step = reader.advance(queries);
+      return std::holds_alternative<TimePoint>(step) ? std::get<TimePoint>(step) : NextStep();
+    });
+    return std::get<Result<Bytes>>(std::move(step));
   });
-  return std::get<Result<Bytes>>(std::move(step));
 }
 
 void prepare_target(const Process& process, ModuleCache& modules) {

@@ -38,6 +38,13 @@ struct SleepingStack {
   std::shared_ptr<const StackSet> stacks;
 };
 
+// `mem` and `maps` of a thread. They stay bound to one address space, which can outlive an execve.
+struct AddressSpaceFiles {
+  pid_t thread_id = 0;
+  FileDescriptor memory;
+  FileDescriptor maps;
+};
+
 struct CaptureTarget {
   explicit CaptureTarget(ProcessPointer pinned_process) : process(std::move(pinned_process)) {}
 
@@ -52,6 +59,7 @@ struct CaptureTarget {
 
   std::mutex mutex;  // Guards the members below. Never held during a call that can block.
   std::shared_ptr<CodeLayout> layout;
+  AddressSpaceFiles files;  // A read of stacks takes them, and returns them if all its stacks are complete.
   std::map<pid_t, std::shared_ptr<ThreadRecord>> threads;
   std::array<SleepingStack, 2> sleeping_stacks;  // By InterpreterView.
 };

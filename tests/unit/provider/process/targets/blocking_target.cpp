@@ -10,10 +10,12 @@
 #include <unistd.h>
 
 #include <array>
+#include <bit>
 #include <chrono>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
+#include <string>
 #include <string_view>
 #include <thread>
 
@@ -67,8 +69,10 @@ int main(int /*argument_count*/, char** arguments) {
     };
     std::thread(spin_forever).detach();
     std::thread([&] {
-      usleep(2000);
-      execl(arguments[0], arguments[0], "execute", "again", nullptr);
+      // A read of any speed fits in some of the intervals.
+      const int exec_count = arguments[2] != nullptr ? std::stoi(arguments[2]) : 0;
+      usleep(1000 << std::countr_one(static_cast<uint8_t>(exec_count)));
+      execl(arguments[0], arguments[0], "execute", std::to_string(exec_count + 1).c_str(), nullptr);
     }).detach();
     spin_forever();
   }
