@@ -10,14 +10,17 @@
 
 namespace tgfs {
 
-using StepFunction = std::function<StepResult()>;
+struct CallSteps {
+  std::function<StepResult()> run_step;
+  StepHints hints;
+};
 
 // Thread-safe.
 class CallPass {
  public:
   struct Call {
     uint64_t key = 0;
-    StepFunction run_step;
+    CallSteps steps;
     Result<Bytes> result;
   };
 
@@ -32,6 +35,9 @@ class CallPass {
   bool has_workers();
 
  private:
+  // Gives the first `count` waiting calls a step each, and waits until one of them needs the next.
+  void run_round(std::unique_lock<std::mutex>& lock, size_t count);
+
   std::mutex mutex_;
   std::list<Call> waiting_calls_;
   std::list<Call> finished_calls_;

@@ -22,7 +22,7 @@ tl::unexpected<Error> make_not_started_error() {
 void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
                               std::function<void(Results)> on_done) {
   Results results(calls->get_count());
-  std::vector<std::pair<size_t, StepFunction>> deferred_calls;
+  std::vector<std::pair<size_t, CallSteps>> deferred_calls;
   for (size_t index = 0; index < results.size(); ++index) {
     // Invariant: calls with one key run one at a time, in the order of their batches. A call that could run
     // on the event loop would otherwise overtake an earlier one on a worker thread, such as a `resume` its
@@ -31,7 +31,7 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
                            (!queues_.empty() && queues_.contains(calls->get_ordering_key(index)));
     if (!must_wait) results[index] = calls->run_call(index, Blocking::kForbidden);
     if (must_wait || would_block(results[index]))
-      deferred_calls.emplace_back(index, must_wait ? nullptr : calls->take_steps());
+      deferred_calls.emplace_back(index, must_wait ? CallSteps() : calls->take_steps());
   }
   if (deferred_calls.empty()) return on_done(std::move(results));
 
@@ -42,8 +42,7 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
   finish_batches();
 }
 
-void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index,
-                                 StepFunction steps) {
+void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, CallSteps steps) {
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);
   auto& queue = queues_[key];
@@ -57,7 +56,7 @@ void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, siz
   queue.push_back({batch, index, now + batch->calls->get_delay(index)});
   if (queue.size() == 1) {
     queue.front().become_first(now);
-    if (steps) return start_call(key, queue.front(), std::move(steps));
+    if (steps.run_step) return start_call(key, queue.front(), std::move(steps));
   } else {
     batch->results[index] = make_error(kNotStartedCode, "blocked in an earlier operation until the deadline");
   }
@@ -86,12 +85,15 @@ void CallScheduler::run_queue(uint64_t key) {
   }
 }
 
-void CallScheduler::start_call(uint64_t key, QueuedCall& call, StepFunction steps) {
+void CallScheduler::start_call(uint64_t key, QueuedCall& call, CallSteps steps) {
   call.start_time = kNever;
   const std::shared_ptr<CallBatch>& calls = call.batch->calls;
-  if (steps) return stepwise_calls_.push_back({key, [calls, steps = std::move(steps)] { return steps(); }});
+  if (steps.run_step) {
+    steps.run_step = [calls, run_step = std::move(steps.run_step)] { return run_step(); };
+    return stepwise_calls_.push_back({key, std::move(steps)});
+  }
   const auto run_call = [calls, index = call.index] { return calls->run_call(index, Blocking::kAllowed); };
-  start_workers(std::make_shared<CallPass>(std::list{CallPass::Call{key, run_call}}));
+  start_workers(std::make_shared<CallPass>(std::list{CallPass::Call{key, {run_call}}}));
 }
 
 void CallScheduler::start_workers(const std::shared_ptr<CallPass>& pass) {

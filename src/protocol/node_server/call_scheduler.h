@@ -30,8 +30,8 @@ class CallBatch {
   virtual Duration get_delay(size_t /*index*/) const { return {}; }
   virtual Result<Bytes> run_call(size_t index, Blocking blocking) = 0;
   // May follow a `run_call` that has returned EWOULDBLOCK. Returns steps that replace the blocking call, and
-  // let it share a thread with others, or null. They need this object.
-  virtual StepFunction take_steps() { return nullptr; }
+  // let it share a thread with others, if there are any. They need this object.
+  virtual CallSteps take_steps() { return {}; }
 };
 
 class CallScheduler {
@@ -79,9 +79,9 @@ class CallScheduler {
     TimePoint check_time;
   };
 
-  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, StepFunction steps);
+  void enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, CallSteps steps);
   void run_queue(uint64_t key);
-  void start_call(uint64_t key, QueuedCall& call, StepFunction steps);
+  void start_call(uint64_t key, QueuedCall& call, CallSteps steps);
   void start_workers(const std::shared_ptr<CallPass>& pass);
   void collect_results(CallPass& pass);
   void check_passes();

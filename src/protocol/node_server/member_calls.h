@@ -34,7 +34,7 @@ class MemberCalls final : public CallBatch {
   Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
   uint64_t get_ordering_key(size_t index) const override;
   Result<Bytes> run_call(size_t index, Blocking blocking) override;
-  StepFunction take_steps() override { return suspended_reads_.take_steps(); }
+  CallSteps take_steps() override { return suspended_reads_.take_steps(); }
 
  private:
   Result<EntryPointer> find_file(size_t index, Blocking blocking) const;

@@ -45,9 +45,10 @@ Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRan
                                         Blocking blocking) {
   QueryContext queries(*cache_, times_);
   Result<Bytes> content = file.read_with_queries(range, blocking, queries);
-  if (QueryContext::Steps steps = queries.take_steps()) {
-    offered_steps_ = [this, index, context = QueryContext(*cache_, times_),
-                      steps = std::move(steps)]() mutable {
+  if (auto offer = queries.take_steps(); offer.first) {
+    offered_steps_.hints = offer.second;
+    offered_steps_.run_step = [this, index, context = QueryContext(*cache_, times_),
+                               steps = std::move(offer.first)]() mutable {
       StepResult step = steps(context);
       if (const auto* result = std::get_if<Result<Bytes>>(&step)) finish_read(index, *result, context);
       return step;

@@ -28,7 +28,7 @@ class SuspendedReads {
   // Reads `file` as the call `index` of the batch.
   Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking);
   // See CallBatch::take_steps.
-  StepFunction take_steps() { return std::exchange(offered_steps_, nullptr); }
+  CallSteps take_steps() { return std::exchange(offered_steps_, {}); }
   std::vector<Read> take_reads();
   bool has_used_answers() const { return has_used_answers_; }
 
@@ -37,7 +37,7 @@ class SuspendedReads {
 
   std::shared_ptr<AnswerCache> cache_;
   ReadTimes times_;
-  StepFunction offered_steps_;  // For the event loop only.
+  CallSteps offered_steps_;  // For the event loop only.
   std::mutex mutex_;
   std::vector<Read> reads_;
   std::atomic<bool> has_used_answers_ = false;

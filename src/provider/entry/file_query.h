@@ -128,6 +128,12 @@ class AnswerCache {
 // A step of a read returns the time by which it needs the next step, or the content.
 using StepResult = std::variant<TimePoint, Result<Bytes>>;
 
+// What the previous read of a file predicts for the next.
+struct StepHints {
+  Duration total_time{};  // Of all steps.
+  int cpu = -1;           // The process must run on this CPU between two steps.
+};
+
 struct ReadTimes {
   TimePoint start_time = kNever;  // Of the operation. What was observed since then is current.
   TimePoint deadline = kNever;    // A read that fails by then still reports its own cause.
@@ -160,7 +166,7 @@ class QueryContext {
 
   const ReadTimes& get_times() const { return times_; }
   // For a read that returns EWOULDBLOCK: the caller may run `steps` instead of repeating the read.
-  void offer_steps(Steps steps) { steps_ = std::move(steps); }
+  void offer_steps(Steps steps, const StepHints& hints) { offered_steps_ = {std::move(steps), hints}; }
 
   // Returns nothing if the answer has not arrived, or if no node has one. `open_file` is called at most once
   // for each subject with a missing answer.
@@ -189,7 +195,7 @@ class QueryContext {
   void set_continuation(Continuation continuation) { continuation_ = std::move(continuation); }
 
   // The remaining methods are for the node server.
-  Steps take_steps() { return std::exchange(steps_, nullptr); }
+  std::pair<Steps, StepHints> take_steps() { return std::exchange(offered_steps_, {}); }
   bool needs_continuation() const { return continuation_ && has_missing_answers(); }
   // Returns each missing question once, with its key.
   std::vector<std::pair<Digest, MissingQuestion>> take_new_questions();
@@ -209,7 +215,7 @@ class QueryContext {
   AnswerCache* cache_;
   uint64_t cache_version_;
   ReadTimes times_;
-  Steps steps_;
+  std::pair<Steps, StepHints> offered_steps_;
   std::map<Digest, MissingQuestion> missing_questions_;
   std::map<QuerySubject, std::shared_ptr<QueryableFile>> files_;
   std::map<QuerySubject, std::string> paths_;

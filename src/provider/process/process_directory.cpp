@@ -123,12 +123,8 @@ class ProcessFile : public Entry {
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kAllowed)
       return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
-    if (!type_.stack_format) return make_would_block_error();
-    const StackRead read = make_stack_read(range);
-    if (auto content = read_unchanged_stack(read, queries)) return std::move(*content);
-    // A first read takes milliseconds to load the mappings, and so gets a worker thread of its own.
-    if (read.target->is_prepared) queries.offer_steps(make_stack_read_steps(read));
-    return make_would_block_error();
+    return type_.stack_format ? read_stacks_without_blocking(make_stack_read(range), queries)
+                              : make_would_block_error();
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {

@@ -41,6 +41,11 @@ std::optional<CompiledRules> compile_rules(const FrameRules& rules) {
   std::map<int64_t, RegisterNumber> slots;  // By offset.
   bool has_return_address = false;
   for (const auto& [number, location] : rules.saved_registers) {
+    // libdw states the default, that the caller's stack pointer is the frame address.
+    if (number == kStackPointer && location.size() == 2 && location[0].atom == DW_OP_call_frame_cfa &&
+        location[1].atom == DW_OP_stack_value) {
+      continue;
+    }
     has_return_address |= number == kReturnAddressColumn;
     if ((number != kReturnAddressColumn && std::ranges::count(kCalleeSavedRegisters, number) == 0) ||
         location.size() != 2 || location[0].atom != DW_OP_call_frame_cfa ||

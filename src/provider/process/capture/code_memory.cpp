@@ -11,16 +11,21 @@ namespace {
 // Divides every page size.
 constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kMaxPageCount = 256;
+constexpr size_t kMaxSnapshotPageCount = 128;  // Further pages are not kept.
 // Of an entry of /proc/PID/pagemap.
 constexpr uint64_t kPresentFlag = uint64_t{1} << 63;
 constexpr uint64_t kSwappedFlag = uint64_t{1} << 62;
 
 // Unlike /proc/PID/mem, process_vm_readv releases the target's mmap lock while it waits for the file system.
-std::string read_page(pid_t thread_id, uint64_t address) {
-  std::string page(kPageBytes, '\0');
-  const iovec local{page.data(), page.size()};
-  const iovec remote{reinterpret_cast<void*>(address), page.size()};  // NOLINT(performance-no-int-to-ptr)
-  return process_vm_readv(thread_id, &local, 1, &remote, 1, 0) == kPageBytes ? page : "";
+// Returns the pages before the first unreadable one.
+std::string read_pages(pid_t thread_id, std::span<const uint64_t> addresses) {
+  std::string bytes(addresses.size() * kPageBytes, '\0');
+  const iovec local{bytes.data(), bytes.size()};
+  std::vector<iovec> remote;
+  for (const uint64_t address : addresses)
+    remote.push_back({reinterpret_cast<void*>(address), kPageBytes});  // NOLINT(performance-no-int-to-ptr)
+  bytes.resize(std::max<ssize_t>(0, process_vm_readv(thread_id, &local, 1, remote.data(), remote.size(), 0)));
+  return bytes;
 }
 
 }  // namespace
@@ -58,8 +63,10 @@ std::string CodeMemory::read_uncached(uint64_t address, size_t size) {
     return bytes;
   }
   const uint64_t start = address - offset;
-  const auto page = timeout_.wait_for_result(page_reads_.start_call(
-      {process_.get_key(), start}, [id = thread_id_, start] { return read_page(id, start); }));
+  const auto page =
+      timeout_.wait_for_result(page_reads_.start_call({process_.get_key(), start}, [id = thread_id_, start] {
+        return read_pages(id, {&start, 1});
+      }));
   return page && !page->empty() ? page->substr(offset, size) : "";
 }
 
@@ -78,6 +85,37 @@ size_t CodeMemory::read_bytes(uint64_t address, std::span<std::byte> buffer) {
     done += size;
   }
   return buffer.size();
+}
+
+SnapshotPages::SnapshotPages(CodeMemory& source, pid_t thread_id, std::span<const uint64_t> expected_pages)
+    : source_(source), bytes_(read_pages(thread_id, expected_pages)) {
+  for (const uint64_t address : expected_pages.first(bytes_.size() / kPageBytes)) pages_.push_back({address});
+}
+
+size_t SnapshotPages::read_bytes(uint64_t address, std::span<std::byte> buffer) {
+  const uint64_t offset = address % kPageBytes;
+  const size_t index = std::ranges::find(pages_, address - offset, &Page::address) - pages_.begin();
+  std::string new_page;
+  if (index < pages_.size()) {
+    pages_[index].is_used = true;
+  } else if (new_page = source_.read_uncached(address - offset, kPageBytes); new_page.size() != kPageBytes) {
+    return 0;
+  } else if (index < kMaxSnapshotPageCount) {
+    pages_.push_back({address - offset, true});
+    bytes_ += new_page;
+  }
+  const size_t size = std::min(buffer.size(), kPageBytes - offset);
+  std::memcpy(buffer.data(), new_page.empty() ? &bytes_[index * kPageBytes + offset] : &new_page[offset],
+              size);
+  return size == buffer.size() ? size : size + read_bytes(address + size, buffer.subspan(size));
+}
+
+std::vector<uint64_t> SnapshotPages::list_used_pages() const {
+  std::vector<uint64_t> addresses;
+  for (const Page& page : pages_) {
+    if (page.is_used) addresses.push_back(page.address);
+  }
+  return addresses;
 }
 
 }  // namespace tgfs::process

@@ -45,4 +45,24 @@ class CodeMemory : public unwind::Memory {
   size_t failed_read_count_ = 0;
 };
 
+// The pages that one snapshot reads, each at most once. Reads others as CodeMemory does, with its timeout.
+class SnapshotPages : public unwind::Memory {
+ public:
+  // Reads `expected_pages`, from `list_used_pages` of the previous snapshot, in one system call.
+  SnapshotPages(CodeMemory& source, pid_t thread_id, std::span<const uint64_t> expected_pages);
+
+  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
+  std::vector<uint64_t> list_used_pages() const;
+
+ private:
+  struct Page {
+    uint64_t address = 0;
+    bool is_used = false;
+  };
+
+  CodeMemory& source_;
+  std::vector<Page> pages_;
+  std::string bytes_;  // Of `pages_`.
+};
+
 }  // namespace tgfs::process

@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "provider/python/interleaving.h"
 
@@ -11,21 +10,6 @@ namespace tgfs::process {
 namespace {
 
 constexpr Duration kRetryTimeout = std::chrono::milliseconds(200);
-
-// Has the timeout of CodeMemory without its cache, because the interpreter changes its static objects.
-class UncachedFileMemory : public unwind::Memory {
- public:
-  explicit UncachedFileMemory(CodeMemory& source) : source_(source) {}
-
-  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override {
-    const std::string bytes = source_.read_uncached(address, buffer.size());
-    std::memcpy(buffer.data(), bytes.data(), bytes.size());
-    return bytes.size();
-  }
-
- private:
-  CodeMemory& source_;
-};
 
 // Orders the frames of a thread that has entered several interpreters. The native stack grows down.
 void append_stack(python::Stack& stack, python::Stack&& other) {
@@ -79,11 +63,15 @@ pid_t PythonCapture::get_namespace_thread_id(pid_t thread_id) {
 void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
   const python::Interpreter* interpreter = find_interpreter();
   if (!interpreter) return;
-  unwind::Memory& memory = address_space_.get_memory();
+  const auto record = address_space_.get_target().get_thread_record(thread_id);
+  const auto exchange_pages = [&](std::vector<uint64_t> pages) {
+    const std::lock_guard lock(record->mutex);
+    return std::exchange(record->python_pages, std::move(pages));
+  };
+  SnapshotPages memory(address_space_.get_code_memory(), thread_id, exchange_pages({}));
   if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
   const pid_t namespace_id = get_namespace_thread_id(thread_id);
-  UncachedFileMemory file_memory(address_space_.get_code_memory());
-  python::ObjectReader reader(*interpreter, memory, file_memory);
+  python::ObjectReader reader(*interpreter, memory);
   auto& stack = stacks_[thread_id];
   stack.emplace();
   for (const python::ThreadState& state : *thread_states_) {
@@ -96,7 +84,12 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
     if (!frames) return stack.reset();
     append_stack(*stack, std::move(*frames));
   }
-  if (hook) hook(thread_id, reader, *stack);
+  if (!gil_) gil_ = python::read_gil(*interpreter, memory);
+  exchange_pages(memory.list_used_pages());
+  if (!hook) return;
+  // A hook may read thousands of pages of the heap, which need no timeout.
+  python::ObjectReader heap_reader(*interpreter, address_space_.get_memory(), memory);
+  hook(thread_id, heap_reader, *stack);
 }
 
 const python::Stack* PythonCapture::find_frames(pid_t thread_id) const {
@@ -122,7 +115,7 @@ bool PythonCapture::is_waiting_for_gil(const ThreadSnapshot& snapshot) const {
   if (snapshot.blocked_context && snapshot.blocked_context->system_call.value_or(SYS_futex) != SYS_futex &&
       snapshot.blocked_context->system_call != SYS_restart_syscall)
     return false;
-  const auto gil = python::read_gil(*find_interpreter(), address_space_.get_memory());
+  const auto gil = gil_ ? gil_ : python::read_gil(*find_interpreter(), address_space_.get_memory());
   return gil && gil->start_address <= argument && argument < gil->end_address;
 }
 

@@ -53,6 +53,7 @@ class PythonCapture {
   python::InstallationFinder& finder_;
   std::optional<python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
+  std::optional<python::Gil> gil_;                                  // Only for its addresses.
   std::unordered_map<pid_t, std::optional<python::Stack>> stacks_;  // Empty for inconsistent frames.
   std::unordered_map<pid_t, TimePoint> retry_deadlines_;
 };

@@ -9,6 +9,8 @@ namespace {
 
 using StackSetPointer = std::shared_ptr<const StackSet>;
 
+constexpr Duration kMinReadTimeGrowth = std::chrono::microseconds(20);
+
 // Returns the main thread's present counters, and its stack if it has not run since that was captured. The
 // counters are empty if they prove nothing.
 SleepingStack find_sleeping_stack(const StackRead& read) {
@@ -47,7 +49,7 @@ Result<Bytes> format_stacks(const StackRead& read, const StackSetPointer& stacks
 
 class StackReader {
  public:
-  explicit StackReader(StackRead read) : read_(std::move(read)) {}
+  StackReader(StackRead read, bool is_in_pass) : read_(std::move(read)), is_in_pass_(is_in_pass) {}
   StackReader(const StackReader&) = delete;
 
   const StackRead& get_read() const { return read_; }
@@ -103,7 +105,7 @@ class StackReader {
     discover_interpreter();
     stacks_ = std::make_shared<StackSet>();
     capture_.emplace(*address_space_, read_.selection, hook_,
-                     CaptureOptions{.deadline = queries.get_times().deadline},
+                     CaptureOptions{.defers_release = is_in_pass_, .deadline = queries.get_times().deadline},
                      [this](CapturedThread& thread) { return add_thread(thread); });
     return {};
   }
@@ -142,6 +144,7 @@ class StackReader {
   }
 
   const StackRead read_;
+  const bool is_in_pass_;
   SleepingStack sleeping_stack_;
   std::optional<AddressSpace> address_space_;
   std::optional<symbols::QueriedRules> rules_;
@@ -155,25 +158,32 @@ class StackReader {
 
 }  // namespace
 
-std::optional<Result<Bytes>> read_unchanged_stack(const StackRead& read, QueryContext& queries) {
-  const StackSetPointer stacks = find_sleeping_stack(read).stacks;
-  if (!stacks) return std::nullopt;
-  return format_stacks(read, stacks, {}, queries);
-}
-
-QueryContext::Steps make_stack_read_steps(StackRead read) {
-  return [reader = std::make_shared<StackReader>(std::move(read))](QueryContext& queries) {
-    StepResult step = reader->advance(queries);
-    const auto* content = std::get_if<Result<Bytes>>(&step);
-    if (content != nullptr && !*content && content->error().code == ESRCH)
-      step = read_stacks(reader->get_read(), queries);
+Result<Bytes> read_stacks_without_blocking(StackRead read, QueryContext& queries) {
+  if (const StackSetPointer stacks = find_sleeping_stack(read).stacks)
+    return format_stacks(read, stacks, {}, queries);
+  // A first read takes milliseconds to load the mappings, and so gets a worker thread of its own.
+  if (!read.target->is_prepared) return make_would_block_error();
+  std::atomic<Duration>& expected_time = read.target->read_times[static_cast<size_t>(read.selection)];
+  const StepHints hints{expected_time, read.target->sampled_cpu};
+  const auto reader = std::make_shared<StackReader>(std::move(read), /*is_in_pass=*/true);
+  auto run_step = [reader, &expected_time, total_time = Duration()](QueryContext& context) mutable {
+    const TimePoint start_time = Clock::now();
+    StepResult step = reader->advance(context);
+    total_time += Clock::now() - start_time;
+    if (const auto* content = std::get_if<Result<Bytes>>(&step)) {
+      // A step that was preempted has little effect on the estimate.
+      expected_time = std::min(total_time, expected_time.load() * 5 / 4 + kMinReadTimeGrowth);
+      if (!*content && content->error().code == ESRCH) step = read_stacks(reader->get_read(), context);
+    }
     return step;
   };
+  queries.offer_steps(std::move(run_step), hints);
+  return make_would_block_error();
 }
 
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
   return retry_after_exec(*read.target->process, [&] {
-    StackReader reader(read);
+    StackReader reader(read, /*is_in_pass=*/false);
     StepResult step;
     run_steps([&] {
       step = reader.advance(queries);

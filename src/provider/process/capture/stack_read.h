@@ -18,13 +18,10 @@ struct StackRead : StackFormat {
   ByteRange range;
 };
 
-// Does not block. Returns nothing unless the main thread has slept since its last capture.
-std::optional<Result<Bytes>> read_unchanged_stack(const StackRead& read, QueryContext& queries);
-
-// Has no effect before the first step. The continuation only names the captured frames, unless call frame
-// information has arrived.
-QueryContext::Steps make_stack_read_steps(StackRead read);
-// Runs those steps.
+// Returns EWOULDBLOCK, and may offer steps, unless the main thread has slept since its last capture.
+Result<Bytes> read_stacks_without_blocking(StackRead read, QueryContext& queries);
+// Runs the same steps. The continuation only names the captured frames, unless call frame information has
+// arrived.
 Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries);
 
 // Does the part of a first read that needs neither a stop nor the session. May block.

@@ -35,13 +35,29 @@ int choose_ignored_signal(const ThreadStatus& status) {
 
 bool InterruptPolicy::allows_interrupt(const Process& process, pid_t thread_id, const ThreadStatus& status,
                                        bool is_retry) {
-  const Duration cpu_time = read_thread_cpu_time(process, thread_id);
+  const auto [cpu_time, run_count] = read_scheduler_counters(process, thread_id);
   if (std::exchange(sleep_count_, status.sleep_count) != status.sleep_count || !sleep_count_cpu_time_)
     sleep_count_cpu_time_ = cpu_time;
   if (!is_retry) first_attempt_cpu_time_ = cpu_time;
-  return !stays_in_kernel(process, thread_id, cpu_time) &&
-         (cpu_time - *sleep_count_cpu_time_ >= kMinCpuTimeWithoutSleep ||
-          cpu_time - first_attempt_cpu_time_ >= kMaxCpuTimeDuringRetries);
+  const bool is_allowed = !stays_in_kernel(process, thread_id, cpu_time) &&
+                          (cpu_time - *sleep_count_cpu_time_ >= kMinCpuTimeWithoutSleep ||
+                           cpu_time - first_attempt_cpu_time_ >= kMaxCpuTimeDuringRetries);
+  expected_run_count_ =
+      is_allowed && cpu_time - *sleep_count_cpu_time_ >= kMinCpuTimeWithoutSleep ? run_count : 0;
+  return is_allowed;
+}
+
+bool InterruptPolicy::has_only_computed(const Process& process, pid_t thread_id) {
+  if (expected_run_count_ == 0) return false;
+  const auto [cpu_time, run_count] = read_scheduler_counters(process, thread_id);
+  if (run_count != expected_run_count_ || stays_in_kernel(process, thread_id, cpu_time))
+    expected_run_count_ = 0;
+  return expected_run_count_ != 0;
+}
+
+void InterruptPolicy::record_stop() {
+  ++sleep_count_;
+  if (expected_run_count_ != 0) ++expected_run_count_;
 }
 
 bool InterruptPolicy::stays_in_kernel(const Process& process, pid_t thread_id, Duration cpu_time) {

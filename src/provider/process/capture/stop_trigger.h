@@ -16,13 +16,17 @@ class InterruptPolicy {
   // it hardly ever leaves the kernel. A thread that keeps computing between sleeps during the retries of one
   // read is interrupted nevertheless.
   bool allows_interrupt(const Process& process, pid_t thread_id, const ThreadStatus& status, bool is_retry);
+  // A cheaper test. Whether the thread has never left its CPU since it was last allowed an interrupt, other
+  // than for that stop, or for a sleep that still lasts.
+  bool has_only_computed(const Process& process, pid_t thread_id);
   // The kernel counts a stop as a sleep.
-  void record_stop() { ++sleep_count_; }
+  void record_stop();
 
  private:
   bool stays_in_kernel(const Process& process, pid_t thread_id, Duration cpu_time);
 
   uint64_t sleep_count_ = 0;
+  uint64_t expected_run_count_ = 0;               // 0 unless the last decision allowed an interrupt.
   std::optional<Duration> sleep_count_cpu_time_;  // The thread's CPU time when that count was first seen.
   Duration first_attempt_cpu_time_{};
   // The start of the interval over which the share of user mode is measured, and the previous result.

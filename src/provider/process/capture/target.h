@@ -27,6 +27,7 @@ struct ThreadRecord {
   std::mutex mutex;                      // Guards the members below.
   std::unique_ptr<UserModeTimer> timer;  // Not armed. A capture takes it, and returns it after it has fired.
   InterruptPolicy interrupts;
+  std::vector<uint64_t> python_pages;  // Those that held its Python frames in the last snapshot.
 };
 
 // Which frames show a Python program.
@@ -56,6 +57,10 @@ struct CaptureTarget {
   // A stack has been unwound, so that the next read probably waits for no file system.
   std::atomic<bool> is_prepared = false;
   std::atomic<bool> was_main_thread_running = false;
+  std::atomic<int> sampled_cpu = -1;  // Of the main thread, or -1 if its last snapshot was no sample.
+  // The expected time of a read's steps, by ThreadSelection.
+  std::array<std::atomic<Duration>, 2> read_times{Duration(std::chrono::microseconds(100)),
+                                                  Duration(std::chrono::milliseconds(1))};
 
   std::mutex mutex;  // Guards the members below. Never held during a call that can block.
   std::shared_ptr<CodeLayout> layout;

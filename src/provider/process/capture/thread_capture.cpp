@@ -109,7 +109,10 @@ NextStep ProcessCapture::advance_task(ThreadTask& task) {
     if (const NextStep next_step = task.advance()) return next_step;
     task.phase = Phase::kUnwinding;
     // The threads that have stopped together with this one are copied first.
-    if (task.status && task.user_registers) return kImmediately;
+    if (task.status && task.user_registers && !options_.defers_release) {
+      task.advance_release();
+      return kImmediately;
+    }
   }
   if (task.phase == Phase::kUnwinding) {
     task.phase = !status_ || !task.status || unwind_snapshot(task) ? Phase::kRelease : Phase::kSnapshot;
@@ -118,6 +121,7 @@ NextStep ProcessCapture::advance_task(ThreadTask& task) {
     if (status_ && !task.status && (task.status.error().code != ESRCH || !has_all_threads_))
       status_ = task.status;
   }
+  if (options_.defers_release && task.status && !task.snapshot.blocked_context) return std::nullopt;
   return task.advance_release();
 }
 
@@ -139,6 +143,7 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   if (!task.status) return true;
   if (!is_last_snapshot && task.plan_better_snapshot(stack, copied_size)) return false;
   task.record_extent();
+  if (task.index == 0) address_space_.get_target().sampled_cpu = task.is_sample() ? task.sampled_cpu : -1;
   CapturedThread thread{task.index, task.snapshot, std::move(stack)};
   const Result<bool> is_accepted = visit_(thread);
   if (is_accepted == false) {

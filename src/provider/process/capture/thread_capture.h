@@ -22,6 +22,9 @@ struct CaptureOptions {
   std::optional<pid_t> thread_id;
   bool keeps_registers = false;  // Those of each frame, and the vector registers.
   bool forbids_stop = false;     // Fails with EPERM instead.
+  // Stopped threads resume together once all are unwound, and possibly just after the capture has finished. A
+  // resumed thread would take the CPU of the caller for a time slice.
+  bool defers_release = false;
   TimePoint deadline = kNever;
 };
 

@@ -74,6 +74,7 @@ NextStep SnapshotTask::advance() {
 
 NextStep SnapshotTask::advance_release() {
   if (!stop_) return std::nullopt;
+  stop_->release();
   if (stop_->poll_state() != ThreadStop::State::kEnded) return stop_->get_next_poll_time();
   // A stopped thread has the state R until it has reentered its group stop, or for good after a SIGCONT.
   if (state == 'T' && Clock::now() < std::min(attempt_time_ + kMinAttemptTimeout, deadline_) &&
@@ -90,6 +91,11 @@ NextStep SnapshotTask::start_attempt() {
     if (const auto time = request_sample()) return time;
   }
   const Process& process = *process_;
+  if (record_->are_timers_refused && attempt_time_ == start_time_) {
+    state = 'R';
+    const std::lock_guard lock(record_->mutex);
+    if (record_->interrupts.has_only_computed(process, thread_id_)) return start_stop({});
+  }
   const auto thread = read_thread_status(process, thread_id_);
   if (!thread) return finish(forward_error(thread));
   if (thread->has_exited()) return finish(make_error(ESRCH, "the main thread exited (zombie)"));
@@ -143,6 +149,7 @@ NextStep SnapshotTask::poll_sample() {
     snapshot = {thread_id_, sample->registers};
     user_registers.reset();
     state = 'R';
+    sampled_cpu = sample->cpu;
     options.stack->copy_sample(*sample);
     return_timer(std::move(armed_timer_));
     record_->was_sampled = true;
@@ -183,12 +190,7 @@ NextStep SnapshotTask::copy_sleeping_thread(const ThreadStatus& thread, const Bl
 
 NextStep SnapshotTask::request_stop(const ThreadStatus& thread,
                                     const std::optional<BlockedContext>& context) {
-  // On a starved host the inspection begins late, and would otherwise never succeed.
-  StopRequest request{.process = process_,
-                      .thread_id = thread_id_,
-                      .expected_context = context,
-                      .needs_vector_registers = options.needs_vector_registers,
-                      .max_idle_pause = std::max(kMinIdlePause, attempt_time_ - start_time_)};
+  StopRequest request{.expected_context = context};
   if (!context) {
     request.signal_number = record_->uses_signal_wait ? 0 : choose_ignored_signal(thread);
     auto timer = request.signal_number != 0 ? take_timer() : nullptr;
@@ -202,8 +204,17 @@ NextStep SnapshotTask::request_stop(const ThreadStatus& thread,
       return retry();
     }
   }
+  return start_stop(std::move(request));
+}
+
+NextStep SnapshotTask::start_stop(StopRequest request) {
   if (options.forbids_stop) return finish(make_error(EPERM, "the thread needs a stop"));
-  snapshot.blocked_context = context;
+  request.process = process_;
+  request.thread_id = thread_id_;
+  request.needs_vector_registers = options.needs_vector_registers;
+  // On a starved host the inspection begins late, and would otherwise never succeed.
+  request.max_idle_pause = std::max(kMinIdlePause, attempt_time_ - start_time_);
+  snapshot.blocked_context = request.expected_context;
   stop_.emplace(std::move(request));
   was_inspected_ = false;
   return kImmediately;
@@ -230,7 +241,7 @@ NextStep SnapshotTask::poll_stop() {
   snapshot = {thread_id_, arch::convert_registers(thread->registers), thread->registers.thread_pointer,
               snapshot.blocked_context, std::move(thread->vector_registers)};
   copy_thread_memory();
-  was_inspected_ = stop_->release();
+  was_inspected_ = stop_->end_inspection();
   if (thread->timer) {
     return_timer(std::move(thread->timer));
   } else if (!snapshot.blocked_context) {

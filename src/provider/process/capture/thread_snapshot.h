@@ -44,7 +44,7 @@ class SnapshotTask {
   // Never waits for the thread, but can block on its process's memory. The step after a snapshot starts
   // another.
   NextStep advance();
-  // Finishes once the thread has no tracer from this task. Has no other effect.
+  // Resumes a thread that a snapshot has stopped, as does the destructor. Finishes once it has no tracer.
   NextStep advance_release();
 
   // Whether `needs_all_registers` would give more registers than the last snapshot has.
@@ -59,6 +59,7 @@ class SnapshotTask {
   ThreadSnapshot snapshot;
   std::optional<arch::UserRegisters> user_registers;  // Empty if the thread was not stopped.
   char state = 0;                                     // The thread's letter in `ps`.
+  int sampled_cpu = 0;
 
  private:
   bool needs_stop() const;
@@ -68,6 +69,7 @@ class SnapshotTask {
   NextStep copy_sleeping_thread(const ThreadStatus& thread, const BlockedContext& context,
                                 Duration polling_time);
   NextStep request_stop(const ThreadStatus& thread, const std::optional<BlockedContext>& context);
+  NextStep start_stop(StopRequest request);
   NextStep poll_stop();
   void copy_thread_memory();
   Result<std::unique_ptr<UserModeTimer>> take_timer();

@@ -48,13 +48,13 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
   return status;
 }
 
-std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thread_id) {
-  const uint64_t nanoseconds =
-      parse_leading_number(process.read_thread_file(thread_id, "schedstat").value_or(""));
-  if (nanoseconds != 0) return std::chrono::nanoseconds(nanoseconds);
+SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id) {
+  const std::string text = process.read_thread_file(thread_id, ThreadFile::kSchedulerCounters).value_or("");
+  if (const uint64_t nanoseconds = parse_leading_number(text))
+    return {std::chrono::nanoseconds(nanoseconds), parse_leading_number(text.substr(text.rfind(' ') + 1))};
   // The kernel may be built without scheduler statistics.
   const auto stat = process.read_thread_file(thread_id, "stat").and_then(parse_process_stat);
-  return std::chrono::nanoseconds(stat ? stat->cpu_ticks * (1'000'000'000 / sysconf(_SC_CLK_TCK)) : 0);
+  return {std::chrono::nanoseconds(stat ? stat->cpu_ticks * (1'000'000'000 / sysconf(_SC_CLK_TCK)) : 0)};
 }
 
 std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,

@@ -23,8 +23,18 @@ struct ThreadStatus {
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id);
 
-// Advances at each scheduler tick at least. Returns 0 for a thread that has exited.
-std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thread_id);
+// Both are 0 for a thread that has exited.
+struct SchedulerCounters {
+  std::chrono::nanoseconds cpu_time{};  // Advances at each scheduler tick at least.
+  // How often the thread was given a CPU. Grows before it executes anything. 0 in a kernel that keeps no
+  // scheduler statistics.
+  uint64_t run_count = 0;
+};
+
+SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id);
+inline std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thread_id) {
+  return read_scheduler_counters(process, thread_id).cpu_time;
+}
 
 // From /proc/PID/syscall.
 struct BlockedContext {

@@ -48,7 +48,8 @@ class Tracee {
   bool is_stopped() const { return phase_ == Phase::kStopped; }
   bool is_abandoned() const { return phase_ == Phase::kAbandoned; }
   TimePoint get_pause_deadline() const {
-    return stop_time_ + (state == State::kStopped ? std::min(request_.max_idle_pause, kMaxPause) : kMaxPause);
+    return stop_time_ +
+           (state == State::kInspecting ? kMaxPause : std::min(request_.max_idle_pause, kMaxPause));
   }
 
   void seize() {
@@ -139,6 +140,13 @@ class Tracee {
 
   // For any thread.
   bool change_state(State previous, State next) { return state.compare_exchange_strong(previous, next); }
+  // For any thread. Returns the previous state.
+  State request_release() {
+    State previous = state;
+    while (previous < State::kEnding && !state.compare_exchange_weak(previous, State::kEnding)) {
+    }
+    return previous;
+  }
 
   std::atomic<State> state = State::kWaiting;
   StoppedThread thread;  // Written before kStopped.
@@ -190,6 +198,14 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     for (const Tracee& tracee : tracees_) tracee.reap_if_exited();
   }
 
+  // Requires that the round has started.
+  bool has_held_thread() const {
+    return std::ranges::any_of(tracees_, [](const Tracee& tracee) {
+      const State state = tracee.state;
+      return state == State::kStopped || state == State::kInspecting;
+    });
+  }
+
   bool is_tracer_exiting() const { return exiting_thread_id_ != 0; }
   bool has_tracer_exited() const {
     return is_tracer_exiting() && tgkill(getpid(), exiting_thread_id_, 0) != 0;
@@ -235,7 +251,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       TimePoint wakeup = kNever;
       for (Tracee& tracee : tracees_) {
         tracee.abandon_if_unneeded(is_ending && is_check_due, waiting_time);
-        if (tracee.is_stopped()) wakeup = std::min(wakeup, tracee.get_pause_deadline());
+        if (tracee.is_stopped()) wakeup = now + kPollInterval;
       }
       const size_t waiting_count = count_tracees(&Tracee::is_waiting);
       if (waiting_count == 0 && wakeup == kNever) return;
@@ -272,12 +288,15 @@ StoppedThread* ThreadStop::begin_inspection() {
   return tracee_.change_state(State::kStopped, State::kInspecting) ? &tracee_.thread : nullptr;
 }
 
-bool ThreadStop::release() {
-  State previous = tracee_.state;
-  while (previous < State::kEnding && !tracee_.state.compare_exchange_weak(previous, State::kEnding)) {
-  }
-  if (previous < State::kEnding) round_->releases.add_event();
-  return previous == State::kInspecting;
+bool ThreadStop::end_inspection() { return tracee_.change_state(State::kInspecting, State::kStopped); }
+
+void ThreadStop::release() {
+  if (tracee_.request_release() < State::kEnding) round_->releases.add_event();
+}
+
+ThreadStop::~ThreadStop() {
+  if (tracee_.request_release() == State::kWaiting || !round_->has_held_thread())
+    round_->releases.add_event();
 }
 
 int ThreadStop::get_error_code() const { return tracee_.error_code; }

@@ -21,7 +21,7 @@ struct StopRequest {
   int signal_number = 0;
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
   bool needs_vector_registers = false;
-  Duration max_idle_pause{};  // The thread resumes if its inspection has not begun after this time.
+  Duration max_idle_pause{};  // The thread resumes after this time, unless it is being inspected.
 };
 
 struct StoppedThread {
@@ -45,15 +45,18 @@ class ThreadStop {
 
   explicit ThreadStop(StopRequest request);
   ThreadStop(const ThreadStop&) = delete;
-  ~ThreadStop() { release(); }
+  // Lets the thread run, together with the others of its tracer.
+  ~ThreadStop();
 
   // A change to kStopped or kEnded ends the polling rounds, or happens by `get_next_poll_time`.
   State poll_state();
   TimePoint get_next_poll_time() const;
   // Returns null unless the state is kStopped.
   StoppedThread* begin_inspection();
-  // Lets the thread run. Returns whether it has been stopped since `begin_inspection`.
-  bool release();
+  // Returns whether the thread has been stopped since `begin_inspection`.
+  bool end_inspection();
+  // Lets the thread run.
+  void release();
   // The error of PTRACE_SEIZE, or 0. Requires kEnded.
   int get_error_code() const;
 

@@ -30,7 +30,7 @@ Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
   attributes.type = PERF_TYPE_SOFTWARE;
   attributes.config = PERF_COUNT_SW_CPU_CLOCK;
   attributes.sample_period = kPeriodNanoseconds;
-  attributes.sample_type = PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
+  attributes.sample_type = PERF_SAMPLE_CPU | PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
   attributes.sample_regs_user = arch::get_sampled_register_mask();
   attributes.sample_stack_user = kStackBytes;
   attributes.disabled = 1;
@@ -84,15 +84,18 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
       position = end;
       continue;
     }
-    // The header and the ABI precede the registers. Then follow the stack's capacity, its bytes and its size.
-    position += sizeof(*header);
+    // The header, the CPU and the ABI precede the registers. Then follow the stack's capacity, its bytes and
+    // its size.
+    const auto cpu = static_cast<int>(read_word(position += sizeof(*header)));
+    position += sizeof(uint64_t);
     std::array<uint64_t, arch::kRegisterCount> values{};
     for (uint64_t& value : values) value = read_word(position += sizeof(uint64_t));
     const size_t offset = (position + 2 * sizeof(uint64_t)) % kRingBytes;
     const size_t size = std::min<uint64_t>(read_word(end - sizeof(uint64_t)), kStackBytes);
     const size_t first_size = std::min(size, kRingBytes - offset);
     return StackSample{arch::convert_sampled_registers(values),
-                       {std::span(data + offset, first_size), std::span(data, size - first_size)}};
+                       {std::span(data + offset, first_size), std::span(data, size - first_size)},
+                       cpu};
   }
   return std::nullopt;
 }

@@ -25,6 +25,7 @@ struct StackSample {
   // The stack from the stack pointer up to the first absent page, and at most 60 KiB, in consecutive parts.
   // Valid until the timer is armed again.
   std::array<std::span<const std::byte>, 2> parts;
+  int cpu = 0;
 };
 
 // Only its destruction cancels an armed timer.

@@ -49,13 +49,13 @@ class ThreeCalls : public CallBatch {
   }
 
   // Each call takes two steps.
-  StepFunction take_steps() override {
-    if (!on_step) return nullptr;
-    return [this, is_started = false]() mutable -> StepResult {
+  CallSteps take_steps() override {
+    if (!on_step) return {};
+    return {[this, is_started = false]() mutable -> StepResult {
       on_step();
       if (!std::exchange(is_started, true)) return TimePoint();
       return complete_call("steps");
-    };
+    }};
   }
 
   std::function<void()> on_step;  // Without it, the calls have no steps.
