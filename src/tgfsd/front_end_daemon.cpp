@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "base/common/thread_pool.h"
+#include "provider/process/capture/user_mode_timer.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfsd/runtime.h"
 #include "vfs/fuse/fuse_mount.h"
@@ -85,6 +87,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
 Status run_front_end(const DaemonOptions& options, const DaemonSettings& settings, Startup& startup) {
   DaemonRuntime runtime;
   if (Status status = runtime.initialize(settings); !status) return status;
+  if (options.should_prepare_timers) get_background_threads().submit_job(process::prepare_user_mode_timers);
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
   config->run_tasks = run_in_parallel;
