@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -178,3 +179,23 @@ def test_read_does_not_fail_a_connect_with_a_timeout(session):
         for _ in range(2):
             wait_until(lambda: process.status() in (psutil.STATUS_SLEEPING, psutil.STATUS_ZOMBIE))
             assert "sp: 0x" in path.read_text()
+
+
+@run_in_pid_namespace
+def test_node_server_closes_the_descriptors_of_an_ended_job(session):
+    session.start(mount=False)
+    [node] = session.get_daemons("node")
+
+    def list_descriptors():
+        return subprocess.run(
+            ["ls", "-l", f"/proc/{node.pid}/fd"], capture_output=True, text=True, check=False
+        ).stdout
+
+    with run_target(STACK_TARGET_PROGRAM, "thread", job="job") as rank:
+        for _ in range(2):
+            assert "spin_forever" in session.run("read", "jobs/job/@all/thread_stacks").stdout
+        assert f"/proc/{rank.pid}/" in list_descriptors()
+    wait_until(
+        lambda: not re.search(rf"/proc/{rank.pid}\b", list_descriptors()), "the closing of the rank's files"
+    )
+    assert list_descriptors().count("perf_event") <= 1  # That of the node server itself.

@@ -3,6 +3,8 @@
 #include <sys/ptrace.h>
 #include <unistd.h>
 
+#include <csetjmp>
+#include <csignal>
 #include <mutex>
 #include <unordered_map>
 #include <utility>
@@ -71,6 +73,20 @@ class ThreadRecords {
 ThreadRecords& get_records() {
   static auto* const records = new ThreadRecords();  // Blocked threads may outlive static destructors.
   return *records;
+}
+
+// The kernel restarts PTRACE_SEIZE after any signal handler that returns.
+thread_local sigjmp_buf* volatile seizure_exit = nullptr;
+
+int call_abortable_seize(pid_t thread_id) {
+  sigjmp_buf context;
+  volatile int error_code = EINTR;
+  if (sigsetjmp(context, 0) == 0) {
+    seizure_exit = &context;
+    error_code = ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 ? 0 : errno;
+  }
+  seizure_exit = nullptr;
+  return error_code;
 }
 
 // The tracer may belong to another session. One that has just detached or exited has no name.
@@ -174,7 +190,7 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
   uint64_t call_number = 0;
   get_records().update_record(thread_id,
                               [&](ThreadRecord& record) { call_number = ++record.started_call_count; });
-  const int error_code = ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 ? 0 : errno;
+  const int error_code = call_abortable_seize(thread_id);
   get_records().update_record(thread_id, [&](ThreadRecord& record) {
     ++record.finished_call_count;
     if (error_code != 0) return;
@@ -186,6 +202,16 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
     record.update_time = Clock::now();
   });
   return error_code;
+}
+
+void abort_seizure(pid_t tracer_id) {
+  struct sigaction action {};
+  action.sa_flags = SA_NODEFER | SA_RESTART;
+  action.sa_handler = [](int /*signal_number*/) {
+    if (seizure_exit != nullptr) siglongjmp(*seizure_exit, 1);
+  };
+  sigaction(SIGURG, &action, nullptr);
+  tgkill(getpid(), tracer_id, SIGURG);
 }
 
 void record_trace_stop(pid_t thread_id, bool is_group_stop) {

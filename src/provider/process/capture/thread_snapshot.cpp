@@ -224,6 +224,8 @@ NextStep SnapshotTask::poll_stop() {
   if (stop_->poll_state() == ThreadStop::State::kEnded) {
     const int error_code = stop_->get_error_code();
     stop_.reset();
+    if (error_code == EINTR)
+      return refuse({EBUSY, "the thread cannot be stopped: another one is blocked in execve"});
     // EPERM may come from a concurrent read whose tracer has already detached, so only a series of refusals
     // counts.
     if (error_code == 0 || error_code == ESRCH || ++refusal_count_ < kMaxRefusalCount) return retry();

@@ -29,6 +29,7 @@ constexpr Duration kMaxPause = 500ms;
 constexpr Duration kFirstCheckDelay = 150us;
 // For an interrupted thread that gets no CPU.
 constexpr Duration kInterruptTimeout = 5s;
+constexpr Duration kSeizureTimeout = 15ms;
 constexpr Duration kPollInterval = 5ms;
 
 ThreadPool& get_tracers() {
@@ -56,6 +57,7 @@ class Tracee {
     if (state == State::kWaiting) {
       error_code = seize_thread(request_.thread_id, request_.expected_context.has_value());
       if (error_code == 0) return;
+      if (error_code == EINTR) return abandon();
     }
     phase_ = Phase::kDetached;
     state = State::kEnded;
@@ -196,6 +198,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       return get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
     get_tracers().retry_thread_creation();
     for (const Tracee& tracee : tracees_) tracee.reap_if_exited();
+    if (seizure_time_.load() < now - kSeizureTimeout) abort_seizure(tracer_id_);
   }
 
   // Requires that the round has started.
@@ -206,10 +209,8 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     });
   }
 
-  bool is_tracer_exiting() const { return exiting_thread_id_ != 0; }
-  bool has_tracer_exited() const {
-    return is_tracer_exiting() && tgkill(getpid(), exiting_thread_id_, 0) != 0;
-  }
+  bool is_tracer_exiting() const { return is_tracer_exiting_; }
+  bool has_tracer_exited() const { return is_tracer_exiting() && tgkill(getpid(), tracer_id_, 0) != 0; }
 
   EventCount releases;
 
@@ -220,14 +221,19 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 
   void run_tracer() {
     [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
+    thread_local const pid_t thread_id = gettid();
+    tracer_id_ = thread_id;
     // No thread is stopped yet while a seizure waits for an execve.
-    for (Tracee& tracee : tracees_) tracee.seize();
+    for (Tracee& tracee : tracees_) {
+      seizure_time_ = Clock::now();
+      tracee.seize();
+    }
     has_seized_all_ = true;
     for (Tracee& tracee : tracees_) tracee.request_stop();
     serve_tracees();
     if (count_tracees(&Tracee::is_abandoned) > 0) {
       ThreadPool::retire_current_thread();
-      exiting_thread_id_ = gettid();
+      is_tracer_exiting_ = true;
     }
     end_polling_rounds();
   }
@@ -269,7 +275,9 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
   std::deque<Tracee> tracees_;
   TimePoint start_time_ = kNever;  // Also set when an overdue tracer is helped.
   std::atomic<bool> has_seized_all_ = false;
-  std::atomic<pid_t> exiting_thread_id_ = 0;
+  std::atomic<TimePoint> seizure_time_ = kNever;  // The start of the latest seizure.
+  std::atomic<pid_t> tracer_id_ = 0;
+  std::atomic<bool> is_tracer_exiting_ = false;
 };
 
 ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
