@@ -83,8 +83,8 @@ void request_short_time_slice() {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
       attributes.policy != SCHED_OTHER)
     return;
-  // Below the default of 0.7 to 3 ms. With the minimum of 0.1 ms, captures are preempted halfway.
-  attributes.runtime_ns = 500'000;
+  // At most the default of 0.7 to 3 ms. With the minimum of 0.1 ms, captures are preempted halfway.
+  attributes.runtime_ns = 700'000;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

@@ -11,7 +11,7 @@ constexpr Duration kOverdueGracePeriod = std::chrono::milliseconds(50);
 constexpr Duration kMinStuckTime = std::chrono::seconds(1);
 
 // A pass that takes longer gets more threads, and is checked again after each further quarter of its age.
-constexpr Duration kPassCheckDelay = std::chrono::milliseconds(2);
+constexpr Duration kPassCheckDelay = std::chrono::milliseconds(3);
 
 tl::unexpected<Error> make_not_started_error() {
   return make_error(kNotStartedCode, "still blocked in an earlier operation");
