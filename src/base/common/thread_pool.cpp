@@ -3,12 +3,14 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <deque>
 #include <list>
 #include <mutex>
 #include <system_error>
 #include <thread>
+#include <vector>
+
+#include "base/common/event_count.h"
 
 namespace tgfs {
 namespace {
@@ -26,7 +28,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
   void submit_job(std::function<void()> job) {
     std::unique_lock lock(mutex_);
     jobs_.push_back(std::move(job));
-    if (jobs_.size() == 1 || idle_thread_count_ == 0) provide_idle_thread(lock);
+    provide_thread(lock);
   }
 
   bool retry_thread_creation() {
@@ -45,17 +47,24 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     const std::lock_guard lock(mutex_);
     is_closed_ = true;
     jobs_.clear();
-    job_available_.notify_all();
+    for (const auto& sleeper : sleepers_) sleeper->add_event();
   }
 
  private:
-  // Releases `lock` first, because the woken or new thread may preempt this one.
-  void provide_idle_thread(std::unique_lock<std::mutex>& lock) {
-    if (idle_thread_count_ == 0) {
+  // Releases `lock`, before a woken or new thread may preempt this one.
+  void provide_thread(std::unique_lock<std::mutex>& lock) {
+    const size_t awake_count = idle_thread_count_ - sleepers_.size();
+    if (awake_count >= jobs_.size() ||
+        (awake_count > 0 && awake_count + start_times_.size() >= limits_.burst_thread_count)) {
+      lock.unlock();
+    } else if (sleepers_.empty()) {
       start_thread(lock);
     } else {
+      // The thread that slept last has the warmest caches, and the others can reach their timeout.
+      const std::shared_ptr<EventCount> sleeper = std::move(sleepers_.back());
+      sleepers_.pop_back();
       lock.unlock();
-      job_available_.notify_one();
+      sleeper->add_event();
     }
   }
 
@@ -85,16 +94,25 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
 
   void run_worker() {
     std::unique_lock lock(mutex_);
-    const auto has_event = [this] { return is_closed_ || !jobs_.empty(); };
-    while (!is_retired && job_available_.wait_for(lock, limits_.idle_timeout, has_event) && !is_closed_) {
-      if (const TimePoint admission_time = get_admission_time(); admission_time > Clock::now()) {
-        job_available_.wait_until(lock, admission_time);
+    const auto wakeups = std::make_shared<EventCount>();
+    for (TimePoint idle_time = Clock::now(); !is_retired && !is_closed_;) {
+      const TimePoint time = jobs_.empty() ? idle_time + limits_.idle_timeout : get_admission_time();
+      if (time > Clock::now()) {
+        const uint32_t count = wakeups->get_count();
+        sleepers_.push_back(wakeups);
+        lock.unlock();
+        wakeups->wait_for_event(count, time);
+        lock.lock();
+        std::erase(sleepers_, wakeups);
+      } else if (jobs_.empty()) {
+        break;
       } else {
         run_next_job(lock);
+        idle_time = Clock::now();
       }
     }
     --idle_thread_count_;
-    if (!jobs_.empty()) provide_idle_thread(lock);
+    provide_thread(lock);
   }
 
   void run_next_job(std::unique_lock<std::mutex>& lock) {
@@ -102,7 +120,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     jobs_.pop_front();
     const auto start_time = start_times_.insert(start_times_.end(), Clock::now());
     --idle_thread_count_;
-    jobs_.empty() ? lock.unlock() : provide_idle_thread(lock);
+    provide_thread(lock);
     job();
     job = nullptr;
     lock.lock();
@@ -112,7 +130,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
 
   const ThreadPoolLimits limits_;
   std::mutex mutex_;
-  std::condition_variable job_available_;
+  std::vector<std::shared_ptr<EventCount>> sleepers_;  // Of the idle threads that nothing has woken.
   std::deque<std::function<void()>> jobs_;
   std::list<TimePoint> start_times_;  // Of the running jobs, in ascending order.
   size_t idle_thread_count_ = 0;      // Includes threads that have not run yet.

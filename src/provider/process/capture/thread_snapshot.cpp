@@ -24,6 +24,7 @@ constexpr size_t kMaxRefusalCount = 100;
 constexpr Duration kMaxRetryDelay = 200us;
 // A timer that has not fired by then may belong to an earlier thread with this ID.
 constexpr Duration kMinAttemptTimeout = 100ms;
+constexpr Duration kInterruptRetryDelay = 1ms;
 constexpr Duration kMinIdlePause = 20ms;
 // A thread that has a CPU gives its sample within this time.
 constexpr Duration kSampleDelay = 60us;
@@ -100,9 +101,9 @@ NextStep SnapshotTask::start_attempt() {
   if (!thread) return finish(forward_error(thread));
   if (thread->has_exited()) return finish(make_error(ESRCH, "the main thread exited (zombie)"));
   state = thread->state;
-  const bool has_slept =
+  has_slept_ =
       std::exchange(sleep_count_, thread->sleep_count).value_or(thread->sleep_count) != thread->sleep_count;
-  const bool wakes_often = has_slept && attempt_time_ - start_time_ >= kSingleSleepTimeout;
+  const bool wakes_often = has_slept_ && attempt_time_ - start_time_ >= kSingleSleepTimeout;
   const Duration polling_time = wakes_often ? kSleepPollingTime : Duration();
   const auto context =
       state == 'R' && !wakes_often ? std::nullopt : read_blocked_context(process, thread_id_, polling_time);
@@ -201,7 +202,8 @@ NextStep SnapshotTask::request_stop(const ThreadStatus& thread,
         !record_->interrupts.allows_interrupt(*process_, thread_id_, thread,
                                               std::exchange(was_running_, true)) &&
         !options.forbids_stop) {
-      return retry();
+      // Unless the thread sleeps, only a scheduler tick changes the decision.
+      return retry(has_slept_ ? Duration() : kInterruptRetryDelay);
     }
   }
   return start_stop(std::move(request));
@@ -290,7 +292,7 @@ NextStep SnapshotTask::refuse(const Error& error) {
   return finish(tl::unexpected(explain_trace_error(*process_, thread_id_, error)));
 }
 
-NextStep SnapshotTask::retry() {
+NextStep SnapshotTask::retry(Duration min_delay) {
   const TimePoint now = Clock::now();
   if (now >= deadline_) {
     return finish(
@@ -299,8 +301,8 @@ NextStep SnapshotTask::retry() {
                    "have shortened its system call"));
   }
   const Duration waiting_time = now - start_time_;
-  return attempt_time_ =
-             now + (waiting_time < kRefusalTimeout ? std::min(waiting_time / 8, kMaxRetryDelay) : 1ms);
+  const Duration delay = waiting_time < kRefusalTimeout ? std::min(waiting_time / 8, kMaxRetryDelay) : 1ms;
+  return attempt_time_ = now + std::max(delay, min_delay);
 }
 
 }  // namespace tgfs::process

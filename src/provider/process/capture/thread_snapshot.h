@@ -77,7 +77,7 @@ class SnapshotTask {
   TimePoint get_attempt_deadline() const;
   NextStep finish(Status result);
   NextStep refuse(const Error& error);
-  NextStep retry();
+  NextStep retry(Duration min_delay = {});
 
   const ProcessPointer& process_;
   const pid_t thread_id_;
@@ -93,6 +93,7 @@ class SnapshotTask {
 
   // Of the earlier attempts.
   size_t refusal_count_ = 0;
+  bool has_slept_ = false;
   bool was_running_ = false;
   std::optional<uint64_t> sleep_count_;
 };
