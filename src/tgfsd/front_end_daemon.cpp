@@ -45,18 +45,22 @@ Status check_advertised_address(const std::string& front_end_address, const Daem
 // Returns null if `mount_point` is empty. Also removes the mount of a crashed predecessor.
 Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& file_system,
                                                    const SessionDirectory& session,
-                                                   const std::string& mount_point) {
+                                                   const DaemonOptions& options) {
+  constexpr size_t kMaxSmallNodeCount = 64;
+  const std::string& mount_point = options.mount_point;
   const std::string previous_path = session.load_state(SavedState::kMountPoint).value_or("");
   Status status = previous_path.empty() ? Status() : remove_dead_mount(previous_path);
   const std::string path = mount_point.empty() ? "" : std::filesystem::absolute(mount_point);
   if (status) status = session.save_state(SavedState::kMountPoint, path);
   if (!status) return forward_error(status);
   if (path.empty()) return nullptr;
-  return create_fuse_mount(loop, file_system, path);
+  return create_fuse_mount(loop, file_system, path,
+                           options.is_local_session || (!options.expected_nodes.empty() &&
+                                                        options.expected_nodes.size() <= kMaxSmallNodeCount));
 }
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
-                     const std::string& mount_point, Startup& startup) {
+                     const DaemonOptions& options, Startup& startup) {
   bool is_shut_down = false;
   const auto finish_shutdown = [&] {
     is_shut_down = true;
@@ -66,7 +70,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   const auto server = create_client_server(runtime.get_loop(), file_system, front_end,
                                            session.get_socket_path(), finish_shutdown);
   if (!server) return forward_error(server);
-  const auto mount = mount_namespace(runtime.get_loop(), file_system, session, mount_point);
+  const auto mount = mount_namespace(runtime.get_loop(), file_system, session, options);
   if (!mount) return forward_error(mount);
   const DaemonIdentity& identity = runtime.get_config().identity;
   if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
@@ -87,7 +91,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
 Status run_front_end(const DaemonOptions& options, const DaemonSettings& settings, Startup& startup) {
   DaemonRuntime runtime;
   if (Status status = runtime.initialize(settings); !status) return status;
-  if (options.should_prepare_timers) get_background_threads().submit_job(process::prepare_user_mode_timers);
+  if (options.is_local_session) get_background_threads().submit_job(process::prepare_user_mode_timers);
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
   config->run_tasks = run_in_parallel;
@@ -95,7 +99,7 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
-  Status status = serve_clients(runtime, **front_end, *settings.session, options.mount_point, startup);
+  Status status = serve_clients(runtime, **front_end, *settings.session, options, startup);
   log_event("exiting");
   settings.log->flush_output(kLogFlushTimeout);
   return status;

@@ -165,7 +165,7 @@ std::vector<std::string> format_daemon_arguments(const DaemonOptions& options) {
   std::vector<std::string> arguments = {
       fmt::format("--role={}", kModeNames.at(static_cast<size_t>(options.mode)))};
   if (options.should_detach) arguments.emplace_back("--detach");
-  if (options.should_prepare_timers) arguments.emplace_back("--prepare-timers");
+  if (options.is_local_session) arguments.emplace_back("--local-session");
   const DaemonOptions defaults;
   visit_options([&](const char* flag, auto member, const char* /*value_name*/, const char* /*description*/) {
     if (options.*member != defaults.*member) append_option(arguments, flag, options.*member);
@@ -188,8 +188,8 @@ tl::expected<DaemonOptions, int> parse_daemon_arguments(int argument_count, cons
   add_role_option(parser, options.mode);
   parser.add_flag("--detach", options.should_detach,
                   "Returns when the daemon is ready, and leaves it running.");
-  parser.add_flag("--prepare-timers", options.should_prepare_timers,
-                  "For a front end: shortens the first read of a node server that starts on this host next.");
+  parser.add_flag("--local-session", options.is_local_session,
+                  "For a front end: optimizes for a single node server, on this host.");
   visit_options([&](const char* flag, auto member, const char* value_name, const char* description) {
     add_option(parser, flag, options.*member)->type_name(value_name)->description(description);
   });

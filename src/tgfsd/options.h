@@ -28,7 +28,7 @@ struct DaemonOptions {
   DaemonMode mode = DaemonMode::kNode;  // --role front_end|relay|node|simulation
   std::string name;                     // --name. Default: `front_end`, `relay-HOST` or the host name.
   bool should_detach = false;           // --detach
-  bool should_prepare_timers = false;   // --prepare-timers
+  bool is_local_session = false;        // --local-session
   std::string log_file;  // --log-file. Default with `--detach`: in the session's `logs/`, or else none.
   std::string plugin_directory;                       // --plugin-directory
   Duration orphan_timeout = Timing{}.orphan_timeout;  // --orphan-timeout

@@ -71,7 +71,7 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
   if (mode == DaemonMode::kFrontEnd) {
     options.mount_point = plan.mount_point;
     options.listen_address = plan.listen_address;
-    options.should_prepare_timers = plan.kind == SessionKind::kLocal;
+    options.is_local_session = plan.kind == SessionKind::kLocal;
     // A restarted front end must not bring back the nodes that `tgfs remove` took off its roster.
     if (has_saved_roster(session)) return options;
     options.expected_nodes = plan.hosts;

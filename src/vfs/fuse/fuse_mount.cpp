@@ -15,6 +15,8 @@ namespace {
 // The kernel's limit. A write that the kernel splits starts with a part above kMaxWriteBytes, and is refused.
 constexpr unsigned kMaxTransferBytes = 1U << 20;
 static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
+// The kernel faults in the client's buffer for a whole request, which takes 0.7 ms for a new buffer of 1 MiB.
+constexpr unsigned kSmallReadBytes = 64U << 10;
 
 // From Linux 6.5 on, sendfile reads through the page cache. Up to 5.18, copy_file_range copies between file
 // systems, and stops at the inode's size. This protocol version, of Linux 6.2, lies between them.
@@ -23,6 +25,7 @@ constexpr unsigned kCachedSpliceMinorVersion = 38;
 void negotiate_features(void* state, fuse_conn_info* connection) {
   static_cast<fuse::MountState*>(state)->may_splice_from_cache =
       connection->proto_minor >= kCachedSpliceMinorVersion;
+  connection->max_read = static_cast<fuse::MountState*>(state)->max_read_bytes;
   connection->max_write = kMaxTransferBytes;
   connection->want =
       connection->capable & (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
@@ -63,14 +66,16 @@ class SessionMount final : public FuseMount {
     std::free(buffer_.mem);
   }
 
-  Status mount(EventLoop& loop, const std::string& mount_point) {
+  Status mount(EventLoop& loop, const std::string& mount_point, unsigned max_read_bytes) {
+    state_->max_read_bytes = max_read_bytes;
     fuse_lowlevel_ops operations{.init = negotiate_features};
     fuse::add_lookup_operations(operations);
     fuse::add_directory_operations(operations);
     fuse::add_file_operations(operations);
     fuse_args arguments{};
     fuse_opt_add_arg(&arguments, "tgfsd");
-    fuse_opt_add_arg(&arguments, "-ofsname=tgfs,subtype=tgfs,noatime");
+    fuse_opt_add_arg(&arguments,
+                     fmt::format("-ofsname=tgfs,subtype=tgfs,noatime,max_read={}", max_read_bytes).c_str());
     state_->session = fuse_session_new(&arguments, &operations, sizeof operations, state_.get());
     fuse_opt_free_args(&arguments);
     if (state_->session == nullptr || fuse_session_mount(state_->session, mount_point.c_str()) != 0) {
@@ -108,7 +113,7 @@ class SessionMount final : public FuseMount {
 }  // namespace
 
 Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
-                                                     const std::string& mount_point) {
+                                                     const std::string& mount_point, bool has_small_results) {
   if (const Status status = remove_dead_mount(mount_point); !status) return forward_error(status);
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
@@ -119,7 +124,10 @@ Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem
                       mount_point);
   }
   auto mount = std::make_unique<SessionMount>(loop, file_system);
-  if (const Status status = mount->mount(loop, directory); !status) return forward_error(status);
+  if (const Status status =
+          mount->mount(loop, directory, has_small_results ? kSmallReadBytes : kMaxTransferBytes);
+      !status)
+    return forward_error(status);
   return mount;
 }
 

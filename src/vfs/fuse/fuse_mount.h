@@ -17,8 +17,8 @@ class FuseMount {
 
 // Mounts on the existing directory `mount_point`, replacing the dead mount of a crashed front end. An error
 // names the remedy if FUSE is unavailable. The references outlive the mount. The loop's thread must never
-// access a path under `mount_point`.
+// access a path under `mount_point`. `has_small_results` makes those faster, and large ones slower.
 Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
-                                                     const std::string& mount_point);
+                                                     const std::string& mount_point, bool has_small_results);
 
 }  // namespace tgfs

@@ -41,6 +41,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   FileSystem& file_system;
   fuse_session* session = nullptr;
   bool may_splice_from_cache = false;  // See kGeneratedInodeSize.
+  unsigned max_read_bytes = 0;
   InodeTable inodes;
   InterruptMonitor interrupts;
   ReadReplies read_replies;
