@@ -27,8 +27,8 @@ constexpr size_t kMaxTraceeCount = 32;
 constexpr Duration kMaxPause = 500ms;
 // When the state of a thread that has not stopped is first checked.
 constexpr Duration kFirstCheckDelay = 150us;
-// For an interrupted thread that gets no CPU.
-constexpr Duration kInterruptTimeout = 5s;
+// For a thread that is bound to stop, but gets no CPU.
+constexpr Duration kStopTimeout = 5s;
 constexpr Duration kSeizureTimeout = 15ms;
 constexpr Duration kPollInterval = 5ms;
 
@@ -71,6 +71,7 @@ class Tracee {
       if (!process.has_thread(request_.thread_id) || !request_.timer->arm(request_.signal_number)) abandon();
     } else if (is_in_context(process, request_.thread_id, request_.expected_context)) {
       ptrace(PTRACE_INTERRUPT, request_.thread_id, nullptr, nullptr);
+      stop_deadline_ = Clock::now() + kStopTimeout;
     } else {
       abandon();
     }
@@ -96,9 +97,14 @@ class Tracee {
     const int signal_number = info.si_status % 256;
     const bool is_group_stop = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
     record_trace_stop(thread_id, is_group_stop);
-    // The thread ignores the timer's signal, so it is passed on like any other.
     intercepted_signal_ = event == 0 ? signal_number : 0;
-    if (intercepted_signal_ == request_.signal_number) thread.timer = std::move(request_.timer);
+    // The timer's signal is suppressed, because the thread may have installed a handler since it was chosen.
+    if (request_.timer && intercepted_signal_ == request_.signal_number &&
+        ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) == 0 && request_.timer->has_sent(info)) {
+      intercepted_signal_ = 0;
+      waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
+      thread.timer = std::move(request_.timer);
+    }
     request_.timer.reset();
     if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
     change_state(State::kWaiting, State::kStopped);
@@ -108,14 +114,14 @@ class Tracee {
   void check_progress() {
     if (!is_waiting()) return;
     const auto status = read_thread_status(*request_.process, request_.thread_id);
-    if (!status || (status->state != 'R' && status->state != 't')) abandon();
+    if (status && (status->state == 'R' || status->state == 't')) return;
+    stop_deadline_ == kNever ? cancel_timer() : abandon();
   }
 
-  // A pending interrupt is awaited, because its effect on a system call must be repaired.
-  void abandon_if_unneeded(bool is_round_ending, Duration waiting_time) {
-    if (is_waiting() &&
-        (request_.timer ? is_round_ending || state == State::kEnding : waiting_time >= kInterruptTimeout))
-      abandon();
+  void abandon_if_unneeded(bool is_round_ending, TimePoint now) {
+    if (is_waiting() && stop_deadline_ == kNever && (is_round_ending || state == State::kEnding))
+      cancel_timer();
+    if (is_waiting() && now >= stop_deadline_) abandon();
   }
 
   void detach_if_due(TimePoint now) {
@@ -157,6 +163,11 @@ class Tracee {
  private:
   enum class Phase : uint8_t { kWaiting, kStopped, kDetached, kAbandoned };
 
+  void cancel_timer() {
+    if (request_.timer->cancel()) return abandon();
+    stop_deadline_ = Clock::now() + (request_.timer->can_sample() ? kStopTimeout : kPollInterval);
+  }
+
   // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
   // thread.
   void abandon() {
@@ -167,6 +178,9 @@ class Tracee {
 
   StopRequest request_;
   Phase phase_ = Phase::kWaiting;
+  // Set once a stop is pending. It is awaited, to repair an interrupted system call or suppress the timer's
+  // signal.
+  TimePoint stop_deadline_ = kNever;
   TimePoint stop_time_;
   int intercepted_signal_ = 0;
 };
@@ -256,7 +270,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       const bool is_ending = count_tracees(&Tracee::is_abandoned) > 0;
       TimePoint wakeup = kNever;
       for (Tracee& tracee : tracees_) {
-        tracee.abandon_if_unneeded(is_ending && is_check_due, waiting_time);
+        tracee.abandon_if_unneeded(is_ending && is_check_due, now);
         if (tracee.is_stopped()) wakeup = now + kPollInterval;
       }
       const size_t waiting_count = count_tracees(&Tracee::is_waiting);

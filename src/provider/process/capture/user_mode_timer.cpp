@@ -70,6 +70,11 @@ bool UserModeTimer::arm(int signal_number) {
   return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, 1) == 0;
 }
 
+bool UserModeTimer::cancel() {
+  ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0);
+  return can_sample() && !find_sample();
+}
+
 std::optional<StackSample> UserModeTimer::find_sample() const {
   const auto* data = reinterpret_cast<const std::byte*>(ring_) + ring_->data_offset;
   // Records are aligned to words, so no word wraps around.

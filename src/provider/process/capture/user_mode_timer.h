@@ -9,6 +9,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <csignal>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,7 +29,6 @@ struct StackSample {
   int cpu = 0;
 };
 
-// Only its destruction cancels an armed timer.
 class UserModeTimer {
  public:
   // Returns null if the kernel refuses, as it does where `kernel.perf_event_paranoid` is above 2, and an
@@ -46,6 +46,12 @@ class UserModeTimer {
   bool can_sample() const { return ring_ != nullptr; }
   // Sends no signal if `signal_number` is 0. The timer must have fired since the previous call.
   bool arm(int signal_number);
+  // Returns false if the timer may have fired. It must not be armed again.
+  bool cancel();
+  bool has_sent(const siginfo_t& signal) const {
+    return (signal.si_code == POLL_HUP || signal.si_code == POLL_IN || signal.si_code == SI_SIGIO) &&
+           signal.si_fd == event_.get();
+  }
   // Returns nothing until the timer has fired. Makes no system call.
   std::optional<StackSample> find_sample() const;
 

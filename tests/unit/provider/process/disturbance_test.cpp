@@ -86,6 +86,13 @@ TEST_F(DisturbanceTest, SendsNoSignalToThreadThatUsesSigtimedwait) {
   EXPECT_EQ(target.read_number(), 0);
 }
 
+TEST_F(DisturbanceTest, DeliversNoSignalToHandlerThatWasInstalledDuringTheRead) {
+  Target target = start_program(BLOCKING_PROGRAM, "late_handler");
+  while (!read_path(target.get_path("registers")).starts_with("ESRCH")) {
+  }
+  EXPECT_EQ(target.read_number(), 0);
+}
+
 TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
   if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   for (const char* arguments : {"200 0", "200 500"}) {

@@ -55,6 +55,21 @@ int count_short_reads() {
   return short_count;
 }
 
+// Alternates between handling and ignoring SIGURG, with and without sleeps. Returns how often the handler
+// ran.
+int count_handled_signals() {
+  static volatile sig_atomic_t signal_count = 0;
+  for (int round = 0; round < 10000; ++round) {
+    std::signal(
+        SIGURG, round % 2 == 0 ? SIG_DFL : +[](int) { signal_count = signal_count + 1; });
+    const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(100);
+    while (std::chrono::steady_clock::now() < end_time) {
+    }
+    if (round % 7 == 0) usleep(200);
+  }
+  return signal_count;
+}
+
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
@@ -75,6 +90,12 @@ int main(int /*argument_count*/, char** arguments) {
       execl(arguments[0], arguments[0], "execute", std::to_string(exec_count + 1).c_str(), nullptr);
     }).detach();
     spin_forever();
+  }
+
+  if (mode == "late_handler") {
+    dprintf(STDOUT_FILENO, "%d\n", getpid());
+    dprintf(STDOUT_FILENO, "%d\n", count_handled_signals());
+    return 0;
   }
 
   if (mode == "long_reads") {
