@@ -78,3 +78,9 @@ Of 20 programs that were written without knowledge of the rules (model-labelled)
 | An eager send to a wrong rank: its intended receiver came first | An unmatched message of the awaited rank puts that rank first. |
 | A worker's wrong tag: the manager was named too | If most ranks wait for rank 0, the worker is the exception. |
 | A wrong communicator under MPICH 5, whose shared-memory collectives have no request: no suspect | The ranks with known peers are searched by themselves. That names both members of their cycle. |
+
+Of 10 further programs, 7 were right at the first try. Two misses led to rules for a rank that gathers messages and for servers
+that receive from any source. A wrong source in a pipeline of five ranks still gives its whole cycle.
+
+Real applications that were chosen without knowledge of the rules showed one missed hang: FEniCSx polls MPI from C++ below
+Python, and the sum over the interpreter's memory included Open MPI's counters. Blocks without a pool are now compared by word.

@@ -17,6 +17,8 @@ class VerdictBuilder {
         explainer_(observation, groups_, format_set) {}
 
   Diagnosis build_diagnosis() const {
+    if (observation_.classes.empty() && !groups_.empty())
+      return {.summary = explainer_.describe_group(groups_.front()) + "." + describe_unanswered()};
     if (observation_.classes.empty()) return {.summary = "No rank gave evidence." + describe_unanswered()};
     // A cycle of locks never ends, whatever the other ranks still do.
     if (std::ranges::any_of(groups_, [](const RankGroup& group) { return group.finding.is_permanent; }))

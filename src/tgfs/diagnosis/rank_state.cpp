@@ -72,7 +72,10 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
   const MemoryChange memory = thread.memory_change;
   const bool is_idle = activity == Activity::kIdle;
   // A loop that only tests requests is a wait, also if it counts its attempts.
-  const bool is_polling = call && call->kind == CallKind::kPoll && !thread.is_busy;
+  // In Python it spends most of its time in the interpreter, and then its own variables must repeat.
+  const bool is_polling =
+      call && call->kind == CallKind::kPoll &&
+      (!thread.is_busy || (activity == Activity::kRepeats && evidence::is_python_frame(thread.location)));
   const bool recurs = is_polling ? memory == MemoryChange::kNone || memory == MemoryChange::kCounters
                                  : activity == Activity::kRepeats && memory == MemoryChange::kNone;
   const Volume data =

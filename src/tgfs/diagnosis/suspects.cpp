@@ -100,9 +100,19 @@ Suspects select_among_collectives(Groups parts, const WaitGraph& graph, bool has
 Suspects select_beside_collective(const RangeSet& senders, const RangeSet& receivers,
                                   const WaitGraph& graph) {
   const RangeSet awaited = graph.find_awaited_ranks(receivers).value_or(RangeSet()) & senders;
+  RangeSet servers;  // They receive from any source.
+  size_t queued_count = 0;
+  for (const WaitGraph::Edge& edge : graph.get_edges()) {
+    if (edge.operation.peer.kind == evidence::MessagePeer::Kind::kAny) servers |= edge.ranks;
+    if (edge.operation.kind == evidence::OperationKind::kUnmatched && receivers.includes(edge.ranks))
+      ++queued_count;
+  }
   // Of several receivers with unknown peers, any may only wait for the culprit.
-  if (awaited.empty())
-    return receivers.size() == 1 && senders.size() > 1 ? Suspects{{receivers}} : Suspects();
+  const bool is_identified =
+      (receivers.size() == 1 || servers.includes(receivers)) && senders.size() > receivers.size();
+  if (awaited.empty()) return is_identified ? Suspects{{receivers}} : Suspects();
+  // The receiver gathers messages, and the other ranks have sent theirs.
+  if (queued_count >= (is_only_rank_zero(receivers) ? 1 : 2)) return {{awaited, Role::kAwaitedPeer}};
   // It has also skipped a receive, or has sent its message to another rank.
   const bool has_stray_message = std::ranges::any_of(graph.get_edges(), [&](const WaitGraph::Edge& edge) {
     return edge.operation.kind == evidence::OperationKind::kUnmatched &&

@@ -113,3 +113,19 @@ def test_python_job(session, tmp_path, scenario):
             process = subprocess.Popen(command, env=os.environ | variables, stdin=subprocess.PIPE)
             stack.callback(process.kill)
         check_diagnosis(session, tmp_path, source, scenario, SOCKET_SCENARIOS[scenario])
+
+
+@pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
+@run_in_pid_namespace
+def test_library_that_polls_below_python(session, tmp_path, implementation):
+    source, library = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios.so"
+    options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-shared", "-fPIC"]
+    subprocess.run([f"mpicc.{implementation}", *options, "-o", library, source, "-lm"], check=True)
+    script = (
+        "import ctypes, os, sys\n"
+        "arguments = (ctypes.c_char_p * 4)(*map(os.fsencode, sys.argv[1:]))\n"
+        "ctypes.CDLL(sys.argv[1], ctypes.RTLD_GLOBAL).main(3, arguments)"
+    )
+    command = [sys.executable, "-c", script, str(library), "tested_request", str(tmp_path)]
+    with run_mpi_job(implementation, RANK_COUNT, Path(sys.executable), command):
+        check_diagnosis(session, tmp_path, source, "tested_request", MPI_SCENARIOS["tested_request"])

@@ -20,6 +20,7 @@ constexpr uint64_t kPartCount = 512;  // Into which a region, or a block that ha
 constexpr uint64_t kMaxBlockBytes = 64 << 20;
 constexpr size_t kMaxVolatilePageCount = 8;
 constexpr size_t kMaxVolatilePoolCount = 48;  // An interpreter uses several for each size of object.
+constexpr size_t kMaxVolatileWordCount = 8192;
 constexpr uint32_t kMaxEpochCount = 8;
 
 const re2::LazyRE2 kRuntimePath{
@@ -176,12 +177,17 @@ std::vector<StateWord> MemoryVerifier::read_volatile_words(CodeMemory& memory) c
   if (!epoch_) return words;
   if (digester_) words.push_back({kPageBytes, false, 0});
   for (const MemoryBlock& block : volatile_blocks_) {
-    if (digester_) {
-      words.front().value += digest_block(memory, block);
+    const uint64_t prefix_bytes = digester_ ? python::HeapDigester::kPrefixBytes : 0;
+    std::vector<uint64_t> buffer = read_resident_words(memory, block.start - prefix_bytes, block.end);
+    const std::span values = std::span(buffer).subspan(prefix_bytes / sizeof(uint64_t));
+    // An interpreter's small objects move between its pools, so only the sum of their digests recurs.
+    if (const uint64_t digest = digester_ ? digester_->digest_range(buffer) : 0;
+        digester_ && (digest != digest_values(values) || words.size() > kMaxVolatileWordCount)) {
+      words.front().value += digest;
       continue;
     }
     uint64_t address = block.start;
-    for (const uint64_t value : read_resident_words(memory, block.start, block.end))
+    for (const uint64_t value : values)
       words.push_back({std::exchange(address, address + sizeof(value)), block.owner == Owner::kHeap, value});
   }
   return words;

@@ -10,6 +10,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr size_t kMaxWordCount = 8192;
+constexpr size_t kMinReferenceCount = 4;  // A loop can poll with several calls.
 constexpr size_t kMaxDigestCount = 1024;
 // A cycle of a few hundred states recurs within this many samples.
 constexpr size_t kRecentSampleCount = 32;
@@ -103,7 +104,7 @@ void StateHistory::add_sample(uint32_t round, StateSample sample) {
     if (reference.initial_change == Change::kUnknown) return;
     last_change_ = std::min(last_change_, std::max(change, reference.initial_change));
     last_compared_round_ = round;
-  } else if (word_count_ < kMaxWordCount) {
+  } else if (word_count_ < kMaxWordCount || references_.size() < kMinReferenceCount) {
     word_count_ += sample.words.size() + 1;
     references_[sample.position] = {round, sample};
   }

@@ -240,7 +240,9 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
   // A loop is shown where it polls or waits.
-  if ((!is_computing && !is_waking) || is_busy() || shown_thread_.frames.empty())
+  if ((!is_computing && !is_waking) ||
+      (is_busy() && !(has_polled() && evidence::is_python_frame(thread.location))) ||
+      shown_thread_.frames.empty())
     shown_thread_ = std::move(thread);
 }
 

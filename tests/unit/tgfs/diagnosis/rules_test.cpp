@@ -293,6 +293,18 @@ TEST(WaitGraph, SenderToAWrongRankPrecedesItsReceiver) {
             "5");
 }
 
+TEST(WaitGraph, WorkerThatOmittedItsResultPrecedesTheRankThatGathers) {
+  EXPECT_EQ(find_first_suspect({{"1-4", "PMPI_Barrier", {make_collective("world", "0-4")}},
+                                {"0", "PMPI_Recv", {make_receive(-2), make_unmatched(-1)}}}),
+            "3");
+}
+
+TEST(WaitGraph, ServersThatAreAbsentFromACollectiveAreSuspects) {
+  Operation request = make_receive(0);
+  request.peer.kind = evidence::MessagePeer::Kind::kAny;
+  EXPECT_EQ(find_first_suspect({{"1-3,5-7", "PMPI_Comm_split", {}}, {"0,4", "PMPI_Recv", {request}}}), "0,4");
+}
+
 TEST(WaitGraph, KnownCycleIsNamedBesideUnknownCommunicators) {
   EXPECT_EQ(find_first_suspect({{"0-3", "PMPI_Barrier", {make_collective("world", "0-7")}},
                                 {"4,6-7", "PMPI_Allreduce", {}},
