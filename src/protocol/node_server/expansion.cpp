@@ -74,8 +74,8 @@ class PathWalker {
   }
 
   Status visit_directory(Entry& directory, size_t depth) {
-    // One node's part of a job does not imply the job's other ranks.
-    const auto job = is_merged_ ? directory.describe_job(blocking_) : std::nullopt;
+    // One node's part of a job does not imply the job's other ranks, and no job is below a rank.
+    const auto job = !is_exclusive_ ? directory.describe_job(blocking_) : std::nullopt;
     if (!job) return ignore_absence(job.error());
     const PathComponent& component = path_.components[depth];
     if (*job) add_absent_ranks(**job, component);

@@ -61,6 +61,7 @@ bool Router::is_usable(const Gather& gather, const Peer& peer) {
 }
 
 void Router::dispatch_to_children(Gather& gather, const Route& route, const RangeSet& targets) {
+  for (const RoutePointer& child : route.children) __builtin_prefetch(&child->nodes);
   for (const RoutePointer& child : route.children) dispatch_to_peer(gather, child, child->nodes & targets);
 }
 

@@ -109,8 +109,12 @@ class TableBuilder {
   }
 
   WorkloadTable build_table(uint32_t node_count) const {
-    return {node_count, jobs_, SharedArray<uint32_t>(columns_), SharedArray<StackRow>(stacks_),
-            SharedArray<char>(text_)};
+    return {node_count,
+            jobs_,
+            SharedArray<uint32_t>(columns_),
+            SharedArray<StackRow>(stacks_),
+            SharedArray<char>(text_),
+            SharedArray<char>(source_text_)};
   }
 
  private:
@@ -126,11 +130,12 @@ class TableBuilder {
       stack.ranks.for_each([&](uint64_t rank) { columns_[offset + rank] = stacks_.size(); });
       const bool has_placeholder = stack.text.find(kRankPlaceholder) != std::string::npos;
       const std::string source = has_placeholder ? "" : add_source_lines(stack.text, job.name);
-      text_ += source;
       stacks_.push_back({.text_begin = text_.size(),
                          .text_end = text_.size() + stack.text.size(),
                          .has_placeholder = has_placeholder,
-                         .source_size = static_cast<uint32_t>(source.size())});
+                         .source_size = static_cast<uint32_t>(source.size()),
+                         .source_begin = source_text_.size()});
+      source_text_ += source;
       text_ += stack.text;
       if (!stack.operations) continue;
       evidence::Communication communication{
@@ -162,6 +167,7 @@ class TableBuilder {
   std::vector<uint32_t> columns_;
   std::vector<StackRow> stacks_;
   std::string text_;
+  std::string source_text_;
 };
 
 }  // namespace
@@ -205,7 +211,8 @@ Bytes WorkloadTable::get_stack(const JobRow& job, uint32_t rank) const {
 Bytes WorkloadTable::get_stack_source(const JobRow& job, uint32_t rank) const {
   const StackRow& stack = stacks[columns[job.stack_column_offset + rank]];
   if (stack.has_placeholder) return make_bytes(add_source_lines(get_stack(job, rank).view, job.name));
-  const std::span<const char> bytes = text.get_span(stack.text_begin - stack.source_size, stack.text_begin);
+  const std::span<const char> bytes =
+      source_text.get_span(stack.source_begin, stack.source_begin + stack.source_size);
   return {{bytes.data(), bytes.size()}, nullptr};
 }
 

@@ -67,7 +67,8 @@ struct StackRow {
   size_t text_end = 0;
   bool has_placeholder = false;
   uint32_t communication_size = 0;  // That text follows the stack's. 0 if the workload has none.
-  uint32_t source_size = 0;         // The stack with source lines precedes the stack. 0 with a placeholder.
+  uint32_t source_size = 0;         // Of the stack with source lines. 0 with a placeholder.
+  size_t source_begin = 0;
 };
 
 struct WorkloadTable {
@@ -76,6 +77,7 @@ struct WorkloadTable {
   SharedArray<uint32_t> columns;
   SharedArray<StackRow> stacks;
   SharedArray<char> text;
+  SharedArray<char> source_text;  // Apart from `text`, so that a read of `stack` touches adjacent pages.
 
   // Returns the ranks of `job` on one node, in ascending order.
   std::vector<uint32_t> get_ranks(const JobRow& job, uint32_t node_index) const;
