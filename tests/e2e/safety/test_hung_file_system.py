@@ -4,6 +4,7 @@ import contextlib
 import re
 import shutil
 import subprocess
+import threading
 from pathlib import Path
 
 import psutil
@@ -12,6 +13,21 @@ import pytest
 from tgfs_testing import wait_until
 from tgfs_testing.file_server import run_file_server, suspend_file_server
 from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
+
+
+def block_rank(rank):
+    rank.stdin.write(b"\n")
+    wait_until(lambda: not re.search("pipe|^0$", Path(f"/proc/{rank.pid}/wchan").read_text()), "the block")
+
+
+def prepare_blocking_rank(directory):
+    """Return a directory with the file `data`, a mount point for it, and the program."""
+    storage, remote, program = directory / "storage", directory / "remote", directory / "program"
+    storage.mkdir()
+    remote.mkdir()
+    (storage / "data").write_bytes(bytes(4096))
+    subprocess.run(["cc", "-o", program, Path(__file__).with_name("blocking_rank.c")], check=True)
+    return storage, remote, program
 
 
 @pytest.mark.usefixtures("require_fuse")
@@ -54,11 +70,7 @@ def test_ranks_with_a_hung_executable_can_be_read_and_controlled(session, tmp_pa
 )
 @run_in_pid_namespace
 def test_blocked_rank_is_named_and_hides_no_other(session, tmp_path, operation, expected_text):
-    storage, remote, program = tmp_path / "storage", tmp_path / "remote", tmp_path / "program"
-    storage.mkdir()
-    remote.mkdir()
-    (storage / "data").write_bytes(bytes(4096))
-    subprocess.run(["cc", "-o", program, Path(__file__).with_name("blocking_rank.c")], check=True)
+    storage, remote, program = prepare_blocking_rank(tmp_path)
     with (
         run_target(program, "/dev/null", "exit", job="job", rank=0) as healthy_rank,
         contextlib.ExitStack() as remote_processes,
@@ -68,10 +80,7 @@ def test_blocked_rank_is_named_and_hides_no_other(session, tmp_path, operation, 
             run_target(program, remote / "data", operation, job="job", rank=1)
         )
         suspend_file_server(server)
-        rank.stdin.write(b"\n")
-        wait_until(
-            lambda: not re.search("pipe|^0$", Path(f"/proc/{rank.pid}/wchan").read_text()), "the block"
-        )
+        block_rank(rank)
         session.start(mount=False)
         output = session.run("stacks", "job").stdout
         assert f"rank 0 is PID {healthy_rank.pid}" in output
@@ -92,3 +101,27 @@ def test_evidence_reads_no_page_of_a_hung_file(session, tmp_path):
         suspend_file_server(server)
         for name in ("wait", "progress"):
             assert session.run("read", f"jobs/job/@all/{name}").returncode == 0
+
+
+def check_read_after_short_timeout(session, server, path_format):
+    assert session.run("read", path_format.format("200ms"), check=False).returncode != 0
+    recovery = threading.Timer(2, server.resume)
+    recovery.start()
+    assert session.run("read", path_format.format("400s")).returncode == 0
+    recovery.join()
+
+
+@pytest.mark.usefixtures("require_fuse")
+@run_in_pid_namespace
+def test_short_timeout_fails_no_read_of_another_client(session, tmp_path):
+    storage, remote, program = prepare_blocking_rank(tmp_path)
+    (storage / "text").write_text("content\n")
+    with contextlib.ExitStack() as remote_processes, run_file_server(storage, remote) as server:
+        rank = remote_processes.enter_context(run_target(program, remote / "data", "unmap", job="job"))
+        session.start("--export", f"remote={remote}", mount=False)
+        assert session.run("read", "jobs/job/@all/cmdline").returncode == 0
+        suspend_file_server(server)
+        check_read_after_short_timeout(session, server, "nodes/@all:timeout={}/files/remote/text")
+        suspend_file_server(server)
+        block_rank(rank)
+        check_read_after_short_timeout(session, server, "jobs/job/@all:timeout={}/cmdline")
