@@ -37,9 +37,8 @@ std::string PythonStatusReader::read_fields(const Process& process, std::shared_
   const auto stat = process.read_stat();
   const auto native_size = native_sizes_.find_value(process.get_key());
   if (!stat || (native_size && *native_size == stat->virtual_bytes)) return "";
-  const auto read = [key = process.get_key(), modules = std::move(modules)] {
-    const auto owned = Process::open(extract_pid(key));
-    return owned && (*owned)->get_key() == key ? format_fields(**owned, *modules) : std::nullopt;
+  const auto read = [owned = process.shared_from_this(), modules = std::move(modules)] {
+    return format_fields(*owned, *modules);
   };
   const std::optional<std::string> text =
       calls_.run_call(process.get_key(), kTimeout, read).value_or(std::nullopt);

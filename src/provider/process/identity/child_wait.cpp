@@ -31,10 +31,10 @@ bool is_wait_frame(const python::Frame& frame) {
 
 // With a timeout, Python's `subprocess` polls for its child between sleeps.
 bool is_waiting_in_subprocess_module(const Process& process) {
-  static auto* const modules = new ModuleCache();  // Blocked threads may outlive static destructors.
-  auto address_space = open_address_space(process, *modules);
+  ModuleCache modules;
+  auto address_space = open_address_space(process, modules);
   if (!address_space) return false;
-  PythonCapture capture(process, *address_space, modules->python_installations);
+  PythonCapture capture(process, *address_space, modules.python_installations);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     capture.record_frames(process.get_pid());
     if (const python::Stack* stack = capture.find_frames(process.get_pid()))

@@ -224,9 +224,4 @@ std::optional<LauncherProgram> find_launcher_program(std::string_view command,
   return program;
 }
 
-bool is_launcher_of(const LauncherProgram& program, Launcher launcher) {
-  if (launcher == Launcher::kIntelMpi) return program.launcher == Launcher::kHydra;
-  return program.launcher == launcher;
-}
-
 }  // namespace tgfs::process

@@ -58,7 +58,4 @@ struct LauncherProgram {
 std::optional<LauncherProgram> find_launcher_program(std::string_view command,
                                                      std::span<const std::string> arguments);
 
-// Whether `program` starts the ranks that have a claim of `launcher`.
-bool is_launcher_of(const LauncherProgram& program, Launcher launcher);
-
 }  // namespace tgfs::process

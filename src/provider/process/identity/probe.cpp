@@ -1,9 +1,6 @@
 #include "provider/process/identity/probe.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <filesystem>
 
 #include "base/common/digest.h"
 #include "provider/process/capture/remote_memory.h"
@@ -24,9 +21,8 @@ constexpr auto kUtilityPrograms = std::to_array<std::string_view>(
      "find",  "ps",     "free",       "git",      "scp",   "curl",  "wget", "xz",    "zstd",   "bzip2"});
 
 // Uses the executable, because a script's command is the script's name.
-ProgramKind classify_program(const std::string& executable_link) {
-  std::error_code error;
-  const std::string name = std::filesystem::read_symlink(executable_link, error).filename();
+ProgramKind classify_program(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
   if (std::ranges::count(kWrapperPrograms, name) != 0) return ProgramKind::kWrapper;
   return std::ranges::count(kUtilityPrograms, name) != 0 ? ProgramKind::kUtility : ProgramKind::kOther;
 }
@@ -73,8 +69,8 @@ class ProcessProbe {
   Result<std::string> read_file(std::string_view name) const {
     return process_.read_thread_file(thread_id_, name);
   }
-  std::string get_path(std::string_view name) const {
-    return process_.get_pinned_path(fmt::format("task/{}/{}", thread_id_, name));
+  std::string read_link(std::string_view name) const {
+    return process_.read_link(fmt::format("task/{}/{}", thread_id_, name));
   }
 
   // A main thread that has exited has no memory, so another thread stands in for it.
@@ -126,14 +122,14 @@ class ProcessProbe {
     std::string text = *command_line;
     std::erase_if(text, [](char character) { return is_digit(character) || character == '\0'; });
     info_.signature = compute_digest(text).low;
-    info_.kind = classify_program(get_path("exe"));
+    info_.kind = classify_program(read_link("exe"));
     info_.launcher = find_launcher_program(info_.stat.command, info_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
     if (info_.kind == ProgramKind::kWrapper) info_.launcher.reset();
     info_.environ_address = info_.environment_digest = info_.searched_virtual_bytes = 0;
     info_.library = CommunicationLibrary::kNone;
-    struct stat status {};
-    if (stat(get_path("ns/net").c_str(), &status) == 0) info_.network_namespace = status.st_ino;
+    if (const std::string link = read_link("ns/net"); !link.empty())
+      info_.network_namespace = parse_leading_number(link.substr(link.find('[') + 1));
     return read_initial_environment().map([this] { set_initial_claims(*initial_environment_); });
   }
 
@@ -202,8 +198,7 @@ class ProcessProbe {
 
   void read_wait_state() {
     info_.child_wait = read_child_wait(process_, thread_id_);
-    std::error_code error;
-    const std::string output = std::filesystem::read_symlink(get_path("fd/1"), error);
+    const std::string output = read_link("fd/1");
     info_.output_channel = output.starts_with("pipe:") || output.starts_with("/dev/pts/") ? output : "";
   }
 

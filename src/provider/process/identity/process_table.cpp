@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <ctime>
-#include <set>
 
 #include "provider/process/identity/probe.h"
 
@@ -29,26 +28,21 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// Returns 0 if it is unavailable.
-uint64_t read_last_allocated_pid(FileDescriptor& file) {
-  if (!file) file.reset(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> buffer{};
-  std::ignore = pread(file.get(), buffer.data(), buffer.size() - 1, 0);
-  const std::string_view text = buffer.data();
-  return parse_leading_number(text.substr(text.rfind(' ') + 1));
-}
-
-bool is_absence(const Error& error) { return error.code == ENOENT || error.code == ESRCH; }
-
 }  // namespace
 
 Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
   now_ = Clock::now();
-  if (const Status listed = refresh_listing(); !listed) return forward_error(listed);
+  const auto needs_worker = [this] {
+    return has_changed_ || std::ranges::any_of(entries_, [](const auto& entry) {
+             return entry.second.is_due || entry.second.probe;
+           });
+  };
   mark_active_processes();
-  const bool needs_probe = std::ranges::any_of(
-      entries_, [](const auto& entry) { return entry.second.is_due || entry.second.probe; });
-  if (!needs_probe && !has_changed_) return false;
+  // A worker would repeat the listing.
+  if (blocking == Blocking::kAllowed || !needs_worker()) {
+    if (const Status listed = refresh_listing(); !listed) return forward_error(listed);
+  }
+  if (!needs_worker()) return false;
   if (blocking == Blocking::kForbidden) return make_would_block_error();
   // The second round reads the parents, children and competitors of the processes that the first has read.
   for (int round = 0; round < 2; ++round) {
@@ -61,7 +55,8 @@ Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
 }
 
 Status ProcessTable::refresh_listing() {
-  const uint64_t last_pid = read_last_allocated_pid(load_average_file_);
+  const std::string load = load_average_file_.read_content("/proc/loadavg", AT_FDCWD).value_or("");
+  const uint64_t last_pid = parse_leading_number(load.substr(load.rfind(' ') + 1));
   const bool has_new_pid = last_pid == 0 || last_pid != last_allocated_pid_;
   if (!has_new_pid && now_ < listing_expiry_time_) return {};
   const auto listing = list_id_entries("/proc");
@@ -70,22 +65,17 @@ Status ProcessTable::refresh_listing() {
   listing_expiry_time_ = has_new_pid ? now_ : now_ + kMaxPollInterval;
   last_allocated_pid_ = last_pid;
 
-  auto position = entries_.begin();
-  const auto erase_entry = [&] {
-    set_info(position->first, position->second, nullptr);
-    position = entries_.erase(position);
-  };
   for (const auto& [pid, inode] : *listing) {
-    while (position != entries_.end() && position->first < pid) erase_entry();
-    if (position == entries_.end() || position->first != pid) position = entries_.try_emplace(position, pid);
-    // The number also changes when the kernel evicts the inode, so the information stays for the probe to
-    // check.
-    if (CacheEntry& entry = position->second; entry.inode != inode) {
+    // The number also changes when the kernel evicts the inode, so `info` stays for the probe to check.
+    if (CacheEntry& entry = entries_[pid]; entry.inode != inode)
       entry = {.inode = inode, .change_time = now_, .info = std::move(entry.info)};
-    }
-    ++position;
   }
-  while (position != entries_.end()) erase_entry();
+  std::erase_if(entries_, [&](const auto& entry) {
+    if (std::ranges::binary_search(*listing, entry.first, {}, &std::pair<pid_t, uint64_t>::first))
+      return false;
+    set_info(entry.first, entries_.at(entry.first), nullptr);
+    return true;
+  });
   return {};
 }
 
@@ -97,13 +87,6 @@ void ProcessTable::mark_changed(pid_t pid, TimePoint change_time) {
   found->second.change_time = std::max(found->second.change_time, change_time);
 }
 
-void ProcessTable::mark_parent_and_children_changed(pid_t pid, pid_t parent_pid) {
-  mark_changed(parent_pid, now_);
-  for (const auto& [other_pid, entry] : entries_) {
-    if (entry.info && entry.info->stat.parent_pid == pid) mark_changed(other_pid, now_);
-  }
-}
-
 void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer info) {
   const ProcessInfoPointer old = std::exchange(entry.info, std::move(info));
   if (old == entry.info) return;
@@ -111,7 +94,12 @@ void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer inf
   has_job_changed_ |= (old && old->has_claims()) || (entry.info && entry.info->has_claims());
   const bool has_exited =
       old && (!entry.info || old->get_key() != entry.info->get_key() || entry.info->stat.is_zombie());
-  if (has_exited) mark_parent_and_children_changed(pid, old->stat.parent_pid);
+  if (has_exited) {
+    for (const auto& [other_pid, other] : entries_) {
+      if (other_pid == old->stat.parent_pid || (other.info && other.info->stat.parent_pid == pid))
+        mark_changed(other_pid, now_);
+    }
+  }
   if (old || !entry.is_own) return;
   const ProcessStat& stat = entry.info->stat;
   if (stat.start_ticks != 0) {
@@ -126,8 +114,7 @@ void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer inf
 void ProcessTable::mark_active_processes() {
   const pid_t own_pid = getpid();
   for (auto& [pid, entry] : entries_) {
-    if (entry.is_due || entry.probe || entry.is_ignored) continue;
-    if (entry.read_time == now_) continue;
+    if (entry.is_due || entry.probe || entry.is_ignored || entry.read_time == now_) continue;
     const bool is_watched = entry.info && entry.info->address_space;
     entry.is_due = is_watched && entry.info->is_address_space_released();
     if (entry.is_due) entry.change_time = now_;
@@ -143,12 +130,7 @@ void ProcessTable::mark_active_processes() {
     if (cpu_time == entry.cpu_time) continue;
     const bool is_daemon = pid == own_pid || (entry.info && entry.info->stat.command == kDaemonCommand);
     entry.is_due = !cpu_time || (is_old && !is_daemon);
-    if (!entry.is_due || entry.info || entry.is_own || is_owned_by_current_user(pid)) continue;
-    entry = {.inode = entry.inode,
-             .is_due = false,
-             .cpu_time = cpu_time,
-             .read_time = now_,
-             .change_time = entry.change_time};
+    if (entry.is_due && !entry.is_own) start_read(pid, entry);
   }
 }
 
@@ -167,18 +149,19 @@ void ProcessTable::set_ranks(const ProcessTree& tree, const std::map<pid_t, Proc
   }
 }
 
+void ProcessTable::start_read(pid_t pid, CacheEntry& entry) {
+  entry.cpu_time = read_cpu_time(pid);
+  entry.read_time = now_;
+  // A launcher's child changes its user between fork and exec.
+  entry.is_due = entry.is_own = is_owned_by_current_user(pid);
+  if (!entry.is_own) set_info(pid, entry, nullptr);
+}
+
 void ProcessTable::start_probes() {
   for (auto& [pid, entry] : entries_) {
     if (!entry.is_due || entry.probe) continue;
-    entry.is_due = false;
-    entry.cpu_time = read_cpu_time(pid);
-    entry.read_time = now_;
-    // A launcher's child changes its user between fork and exec.
-    entry.is_own = is_owned_by_current_user(pid);
-    if (!entry.is_own) {
-      set_info(pid, entry, nullptr);
-      continue;
-    }
+    start_read(pid, entry);
+    if (!std::exchange(entry.is_due, false)) continue;
     if (!entry.output) entry.output = std::make_shared<ProbeOutput>();
     auto run_probe = [pid = pid, previous = entry.info, output = entry.output, node_name = node_name_] {
       output->thread_id = static_cast<pid_t>(syscall(SYS_gettid));
@@ -219,7 +202,7 @@ Status ProcessTable::finish_probes() {
       entry.probe.reset();
       entry.is_due |= entry.read_time != now_;
       // Any error but an exit, such as EMFILE, must not hide a rank.
-      if (!*status && !is_absence(status->error())) {
+      if (!*status && status->error().code != ESRCH) {
         entry.is_due = true;
         result = *status;
         continue;
@@ -238,18 +221,16 @@ Status ProcessTable::finish_probes() {
 
 ProcessTree ProcessTable::build_tree() {
   std::vector<ProcessInfoPointer> processes;
-  std::set<pid_t> other_users_pids;
   for (const auto& [pid, entry] : entries_) {
     if (entry.is_own && entry.info) processes.push_back(entry.info);
   }
   // Of other users' processes, only the ancestors matter: slurmstepd and palsd run as root.
   for (size_t index = 0; index < processes.size(); ++index) {
     const auto parent = entries_.find(processes[index]->stat.parent_pid);
-    if (parent == entries_.end() || parent->second.is_own || !other_users_pids.insert(parent->first).second)
-      continue;
+    if (parent == entries_.end() || parent->second.is_own) continue;
     ProcessInfoPointer& info = parent->second.info;
     if (!info) info = read_basic_info(parent->first, Access::kOtherUser);
-    if (info) processes.push_back(info);
+    if (info && std::ranges::count(processes, info) == 0) processes.push_back(info);
   }
   return ProcessTree(std::move(processes));
 }

@@ -54,8 +54,8 @@ class ProcessTable {
 
   Status refresh_listing();
   void mark_changed(pid_t pid, TimePoint change_time);
-  void mark_parent_and_children_changed(pid_t pid, pid_t parent_pid);
   void mark_active_processes();
+  void start_read(pid_t pid, CacheEntry& entry);  // Afterward, only a process of the current user is due.
   void start_probes();
   Status finish_probes();
   void set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer info);
@@ -66,7 +66,7 @@ class ProcessTable {
   bool has_changed_ = true;
   bool has_job_changed_ = false;  // A process with claims was read again.
   TimePoint now_;
-  FileDescriptor load_average_file_;
+  PolledFile load_average_file_;
   uint64_t last_allocated_pid_ = 0;
   TimePoint listing_expiry_time_;
   BlockingCalls<std::pair<pid_t, uint64_t>, Status> probes_;  // By PID and inode number.

@@ -116,7 +116,8 @@ class TaskFinder {
   }
 
   static bool is_started_by(const ProcessInfo* launcher, const RankClaim& claim) {
-    return launcher != nullptr && is_launcher_of(*launcher->launcher, claim.launcher);
+    const Launcher expected = claim.launcher == Launcher::kIntelMpi ? Launcher::kHydra : claim.launcher;
+    return launcher != nullptr && launcher->launcher->launcher == expected;
   }
 
   bool is_new_claim(const ProcessInfo& process, const RankClaim& claim, const Inheritance& inherited) const {
