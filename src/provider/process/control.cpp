@@ -72,7 +72,7 @@ Status ProcessController::change_lease(const Process& process, std::optional<Tim
         [](StopState state) { return state == StopState::kRunning ? make_no_lease_error() : Status(); });
   };
   const Status status = check_stopped();
-  // A release also withdraws a SIGSTOP that is still pending.
+  // A release does not depend on a readable state.
   const bool has_stop =
       expiry ? status && extend_stop(process, *expiry, /*is_new_holder=*/false) : release_lease(process);
   // The second check detects a lease that expired after the first.
@@ -82,16 +82,17 @@ Status ProcessController::change_lease(const Process& process, std::optional<Tim
 Status ProcessController::stop_process(const ProcessPointer& process, int signal_number,
                                        TimePoint lease_expiry) {
   // A debugger's stop serves a snapshot, but a `stop` must outlast it.
-  const auto is_stopped = [&] {
-    return read_stop_state(*process).map([&](StopState state) {
-      return state == StopState::kStopped || (state == StopState::kDebugged && lease_expiry != kNever);
-    });
+  const auto needs_signal = [&](StopState state) {
+    return state == StopState::kRunning || (state == StopState::kDebugged && lease_expiry == kNever);
   };
   // A process that another program stopped is not recorded, so it stays stopped after the session. The second
   // check detects a lease that expired after the first.
-  Result<bool> stopped = is_stopped();
-  if (stopped == true && !extend_stop(*process, lease_expiry, /*is_new_holder=*/true)) stopped = is_stopped();
-  if (stopped != false) return stopped.map([](bool /*is_stopped*/) {});
+  Result<StopState> state = read_stop_state(*process);
+  if (state && !needs_signal(*state) && !extend_stop(*process, lease_expiry, /*is_new_holder=*/true))
+    state = read_stop_state(*process);
+  if (!state) return forward_error(state);
+  if (*state == StopState::kStopping) return wait_until_stopped(*process);
+  if (!needs_signal(*state)) return {};
   if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, lease_expiry);
   for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
     if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));

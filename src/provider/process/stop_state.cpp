@@ -95,6 +95,11 @@ bool is_debugger(pid_t tracer_id) {
   return name && !name->starts_with("tgfs");
 }
 
+bool has_pending_stop(const Process& process) {
+  const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
+  return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & (1U << (SIGSTOP - 1))) != 0;
+}
+
 // Observes a thread until its state is certain.
 class StateObserver {
  public:
@@ -235,17 +240,18 @@ Result<ThreadStatus> read_settled_status(const Process& process, pid_t thread_id
 Result<StopState> read_stop_state(const Process& process) {
   const auto thread_ids = process.list_threads();
   if (!thread_ids) return forward_error(thread_ids);
-  std::optional<StopState> state;
+  std::string states;
   for (const pid_t thread_id : *thread_ids) {
     const auto status = read_settled_status(process, thread_id);
     if (!status && status.error().code != ESRCH) return forward_error(status);
-    if (!status || status->has_exited()) continue;
-    if (status->state != 'T' && status->state != 't') return StopState::kRunning;
-    if (state != StopState::kDebugged)
-      state = status->state == 'T' ? StopState::kStopped : StopState::kDebugged;
+    if (status && !status->has_exited()) states += status->state;
+    if (states.ends_with('R') || states.ends_with('S')) break;
   }
-  if (!state) return make_exited_error();
-  return *state;
+  if (states.empty()) return make_exited_error();
+  if (states.find_first_not_of('T') == std::string::npos) return StopState::kStopped;
+  if (states.find_first_not_of("Tt") == std::string::npos) return StopState::kDebugged;
+  return states.find('T') != std::string::npos || has_pending_stop(process) ? StopState::kStopping
+                                                                            : StopState::kRunning;
 }
 
 bool was_resumed_since(const Process& process, TimePoint time) {

@@ -26,7 +26,8 @@ uint64_t count_interrupted_sleeps(pid_t thread_id);
 Result<ThreadStatus> read_settled_status(const Process& process, pid_t thread_id);
 
 enum class StopState : uint8_t {
-  kRunning,   // At least one thread is not stopped.
+  kRunning,
+  kStopping,  // A stop is under way, but a thread has not joined it, for example in an uninterruptible sleep.
   kStopped,   // A signal has stopped every thread.
   kDebugged,  // No thread runs, and a debugger decides when that ends.
 };

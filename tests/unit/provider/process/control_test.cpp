@@ -24,6 +24,19 @@ TEST_F(ControlTest, ReportsStopInUninterruptibleSleepAsInProgress) {
   EXPECT_THAT(write_path(target.get_path("ctl"), "stop"), StartsWith("EINPROGRESS"));
 }
 
+TEST_F(ControlTest, ReleaseWithdrawsOnlyItsOwnPendingStop) {
+  const Target target = start_target("vfork");
+  ASSERT_TRUE(target.wait_for_state('D'));
+  const auto lease_and_get_pending_signals = [&] {
+    EXPECT_THAT(write_path(target.get_path("ctl"), "stop_for 1h"), StartsWith("EINPROGRESS"));
+    EXPECT_EQ(write_path(target.get_path("ctl"), "release"), "ok");
+    return parse_leading_number(find_field(target.read_proc_file("status"), "ShdPnd").value_or(""), 16);
+  };
+  EXPECT_EQ(lease_and_get_pending_signals(), 0);
+  kill(target.get_pid(), SIGSTOP);
+  EXPECT_EQ(lease_and_get_pending_signals(), 1U << (SIGSTOP - 1));
+}
+
 TEST_F(ControlTest, ResumesOnlyProcessesThatItStopped) {
   const Target stopped_by_provider = start_target("sleep");
   const Target stopped_by_user = start_target("sleep");
