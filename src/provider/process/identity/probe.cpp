@@ -59,7 +59,8 @@ class ProcessProbe {
     const Status status = read_memory(is_new_program);
     if (!status && !is_denied(status.error())) return status;
     if (!status) info_.access = Access::kNotDumpable;
-    if (address_space && info_.access == Access::kReadable && info_.has_claims() && thread_id_ == info_.pid)
+    if (address_space && info_.access == Access::kReadable && (info_.has_claims() || info_.launcher) &&
+        thread_id_ == info_.pid)
       info_.address_space = std::make_shared<const FileDescriptor>(std::move(*address_space));
     publish_(info_);
     return {};

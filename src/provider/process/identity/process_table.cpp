@@ -137,6 +137,8 @@ void ProcessTable::mark_active_processes() {
 void ProcessTable::set_ranks(const ProcessTree& tree, const std::map<pid_t, ProcessPointer>& ranks) {
   for (auto& [pid, entry] : entries_) {
     entry.polling = Polling::kRegular;
+    // Such as the `tgfs` that is reading the job.
+    if (entry.info && entry.info->launcher && !entry.info->stat.is_forked) entry.polling = Polling::kOnDemand;
     if (!ranks.contains(pid)) continue;
     const ProcessInfo& rank = *tree.find_process(pid);
     const ProcessInfo* parent = tree.find_parent(rank);

@@ -35,7 +35,7 @@ class ProcessTable {
   enum class Polling : uint8_t {
     kRegular,
     kBackoff,  // A rank that no change of its own can make a wrapper.
-    kOnDemand  // A rank by its initial variables alone. The rest matters only if another process changes.
+    kOnDemand  // A launcher, or a rank by its initial variables alone: only if another process changes.
   };
 
   struct CacheEntry {

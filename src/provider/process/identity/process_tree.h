@@ -44,7 +44,8 @@ struct ProcessInfo {
   ChildWait child_wait = ChildWait::kNone;
   std::string output_channel;  // The pipe or terminal that is its standard output, if any.
   uint64_t network_namespace = 0;
-  // /proc/PID/pagemap of a process with claims, if it is readable. It stays bound to one address space.
+  // /proc/PID/pagemap of a launcher or a process with claims, if readable. It stays bound to one address
+  // space.
   std::shared_ptr<const FileDescriptor> address_space;
   uint64_t environ_address = 0;         // Of libc's `environ`; 0 if unknown.
   uint64_t environment_digest = 0;      // Of the array that `environ` pointed to.
