@@ -1,4 +1,6 @@
 // The `tgfs` command line.
+#include <string_view>
+
 #include "tgfs/check_filter/check_filter_command.h"
 #include "tgfs/command/command.h"
 #include "tgfs/file_commands.h"
@@ -8,6 +10,11 @@
 
 int main(int argument_count, char** arguments) {
   tgfs::CommandLine command_line;
+  // Defining the other subcommands takes a millisecond, a tenth of the time for the stacks of one node.
+  if (argument_count > 1 && std::string_view(arguments[1]) == "stacks") {
+    tgfs::add_stacks_command(command_line);
+    return static_cast<int>(command_line.run(argument_count, arguments));
+  }
   // One line for each module's subcommands, in the order of the help text.
   tgfs::add_launch_commands(command_line);
   tgfs::add_file_commands(command_line);
