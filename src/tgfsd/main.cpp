@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <cstdio>
 
 #include "provider/process/provider.h"
 #include "provider/process/stop_record.h"
@@ -34,6 +35,8 @@ Status run_daemon(const DaemonOptions& options) {
   raise_descriptor_limit();
   Startup startup;
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
+  // The launcher sends this when the front end is ready.
+  if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
   const auto settings = load_settings(options, startup);
   if (!settings) return forward_error(settings);
   if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, *settings, startup);

@@ -189,7 +189,7 @@ tl::expected<DaemonOptions, int> parse_daemon_arguments(int argument_count, cons
   parser.add_flag("--detach", options.should_detach,
                   "Returns when the daemon is ready, and leaves it running.");
   parser.add_flag("--local-session", options.is_local_session,
-                  "For a front end: optimizes for a single node server, on this host.");
+                  "For `tgfs up` on one host. A node server joins after a line of standard input.");
   visit_options([&](const char* flag, auto member, const char* value_name, const char* description) {
     add_option(parser, flag, options.*member)->type_name(value_name)->description(description);
   });

@@ -19,6 +19,10 @@ StartingDaemon::StartingDaemon(const std::string& tag, std::vector<std::string> 
                                std::string_view input) {
   arguments.insert(arguments.begin(), std::filesystem::path(get_tgfs_path()).replace_filename("tgfsd"));
   process_ = start_session_process(tag, {.arguments = std::move(arguments)});
+  send_input(input);
+}
+
+void StartingDaemon::send_input(std::string_view input) {
   if (process_) (*process_)->send_input(input);
 }
 
@@ -39,8 +43,12 @@ Result<std::string> StartingDaemon::wait_until_ready(TimePoint deadline) {
 }
 
 Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& options) {
-  return StartingDaemon(tag, format_daemon_arguments(options))
-      .wait_until_ready(Clock::now() + options.join_timeout + kForkTimeout);
+  StartingDaemon daemon(tag, format_daemon_arguments(options));
+  return wait_for_daemon(daemon, options);
+}
+
+Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions& options) {
+  return daemon.wait_until_ready(Clock::now() + options.join_timeout + kForkTimeout);
 }
 
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan) {

@@ -17,6 +17,7 @@ class StartingDaemon {
   // Runs the `tgfsd` beside this program, as a process of the session `tag`, with `input` on standard input.
   StartingDaemon(const std::string& tag, std::vector<std::string> arguments, std::string_view input = {});
 
+  void send_input(std::string_view input);
   // Returns the address that the daemon reported, or its error message. It can be called again.
   Result<std::string> wait_until_ready(TimePoint deadline);
 
@@ -28,6 +29,8 @@ class StartingDaemon {
 
 // Starts one daemon, or a simulation, and returns the address that it reported.
 Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& options);
+// The same for `daemon`, which was started with `options`.
+Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions& options);
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 
 }  // namespace tgfs

@@ -65,13 +65,13 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
                                         DaemonMode mode) {
   DaemonOptions options = make_daemon_options(plan, mode);
   options.session_directory = session.get_path();
+  options.is_local_session = plan.kind == SessionKind::kLocal;
   if (mode == DaemonMode::kSimulation && !plan.workload.file_digest.empty()) {
     options.workload_file = get_workload_path(session);
   }
   if (mode == DaemonMode::kFrontEnd) {
     options.mount_point = plan.mount_point;
     options.listen_address = plan.listen_address;
-    options.is_local_session = plan.kind == SessionKind::kLocal;
     // A restarted front end must not bring back the nodes that `tgfs remove` took off its roster.
     if (has_saved_roster(session)) return options;
     options.expected_nodes = plan.hosts;

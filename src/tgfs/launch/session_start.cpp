@@ -40,21 +40,28 @@ Result<MessagesByName> wait_for_roster(const SessionDirectory& session, std::opt
   return client->get_topology().map(describe_unhealthy_daemons);
 }
 
-Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
-  const bool is_simulated = plan.kind == SessionKind::kSimulated;
-  const DaemonOptions options =
-      make_local_daemon_options(session, plan, is_simulated ? DaemonMode::kSimulation : DaemonMode::kNode);
-  size_t daemon_count = 1;
-  if (is_simulated) {
-    const auto daemons = plan_simulated_daemons(plan, options);
-    if (!daemons) return forward_error(daemons);
-    daemon_count = daemons->size();
-  } else if (const std::string warning = explain_ptrace_restriction(); !warning.empty()) {
-    print_diagnostic("warning: " + warning);
-  }
+Result<MessagesByName> start_simulation(const SessionDirectory& session, const LaunchPlan& plan) {
+  const DaemonOptions options = make_local_daemon_options(session, plan, DaemonMode::kSimulation);
+  const auto daemons = plan_simulated_daemons(plan, options);
+  if (!daemons) return forward_error(daemons);
   if (const auto address = start_daemon(get_session_tag(session), options); !address)
     return forward_error(address);
-  return wait_for_roster(session, daemon_count, kLocalStallTimeout);
+  return wait_for_roster(session, daemons->size(), kLocalStallTimeout);
+}
+
+// On a saturated host, the forks and execs of a daemon take about 25 ms, so those of the two overlap.
+Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
+  if (const std::string warning = explain_ptrace_restriction(); !warning.empty())
+    print_diagnostic("warning: " + warning);
+  const DaemonOptions front_end_options = make_local_daemon_options(session, plan, DaemonMode::kFrontEnd);
+  const DaemonOptions node_options = make_local_daemon_options(session, plan, DaemonMode::kNode);
+  StartingDaemon front_end(get_session_tag(session), format_daemon_arguments(front_end_options));
+  StartingDaemon node(get_session_tag(session), format_daemon_arguments(node_options));
+  if (const auto address = wait_for_daemon(front_end, front_end_options); !address)
+    return forward_error(address);
+  node.send_input("\n");
+  if (const auto address = wait_for_daemon(node, node_options); !address) return forward_error(address);
+  return wait_for_roster(session, 1, kLocalStallTimeout);
 }
 
 Result<MessagesByName> start_daemons(const SessionDirectory& session, const StartRequest& request) {
@@ -63,10 +70,11 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   if (saved && request.key)
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
   if (!saved) return forward_error(saved);
+  if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan);
   const Result<std::string> address = start_front_end(session, plan);
   if (!address) return forward_error(address);
   if (plan.kind == SessionKind::kFrontEndOnly) return MessagesByName{};
-  if (plan.is_single_host()) return start_local_daemons(session, plan);
+  if (plan.kind == SessionKind::kSimulated) return start_simulation(session, plan);
   const Result<RemoteStart> started = start_remote_daemons(session, plan, *address, request.timeout);
   if (!started) return forward_error(started);
   if (started->aliases.empty()) return started->failures;
