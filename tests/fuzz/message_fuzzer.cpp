@@ -31,10 +31,14 @@ void run_fuzz_input(std::string_view input) {
     require_property(merge_listings(std::array{input}).value().size() == listing->size(),
                      "equal listings merge");
   }
-  Roster roster;
-  const std::string empty_roster = roster.encode_daemons();
-  if (roster.restore_daemons(empty_roster.substr(0, empty_roster.find('\n') + 1).append(input))) {
-    require_property(Roster().restore_daemons(roster.encode_daemons()).has_value(),
+  // Only a roster that has changed has an update.
+  const auto save_roster = [](Roster roster) {
+    roster.set_epoch(1);
+    return roster.take_update().value().bytes;
+  };
+  const std::string snapshot = save_roster(Roster());
+  if (Roster roster; roster.restore_daemons(snapshot.substr(0, snapshot.find('\n') + 1).append(input))) {
+    require_property(Roster().restore_daemons(save_roster(std::move(roster))).has_value(),
                      "a restored roster can be saved");
   }
 }

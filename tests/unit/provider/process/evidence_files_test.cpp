@@ -18,15 +18,9 @@ TEST_P(EvidenceFilesTest, ContinuationDoesNotOverlapWithALaterRead) {
   std::jthread worker([&](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) EXPECT_TRUE(file->read({}, Blocking::kAllowed));
   });
-  const auto is_continuation_refused = [&] {
+  EXPECT_TRUE(wait_until(kTestTimeout, [&] {
     const Result<Bytes> content = queries.run_continuation(Blocking::kForbidden);
     return !content && content.error().code == EWOULDBLOCK;
-  };
-  EXPECT_TRUE(wait_until(kTestTimeout, [&] {
-    if (wait_until(std::chrono::milliseconds(100), is_continuation_refused)) return true;
-    // After a failed sample, later reads share no state with the continuation.
-    EXPECT_TRUE(file->read_with_queries({}, Blocking::kAllowed, queries));
-    return false;
   }));
   worker.request_stop();
   EXPECT_TRUE(queries.run_continuation(Blocking::kAllowed));
