@@ -28,8 +28,10 @@ less load on the host. Disabling OpenSSL's AES instructions gained nothing: 16 s
 | The overlay test | No overlayfs. | The module, and the option in the 64 KiB kernel. |
 | Job-control signals | The test had 500 ms to see a pending read. | The read is of a file whose server the test suspends and resumes. |
 | The hung executable | By reading: the test suspended the file server when the rank had printed, which is before the rank has paged in its call of `pause`. | It waits for that call, and for the server's stop. |
+| The hung executable, again | That guess was not enough: the open itself exceeded the test's timeout of 200 ms. | It waits for three reads that open. |
+| Variables were `<debug information not read>`, and the reader of a deep stack exited. | A first read took more than the default 5 s. | Those tests set a `timeout`. |
 | `test_interrupted_read_leaves_no_thread_stopped` | It looked for a short ptrace stop every 50 ms. Where unwinding is slow, stops are rare: under ThreadSanitizer it saw none in 60 s. | It polls without sleeping. |
-| Continuous sampling had not ended after 5 minutes on aarch64. | It transfers 2 GB at least twice, beside one reader for each file. | A tenth of the work in a guest, with the same minimum of samples. |
+| Continuous sampling had not ended after 5 minutes on aarch64. | It transfers 2 GB at least twice, beside one reader for each file. | A tenth of the work in a guest, with the same minimum of samples. Later runs read only the files that lack them. |
 | The socket transfer | The interrupt after 50 ms: see [stopping threads](stopping-threads.md). | In the product. |
 | `mpirun` aborted on aarch64 in 2 of 16 starts. | Unknown. It did not recur in 88 starts, with both page sizes, with 2 and 6 processors, and in a PID namespace. | None. |
 | A stopped process was shown as running, and its lease was lost. | A thread that a read has woken counted as running after 4 ms of CPU time. Presumably the guest charged it for the time in which the host had descheduled the processor. | The CPU time must also have grown in four separate steps. |

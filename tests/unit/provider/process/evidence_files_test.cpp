@@ -16,7 +16,11 @@ TEST_P(EvidenceFilesTest, ContinuationDoesNotOverlapWithALaterRead) {
   QueryContext queries(answers);
   ASSERT_TRUE(file->read_with_queries({}, Blocking::kAllowed, queries));
   std::jthread worker([&](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) EXPECT_TRUE(file->read({}, Blocking::kAllowed));
+    // Resolving the names, which needs no lock, would leave little time for an overlap on a slow machine.
+    for (AnswerCache later_answers; !stop_token.stop_requested();) {
+      QueryContext later_queries(later_answers);
+      EXPECT_TRUE(file->read_with_queries({}, Blocking::kAllowed, later_queries));
+    }
   });
   EXPECT_TRUE(wait_until(kTestTimeout, [&] {
     const Result<Bytes> content = queries.run_continuation(Blocking::kForbidden);
