@@ -200,3 +200,16 @@ def test_terminal_shows_progress(hosts, tmp_path):
             server.send_signal(signal.SIGCONT)
             assert b"wait_for_lock" in process.communicate()[0]
         os.close(terminal)
+
+
+@pytest.mark.usefixtures("require_fuse")
+@pytest.mark.parametrize("file_name", ["variables", "globals/is_done"])
+def test_variables_of_a_hung_file_are_partial(hosts, tmp_path, file_name):
+    program = build_solver_with_remote_debug_file(tmp_path)
+    with mount_paused_directory(tmp_path / "storage", tmp_path / ".debug"):
+        hosts.start_hosts([program])
+        # The first read ends at its deadline, and the front end ends the later ones sooner.
+        for ranks in ("@all:timeout=3s", "@all:timeout=3s", "0"):
+            result = hosts.session.run("read", f"jobs/solver/{ranks}/{file_name}")
+            assert "<debug information not read>" in result.stdout
+            assert result.returncode == 3
