@@ -71,6 +71,16 @@ def test_held_results_count_toward_the_budget_until_the_close(small_cluster, tmp
     wait_until(lambda: small_cluster.run("read", path, check=False).returncode == 0, "the release")
 
 
+@pytest.mark.parametrize("path", ["jobs/sim/@1/stack", "jobs/sim/1/status", "jobs/sim/@0-299/stack"])
+def test_open_files_that_exhaust_the_budget_refuse_no_command(start_cluster, path):
+    cluster = start_cluster(generate_workload(1, 512), "--memory-budget", 18, mount=False)
+    with tgfs.Session(cluster.session_directory) as session, contextlib.ExitStack() as files:
+        with pytest.raises(OSError, match="memory budget"):
+            while True:
+                files.enter_context(session.open_file(path)).read_range(0, 1)
+        assert cluster.run("write", "jobs/sim/@all/ctl", "resume").returncode == 0
+
+
 def test_output_that_outgrows_the_budget_is_refused(small_cluster, tmp_path):
     (tmp_path / "data/core").write_bytes(bytes(6 * MEBIBYTE))
     process = small_cluster.run("read", "nodes/@all:timeout=60s/files/data/core", check=False)

@@ -19,10 +19,12 @@ void MemoryBudget::configure(std::string daemon_name, uint64_t limit_bytes, Grow
   on_growth_ = std::move(on_growth);
 }
 
-Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size) {
+Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size, MemoryUse use) {
   // A reservation leaves room for two more of its size, up to a ninth of the limit. So large reservations
   // cannot exhaust the budget, and never cause the refusal of a small one.
-  const uint64_t available_bytes = limit_bytes_ - std::min(2 * new_size, limit_bytes_ / kMaxHeadroomDivisor);
+  const uint64_t max_headroom = limit_bytes_ / kMaxHeadroomDivisor;
+  const uint64_t min_headroom = use == MemoryUse::kRead ? max_headroom / 2 : 0;
+  const uint64_t available_bytes = limit_bytes_ - std::min(min_headroom + 2 * new_size, max_headroom);
   uint64_t used_bytes = used_bytes_;
   while (used_bytes - old_size + new_size <= available_bytes) {
     if (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes - old_size + new_size)) continue;
@@ -54,7 +56,7 @@ const std::shared_ptr<MemoryBudget>& get_process_budget() {
 
 Status MemoryReservation::reserve(uint64_t capacity) {
   if (capacity <= capacity_) return {};
-  return budget_->grow_reservation(capacity_, capacity).map([&] { capacity_ = capacity; });
+  return budget_->grow_reservation(capacity_, capacity, use_).map([&] { capacity_ = capacity; });
 }
 
 Status MemoryReservation::resize(uint64_t size) {

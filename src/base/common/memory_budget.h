@@ -11,6 +11,9 @@
 
 namespace tgfs {
 
+// Reads leave a part of the budget free, so that no number of open files and results refuses a `resume`.
+enum class MemoryUse : uint8_t { kAny, kRead };
+
 // Thread-safe, except for `configure`.
 class MemoryBudget {
  public:
@@ -28,7 +31,7 @@ class MemoryBudget {
  private:
   friend class MemoryReservation;
 
-  Status grow_reservation(uint64_t old_size, uint64_t new_size);
+  Status grow_reservation(uint64_t old_size, uint64_t new_size, MemoryUse use);
 
   std::string daemon_name_;
   uint64_t limit_bytes_;
@@ -46,7 +49,8 @@ const std::shared_ptr<MemoryBudget>& get_process_budget();
 // budget counts the capacity. Used by one thread at a time. A call that returns ENOMEM changes nothing.
 class MemoryReservation {
  public:
-  explicit MemoryReservation(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
+  explicit MemoryReservation(std::shared_ptr<MemoryBudget> budget, MemoryUse use = MemoryUse::kAny)
+      : budget_(std::move(budget)), use_(use) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { budget_->used_bytes_ -= capacity_; }
@@ -63,6 +67,7 @@ class MemoryReservation {
 
  private:
   std::shared_ptr<MemoryBudget> budget_;
+  MemoryUse use_;
   uint64_t size_ = 0;
   uint64_t capacity_ = 0;
 };

@@ -82,7 +82,7 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
                 .node_deadline = node_deadline,
                 .epoch = coordinator_.get_session().epoch,
                 .write_count = is_requested ? std::nullopt : std::optional(write_count_),
-                .memory = std::make_unique<MemoryReservation>(resources_.budget),
+                .memory = std::make_unique<MemoryReservation>(resources_.budget, MemoryUse::kRead),
                 .cache = resources_.cache,
                 .is_cold = record_path(path)});
 }

@@ -232,10 +232,12 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
 
 Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
   const GroupHandle id = next_handle_++;
-  handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget);
+  const MemoryUse use =
+      classify_path(handle.path) == PathKind::kControlFile ? MemoryUse::kAny : MemoryUse::kRead;
+  handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget, use);
   Status status = handle.own_memory->resize(kBookkeepingBytes);
   if (status && !handle.memory) {
-    auto memory = std::make_shared<MemoryReservation>(resources_.budget);
+    auto memory = std::make_shared<MemoryReservation>(resources_.budget, use);
     status = memory->resize(count_storage_bytes(*handle.membership));
     handle.memory = std::move(memory);
   }

@@ -18,7 +18,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
         on_done_(std::move(on_done)),
         number_(parameters_.first_read ? parameters_.first_read->request.number
                                        : coordinator.begin_operation()),
-        memory_(std::make_shared<MemoryReservation>(resources.budget)),
+        memory_(std::make_shared<MemoryReservation>(resources.budget, MemoryUse::kRead)),
         collector_(
             parameters_.filter->create_collector(parameters_.membership->table, parameters_.max_bytes)),
         fetcher_(coordinator, resources, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},

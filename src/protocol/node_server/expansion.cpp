@@ -44,7 +44,8 @@ class PathWalker {
       : tree_(tree), path_(path), options_(options), blocking_(blocking), is_merged_(is_merged_path(path)) {}
 
   Result<Expansion> expand_root() && {
-    expansion_.memory = std::make_shared<MemoryReservation>(tree_.budget);
+    expansion_.memory = std::make_shared<MemoryReservation>(
+        tree_.budget, options_.mode == OpenMode::kRead ? MemoryUse::kRead : MemoryUse::kAny);
     if (const Status status = visit_entry(tree_.root, *tree_.root, 0); !status) return forward_error(status);
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
         !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
