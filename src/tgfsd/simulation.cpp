@@ -16,8 +16,8 @@ namespace {
 // Each batch of nodes and their relays has its own supervisor, so that they are forked and reaped in
 // parallel.
 constexpr size_t kBatchNodeCount = 256;
-// For one supervisor. Keeps a listen backlog from overflowing, which would cost a second.
-constexpr size_t kMaxStartingDaemonCount = 64;
+// For one supervisor. If the tree stalls, all starting daemons join the front end directly, at 50 KB each.
+constexpr size_t kMaxStartingDaemonCount = 16;
 constexpr size_t kLoopbackAddressCount = 250;
 
 // One address has about 28,000 ephemeral ports, and a daemon uses three: its listener, the link from its

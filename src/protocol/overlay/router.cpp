@@ -9,7 +9,8 @@ namespace {
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kBudgetMarginDivisor = 256;
 // The front end has no parent to leave targets to. Without a proxy it bypasses every relay that has crashed
-// or hangs. Behind silent hosts it opens this many links at most, because it may be the one that is cut off.
+// or hangs. For relays that are only late, or whose hosts are silent, it opens this many links at most: the
+// whole cluster may be overloaded, or the front end cut off.
 constexpr size_t kMaxFrontEndBypassLinkCount = 1024;
 
 NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& targets) {
@@ -91,8 +92,9 @@ bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const Range
     }
     if (role_ != Role::kFrontEnd) return false;
     const Peer& relay = peers_.use_peer(route);
-    if (relay.health != Health::kDown && peers_.is_host_silent(relay) &&
-        !peers_.reserve_peers(*route, targets, kMaxFrontEndBypassLinkCount)) {
+    const bool has_failed =
+        relay.health == Health::kDown || (!is_usable(gather, relay) && !peers_.is_host_silent(relay));
+    if (!has_failed && !peers_.reserve_peers(*route, targets, kMaxFrontEndBypassLinkCount)) {
       return false;
     }
   }

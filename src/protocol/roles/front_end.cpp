@@ -42,6 +42,8 @@ class FrontEndMachine final : public FrontEnd {
     daemons.reserve(1 + entries.size());
     for (const RosterEntry& entry : entries) {
       if (entry.is_removed) continue;
+      // Most front ends that await the daemons of a predecessor have none.
+      if (!entry.has_joined() && coordinator_.get_roster().is_awaiting_lost_daemons()) continue;
       const DaemonIdentity& parent = entry.parent == kNoNode ? identity_ : entries[entry.parent].identity;
       daemons.push_back({entry.identity, parent.name, entry.health.value_or(Health::kSuspect),
                          entry.health ? entry.reason : "has not answered its parent yet"});

@@ -135,6 +135,27 @@ TEST_F(BypassTest, RelayThatHasJustReturnedEndsWithTheSession) {
     EXPECT_FALSE(cluster_.get_daemon(host).is_alive()) << host;
 }
 
+TEST(OverloadedClusterTest, LateRelaysCostTheFrontEndBoundedLinks) {
+  constexpr uint32_t kLargeNodeCount = 2048;
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler, {.model = {.node_count = kLargeNodeCount, .rank_count = kLargeNodeCount},
+                              .relay_count = 32,
+                              .fan_out = 64,
+                              .has_preferred_parents = true});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  scheduler.run_for(15s);
+  cluster.get_daemon(kFrontEndHost).take_usage();
+  for (HostIndex relay = 1; relay < cluster.get_node_host(0); ++relay) {
+    cluster.get_daemon(relay).pause();
+    scheduler.schedule_after(1950ms, [&cluster, relay] { cluster.get_daemon(relay).resume(); });
+  }
+  const Operation& open = recorder.open_group({.timeout = 60s});
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 5s));
+  EXPECT_LE(cluster.get_daemon(kFrontEndHost).take_usage().max_link_count, 32 + 1024);
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
 TEST(IsolatedFrontEndTest, LinksStayBoundedAndTheTreeReturns) {
   constexpr uint32_t kLargeNodeCount = 4096;
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
