@@ -17,7 +17,7 @@ namespace {
 // parallel.
 constexpr size_t kBatchNodeCount = 256;
 // For one supervisor. If the tree stalls, all starting daemons join the front end directly, at 50 KB each.
-constexpr size_t kMaxStartingDaemonCount = 16;
+constexpr size_t kMaxStartingDaemonCount = 32;
 constexpr size_t kLoopbackAddressCount = 250;
 
 // One address has about 28,000 ephemeral ports, and a daemon uses three: its listener, the link from its

@@ -139,16 +139,17 @@ void PeerTable::reconnect_peer(Peer& peer) {
   send_heartbeat(peer);
 }
 
-std::optional<RouteReference> PeerTable::reference_route(Peer& peer, const Route& route) {
-  if (route.role != Role::kRelay) return std::nullopt;
-  const bool is_known = std::exchange(peer.sent_route, route.digest) == route.digest;
-  return RouteReference{route.digest, is_known ? std::string() : encode_route(route)};
+std::optional<RouteReference> PeerTable::reference_route(Peer& peer, const RoutePointer& route) {
+  if (route->role != Role::kRelay) return std::nullopt;
+  const RoutePointer previous = std::exchange(peer.sent_route, route);
+  const bool is_known = previous && previous->digest == route->digest;
+  return RouteReference{route->digest, is_known ? std::string() : encode_route(*route, previous.get())};
 }
 
 void PeerTable::send_heartbeat(Peer& peer) {
   const LinkId link = connect_peer(peer);
   Heartbeat heartbeat{.incarnation = peer.daemon->incarnation, .session = session_, .plan = plan_};
-  if (peer.monitored_route) heartbeat.route = reference_route(peer, *peer.monitored_route);
+  if (peer.monitored_route) heartbeat.route = reference_route(peer, peer.monitored_route);
   send_message(environment_, link, std::move(heartbeat));
   peer.time_since_heartbeat = {};
 }

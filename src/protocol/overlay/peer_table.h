@@ -41,7 +41,7 @@ struct Peer {
   Duration overload_time_left{};  // Positive for a while after the peer has declined to act as a proxy.
   // Set for a peer that is suspect because its host was silent. See `drop_stale_suspicion`.
   TimePoint suspicion_expiry = kNever;
-  Digest sent_route;
+  RoutePointer sent_route;
   RoutePointer monitored_route;  // Set while this daemon reports the peer's health.
   RoutePointer daemon;           // Gives the peer's role, incarnation and address.
   std::string reason;
@@ -71,7 +71,7 @@ class PeerTable {
   // Returns the link to `peer`, opening one if there is none.
   LinkId connect_peer(Peer& peer);
   // Returns how a message on the peer's current link names `route`. A node needs none.
-  static std::optional<RouteReference> reference_route(Peer& peer, const Route& route);
+  static std::optional<RouteReference> reference_route(Peer& peer, const RoutePointer& route);
   void send_exit(bool should_resume);
 
   // A faster failure detection, for a peer that an operation awaits. A probe is a heartbeat. The caller calls

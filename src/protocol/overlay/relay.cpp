@@ -26,7 +26,8 @@ Relay::Relay(Environment& environment, DaemonConfig config)
 
 RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference,
                                   RoutePointer& route) {
-  if (reference && !reference->encoded.empty()) route = decode_route(reference->encoded).value_or(nullptr);
+  if (reference && !reference->encoded.empty())
+    route = decode_route(reference->encoded, route.get()).value_or(nullptr);
   // Invariant: a request is routed with the route that its parent used. A lost or reordered message can leave
   // another one here, which may name other incarnations of the nodes.
   if (reference && route && route->digest == reference->digest) return route;

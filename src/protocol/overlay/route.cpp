@@ -1,5 +1,7 @@
 #include "protocol/overlay/route.h"
 
+#include <unordered_map>
+
 namespace tgfs {
 namespace {
 
@@ -7,17 +9,33 @@ void write_daemon(ByteWriter& writer, const Route& route) {
   writer.write(route.id, route.role, route.incarnation, route.address, route.children.size());
 }
 
-void write_subtree(ByteWriter& writer, const Route& route) {
+// Each child starts with one more than the index of the same daemon among the children of `base`, or with 0.
+void write_subtree(ByteWriter& writer, const Route& route, const Route* base) {
   write_daemon(writer, route);
-  for (const RoutePointer& child : route.children) write_subtree(writer, *child);
+  std::unordered_map<uint64_t, size_t> base_numbers;  // By incarnation.
+  for (size_t index = 0; base != nullptr && index < base->children.size(); ++index)
+    base_numbers[base->children[index]->incarnation] = index + 1;
+  for (const RoutePointer& child : route.children) {
+    const size_t number = base == nullptr ? 0 : base_numbers[child->incarnation];
+    const Route* base_child = number == 0 ? nullptr : base->children[number - 1].get();
+    const bool is_unchanged = base_child != nullptr && base_child->digest == child->digest;
+    writer.write(number, is_unchanged);
+    if (!is_unchanged) write_subtree(writer, *child, base_child);
+  }
 }
 
-RoutePointer read_subtree(ByteReader& reader, size_t depth) {
+RoutePointer read_subtree(ByteReader& reader, const Route* base, size_t depth) {
   if (depth > kMaxTreeDepth) throw DecodeError("route is too deep");
   Route route;
   reader.read(route.id, route.role, route.incarnation, route.address);
   for (size_t count = reader.read_count(); count > 0; --count) {
-    route.children.push_back(read_subtree(reader, depth + 1));
+    size_t number = 0;
+    bool is_unchanged = false;
+    reader.read(number, is_unchanged);
+    if (number > (base == nullptr ? 0 : base->children.size()) || (is_unchanged && number == 0))
+      throw DecodeError("route refers to an unknown subtree");
+    const RoutePointer base_child = number == 0 ? nullptr : base->children[number - 1];
+    route.children.push_back(is_unchanged ? base_child : read_subtree(reader, base_child.get(), depth + 1));
   }
   return seal_route(std::move(route));
 }
@@ -37,17 +55,17 @@ RoutePointer seal_route(Route route) {
   return std::make_shared<const Route>(std::move(route));
 }
 
-std::string encode_route(const Route& route) {
+std::string encode_route(const Route& route, const Route* base) {
   std::string bytes;
   ByteWriter writer(bytes);
-  write_subtree(writer, route);
+  write_subtree(writer, route, base);
   return bytes;
 }
 
-Result<RoutePointer> decode_route(std::string_view bytes) {
-  return catch_decode_error([bytes]() -> Result<RoutePointer> {
+Result<RoutePointer> decode_route(std::string_view bytes, const Route* base) {
+  return catch_decode_error([bytes, base]() -> Result<RoutePointer> {
     ByteReader reader(bytes);
-    return read_subtree(reader, 0);
+    return read_subtree(reader, base, 0);
   });
 }
 

@@ -31,7 +31,8 @@ struct Route {
 // Computes `nodes` and `digest` from the other fields.
 RoutePointer seal_route(Route route);
 
-std::string encode_route(const Route& route);
-Result<RoutePointer> decode_route(std::string_view bytes);
+// With `base`, which the decoder must have too, an unchanged subtree takes two bytes.
+std::string encode_route(const Route& route, const Route* base = nullptr);
+Result<RoutePointer> decode_route(std::string_view bytes, const Route* base = nullptr);
 
 }  // namespace tgfs

@@ -112,7 +112,7 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
                        .attempt = {gather.id, static_cast<uint32_t>(gather.attempts.size())},
                        .budget = remaining - remaining / kBudgetMarginDivisor,
                        .route = is_proxy ? RouteReference{route->digest, encode_route(*route)}
-                                         : PeerTable::reference_route(peer, *route),
+                                         : PeerTable::reference_route(peer, route),
                        .targets = targets,
                        .arguments = select_arguments(gather.request.arguments, targets),
                        .operation = gather.request.operation,
@@ -258,7 +258,9 @@ void Router::hedge_silent_attempts(Gather& gather) {
     const Duration silence = running_time_ - attempt.last_reply_time;
     if (silence < get_silence_limit(peer)) continue;
     // Load does not silence a host, and another operation's hedge has already opened the links.
-    const bool is_rate_limited = !peer.is_slow && !peers_.is_host_silent(peer);
+    // A probe has aged only if another peer has answered, so this daemon's own network works.
+    const bool is_rate_limited =
+        !peer.is_slow && (peer.probe_age <= Duration{} || !peers_.is_host_silent(peer));
     if (is_rate_limited && !hedge_policy_.can_hedge(last_tick_)) continue;
     const RoutePointer route = attempt.route;
     attempt.next_hedge_time = running_time_ + timing_.hedge_delay;
