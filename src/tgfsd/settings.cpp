@@ -36,6 +36,8 @@ class SettingsLoader {
         std::min(Timing{}.progress_interval, options.hedge_delay * 2 / 5);
     settings_.config.timing.orphan_timeout = options.orphan_timeout;
     settings_.memory_budget_bytes = uint64_t{options.memory_budget_mib} << 20;
+    settings_.config.timing.relayed_join_timeout =
+        std::min(Timing{}.relayed_join_timeout, options.join_timeout / 4);
     settings_.join_timeout = options.join_timeout;
   }
 

@@ -137,10 +137,10 @@ void ChildDaemon::try_join() {
   }
   if (environment_.get_time() >= parent_loss_time_) handle_parent_loss();
   const bool is_top_level = front_end_link_ != kNoLink;
-  if (is_top_level && join_link_age_ > 2 * join_interval_ && environment_.is_host_silent(join_link_))
+  if ((is_top_level || is_joining_through_relay_) &&
+      join_link_age_ > 2 * timing.get_top_level_join_interval() && environment_.is_host_silent(join_link_))
     close_join_link();
-  if (join_link_age_ >
-      (is_joining_through_relay_ ? timing.get_max_regular_silence() : 2 * timing.rejoin_timeout))
+  if (join_link_age_ > (is_joining_through_relay_ ? timing.relayed_join_timeout : 2 * timing.rejoin_timeout))
     close_join_link();
   if (join_link_ == kNoLink) {
     // Only the first attempt goes through the relay.

@@ -18,6 +18,10 @@ struct Timing {
   Duration suspect_timeout = std::chrono::seconds(2);
   // A daemon that no parent has contacted for this long joins again.
   Duration rejoin_timeout = std::chrono::seconds(8);
+  // A daemon whose join through a connected relay is unanswered for this long joins directly. Direct joins
+  // delay the front end's other replies, so a short timeout makes a whole launch fall back
+  // (journal/join-handshakes.md).
+  Duration relayed_join_timeout = std::chrono::seconds(15);
   // A daemon that has reached neither a parent nor the front end for this long exits.
   Duration orphan_timeout = std::chrono::minutes(10);
   // The most links that a daemon opens to bypass relays, besides those to its own children.

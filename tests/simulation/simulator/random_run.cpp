@@ -19,6 +19,7 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.has_preferred_parents = scheduler.draw_percent(50);
   options.model.has_symbols = scheduler.draw_percent(50);
   options.has_relayed_joins = scheduler.draw_percent(50);
+  options.timing.relayed_join_timeout = kRecoveryTime / 2;  // Here restarted daemons join through relays too.
   options.timing.max_bypass_link_count = scheduler.draw_one<size_t>({0, 4, Timing{}.max_bypass_link_count});
   return options;
 }
