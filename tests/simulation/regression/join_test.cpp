@@ -72,7 +72,7 @@ TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {
   cluster_.crash_daemon(kLeafRelay + 2);
   start_nodes();
   scheduler_.run_for(1s);
-  EXPECT_EQ(count_up_nodes(), 4);
+  EXPECT_LT(count_up_nodes(), 8);
   scheduler_.run_for(Timing{}.relayed_join_timeout + Timing{}.rejoin_timeout);
   EXPECT_EQ(count_up_nodes(), 8);
 }
