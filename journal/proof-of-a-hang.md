@@ -32,6 +32,7 @@ Wrong guesses:
 - "A polled library changes only growing counters." libevent keeps lone microseconds, and a flag on MPICH's heap toggles. Both
   libraries also touch a further page after some seconds. For pollers, one heap word may now fall, and such a page does not restart the proof.
 - "`write_bytes` adds to `wchar`." It counts a page for each small write, so a heartbeat file looked like bulk output.
+- "The key of a Python value is unique." Dictionary keys that are objects share one, and ranks that waited beside Numba seemed to advance.
 - "A runnable thread computes." On a loaded host, a thread that has just woken is sampled behind its system call, at a position
   that the first read lacked.
 
@@ -56,6 +57,21 @@ Each was `hung` in 0.2.0, and is `undetermined` now.
 - A loop that spends most of its time in `MPI_Iprobe`, and whose only results are integer counters, is a poller.
 
 The node's code did not shrink. The rules went, but the comparison of all memory is larger than they were.
+
+## Cost
+
+Seconds of `tgfs diagnose` with 2.7 s of intervals, on 32 cores, in three alternating runs:
+
+| job | 0.2.0 | now |
+| --- | --- | --- |
+| 32 spinning MPICH ranks, hung: first diagnosis of the session | 5.4-5.9 | 6.3-6.5 |
+| The second | 4.8-5.7 | 3.1-4.2 |
+| The same, healthy: first | 4.4-4.9 | 3.9-4.5 |
+| The second | 3.3-4.2 | 3.2-4.4 |
+| 16,000 simulated nodes | 3.3-4.5 | 3.1-3.5 |
+
+On saturated cores a read outlasts its interval. All ranks wait for one scan of the node's descriptors and sockets, which took
+0.1 s or more in most reads of 16 ranks.
 
 ## The wait-for graph
 

@@ -34,9 +34,12 @@ Groups list_sinks(const Groups& groups, const WaitGraph& graph) {
   });
   std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
     const State state = group.finding.state;
+    // A socket can lead to the orphan of a rank that has exited, but other I/O does not depend on that rank.
+    const bool is_independent = state == State::kBlocked && !group.has_exited() &&
+                                group.finding.get_last_thread().wait.kind != evidence::WaitKind::kSocket;
     return std::tuple(state > State::kStopped, 2 * group.ranks.size() > rank_count,
-                      may_be_idle_by_design(group, rank_count), group.ranks.size(), !group.has_exited(),
-                      state);
+                      may_be_idle_by_design(group, rank_count), group.ranks.size(), !is_independent,
+                      !group.has_exited(), state);
   });
   return sinks;
 }

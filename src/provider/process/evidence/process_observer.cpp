@@ -17,6 +17,8 @@ using Owner = MemoryBlock::Owner;
 
 constexpr size_t kLoopSampleCount = 32;
 constexpr size_t kCallSampleCount = 4;
+constexpr size_t kTimerSampleCount = 6;
+constexpr Duration kTimerSampleGap = std::chrono::milliseconds(5);
 constexpr uint32_t kTimerRoundCount = 16;
 constexpr uint64_t kMaxPollingSleepMs = 100;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
@@ -96,7 +98,7 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
       take_more_samples(sampler, thread.thread_id, threads_[thread.thread_id], deadline);
     if (pages_) pages_->add_round(memory);
   }
-  sample_between_sleeps(sampler, sampled_threads->front().thread_id);
+  sample_between_sleeps(sampler, sampled_threads->front().thread_id, deadline);
   if (round_count_++ == 0) {
     first_round_time_ = read_time;
     pages_.emplace(memory, list_writable_memory(process, thread_memory_));
@@ -163,15 +165,20 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id,
   }
 }
 
-void ProcessObserver::sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id) {
+void ProcessObserver::sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id, TimePoint deadline) {
   ObservedThread& observed = threads_[thread_id];
   std::vector<ThreadSample>& samples = observed.pending_samples;
   const evidence::Wait& wait = samples.back().wait;
   if (round_count_ >= kTimerRoundCount || observed.tracker.has_polled()) {
     poll_timer_.reset();
   } else if (poll_timer_) {
-    if (auto sample = sampler.take_timer_sample(*poll_timer_))
-      samples.insert(samples.begin(), std::move(*sample));
+    for (size_t count = 0; count < kTimerSampleCount; std::this_thread::sleep_for(kTimerSampleGap)) {
+      if (auto sample = sampler.take_timer_sample(*poll_timer_)) {
+        samples.insert(samples.begin(), std::move(*sample));
+        ++count;
+      }
+      if (count == 0 || Clock::now() >= deadline) break;
+    }
   } else if (wait.kind == WaitKind::kSleep && wait.timeout_ms <= kMaxPollingSleepMs) {
     auto timer = UserModeTimer::create(thread_id);
     if (timer && *timer && (*timer)->can_sample() && (*timer)->arm(0)) poll_timer_ = std::move(*timer);

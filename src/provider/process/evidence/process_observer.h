@@ -30,7 +30,7 @@ class ProcessObserver {
   // Adds further samples if the one in `observed` would not show what the thread does.
   void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
                          TimePoint deadline);
-  void sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id);
+  void sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id, TimePoint deadline);
   void commit_samples();
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.

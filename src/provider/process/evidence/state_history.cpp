@@ -54,10 +54,13 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
   Change change = Change::kNone;
   bool has_falling_counter = false;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
+  auto next = earlier.words.begin();
   for (const StateWord& word : later.words) {
-    const auto match = std::ranges::lower_bound(earlier.words, uint64_t{word.key}, {},
-                                                [](const StateWord& other) -> uint64_t { return other.key; });
-    if (match == earlier.words.end() || match->key != word.key || match->value == word.value) continue;
+    // Words with one key, such as the items of a dictionary with objects as its keys, are paired in order.
+    while (next != earlier.words.end() && next->key < word.key) ++next;
+    if (next == earlier.words.end() || next->key != word.key) continue;
+    const auto match = next++;
+    if (match->value == word.value) continue;
     const bool is_fraction = &word != later.words.data() && word.value < 1'000'000'000;
     if (is_clock(word.value, match->value, elapsed_seconds) || is_current_second(word.value) ||
         (is_fraction && is_current_second((&word - 1)->value))) {

@@ -38,6 +38,7 @@ class StateHistory {
   // For a thread that mostly waits, returns the least change from the first round to the last. The samples of
   // a busy thread are at random points of its loop, so any recent one is compared with the first half.
   Change get_change(bool is_busy) const;
+  size_t get_later_sample_count() const { return later_sample_count_; }
   size_t count_bytes() const;
 
  private:

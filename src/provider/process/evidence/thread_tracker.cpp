@@ -13,6 +13,8 @@ using evidence::Volume;
 using evidence::WaitKind;
 
 constexpr uint32_t kMaxStopAttemptCount = 4;
+// An interpreter passes thousands of instructions in one iteration of a short loop.
+constexpr size_t kMaxProofSampleCount = 256;
 constexpr size_t kMaxLoopLocationCount = 8;
 constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template that only forwards the call.
 constexpr uint64_t kMinBulkBytes = 16 << 10;
@@ -147,8 +149,12 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   const bool has_iterated =
       last_time_ > epoch_timer_expiry_ && (!is_busy() || counters.cpu_time > epoch_cpu_time_);
   // The epoch covers half of the observation, unless the timers of a polled library may have started it.
-  if (memory_epoch && has_iterated && (has_polled() || round + 2 >= 2 * *memory_epoch))
-    unverified_changes_[round] = get_change(full_history_);
+  if (memory_epoch && has_iterated && (has_polled() || round + 2 >= 2 * *memory_epoch)) {
+    const Change change = get_change(full_history_);
+    const bool may_still_recur =
+        is_busy() && change != Change::kNone && full_history_.get_later_sample_count() < kMaxProofSampleCount;
+    if (!may_still_recur) unverified_changes_[round] = change;
+  }
 }
 
 void ThreadTracker::verify_memory(std::optional<uint32_t> memory_epoch, uint32_t round) {

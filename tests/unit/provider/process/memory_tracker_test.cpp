@@ -71,6 +71,13 @@ TEST(StateHistoryTest, TellsCountersAndClocksFromResults) {
   EXPECT_EQ(compare_words({kCount, get_bits(0.9)}, {kCount, get_bits(0.8)}), Change::kOther);
 }
 
+TEST(StateHistoryTest, WordsWithOneKeyArePairedInOrder) {
+  StateHistory history;
+  for (const uint32_t round : {0, 1})
+    history.add_sample(round, {1, {}, {{7, false, 2}, {7, false, 9}, {7, false, 8}}});
+  EXPECT_EQ(history.get_change(/*is_busy=*/false), Change::kNone);
+}
+
 // On a saturated core, a round has few samples, between which the thread may not have run.
 TEST(StateHistoryTest, FewSamplesOfABusyThreadProveNothing) {
   StateHistory history;

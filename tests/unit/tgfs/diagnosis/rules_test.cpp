@@ -183,6 +183,12 @@ TEST(Rules, WaitForADownloadOfALibraryThreadIsNoHang) {
   EXPECT_EQ(diagnose_classes({{"0", "traffic: bulk\n" + waiter}}).verdict, Verdict::kUndetermined);
 }
 
+TEST(Rules, RankThatBlocksOnAFilePrecedesOneThatHasFinished) {
+  const std::string reader = make_thread("thread 0", "idle", "load at a.c:5", "  waits_for: file\n");
+  EXPECT_THAT(list_suspects(diagnose_classes({{"0", reader}}, {.exited_ranks = parse_ranks("1")})),
+              ElementsAre("0", "1"));
+}
+
 TEST(Rules, SmallClassOfReceiversIsNoEvidence) {
   const Diagnosis diagnosis = diagnose_classes(
       {{"0-4,6-7", make_caller("PMPI_Send")}, {"5", make_caller("PMPI_Recv", "main at a.c:12")}});
