@@ -40,9 +40,23 @@ run, and the worst read is 48-86 ms slower.
 
 ## Choice
 
-250 ms stays: it is the smallest delay measured that never hedged needlessly, and its worst read leaves 213 ms of
+250 ms stays as the upper bound: it is the smallest delay measured that never hedged needlessly, and its worst read leaves 213 ms of
 the target. Busy cores are the normal state of a cluster that runs a job, whereas a hung relay is rare and delays
 only the operations that start before its parent marks it as slow.
 
 `--hedge-delay` also sets the progress interval, to two fifths of the delay and at most 100 ms, so no value of the
 option makes a relay that waits for a slow node look silent.
+
+## A measured delay
+
+A relay now sends an empty reply every 50 ms, and its parent keeps the peak by which replies were later than that. The peak
+loses an eighth with each operation. The delay is 50 ms plus twice the peak, between 100 and 250 ms. A new link whose host has
+not answered is bypassed after the peak alone, at least 25 ms, so the levels of a lost machine are probed almost together.
+
+At 160,000 nodes on 32 machines, the read during which a machine with a top relay was cut off took 3,728 ms before, and
+1,434, 1,497 and 1,756 ms on three clusters after. A healthy read took 239, 217 and 322 ms there. No healthy node was missing. One second
+of that is the probe timeout, which a pause of under a second must not reach.
+
+Without a fault, the front end made 0 or 1 hedges in runs of about 30 reads. One earlier run made 953 around a single read of
+0.9 s, and another grew to 941 MiB with 233 hedges. Both causes are inferred: hedges around silent hosts had no rate limit even when
+no peer answered at all, and the front end had no bound on links for relays that were only late. Both limits now exist.

@@ -32,3 +32,36 @@ most cores, 10.6 and 14.3 s.
 Three ports a daemon (listener, link, join in `TIME_WAIT`) exceed the 28,000 ephemeral ports of one address. So
 simulated daemons listen on 250 loopback addresses, and connect from their own with `IP_BIND_ADDRESS_NO_PORT`.
 One address was never tried.
+
+## 160,000 daemons: joins through relays
+
+On 32 machines of 8 cores, launch to first answer took 38 s and the front end grew to 784 MiB. At 4,096 nodes it used 0.62 ms a
+daemon for handshakes and 0.25 ms on its event loop, and the latter alone is 41 s at that size.
+
+A daemon now joins through a relay that its launcher names. Relays pass joins up in batches of 2 ms and keep no state, because
+each join carries its return path. The roster file became a log, so a batch is saved before its reply at the cost of one append.
+Plans reuse unchanged subtrees, and routes travel as differences. At 4,096 nodes the handshakes fell from 2,580 to 83 ms, and the loop
+from 1,044 to 531 ms, with 3.5 times as many plans. The gain of the differences alone was not measured.
+
+The limit then moved to the machines, which each fork 5,153 daemons. Seconds for one machine, on six machines in rotation:
+
+| design | first launch after boot | later launches | memory |
+| --- | --- | --- | --- |
+| Batches of 1,024 nodes after all relays | 9.4, 12.3 | 6.6-8.4 | 3.1 GiB |
+| **Batches of 256 with their relays; the parser's buffers outside the heap** | 5.5, 6.8 | 4.0-4.7 | 2.5 GiB |
+| The same, and the parent keeps the link of the join ([patch](alternatives/join-link-reuse.patch)) | 5.6, 5.8 | 3.5-4.2 | 2.4 GiB |
+
+The last saves a handshake and a third of the user time, but the kernel's forks and page faults dominate. It was not adopted,
+because a host that accepts no connections would then look healthy until its relay fails.
+
+The whole launch takes 11.9 s on freshly booted machines (one run), with a peak of 179 MiB. That misses the target of 10 s: the
+slowest machine forks for 7.6 s, and the 39 MB workload is parsed twice before that. The first read takes 526 ms, against
+221 ms for the next. A node takes 5 or 6 page faults in its first read, and a relay about 40; no remedy was built.
+
+### What failed
+
+- **A short fallback.** A daemon first joined directly after 1.75 s without a reply. In one launch 26 of 32 machines took 15 s
+  instead of 6, and the front end grew to 531 MiB before any read. The likely cause is that direct joins delay its other
+  replies, so more daemons fall back. With 15 s, and at once only if the relay refuses or its host is silent, three launches peaked at 179-181 MiB.
+- **A wrong guess.** Launches of 25-33 s were blamed on routes that delay the replies to joins. In fact each machine first
+  generated the benchmark's workload, in 13 to 37 s, and the clock started when the front end's machine had finished.
