@@ -46,8 +46,9 @@ void run_in_parallel(size_t count, const ParallelTask& task) {
   if (count <= 1) return run_serially(count, task);
   static const size_t thread_count = std::min<size_t>(std::thread::hardware_concurrency(), kMaxThreadCount);
   // Never destroyed, because a worker thread may call this function during the exit.
-  static ThreadPool& pool =
-      *new ThreadPool({.burst_thread_count = kMaxThreadCount, .max_thread_count = kMaxThreadCount});
+  static ThreadPool& pool = *new ThreadPool({.burst_thread_count = kMaxThreadCount,
+                                             .idle_timeout = std::chrono::minutes(10),
+                                             .max_thread_count = kMaxThreadCount});
   const auto run = std::make_shared<ParallelRun>(count, task);
   for (size_t index = 1; index < std::min(count, thread_count); ++index)
     pool.submit_job([run] { run->run_tasks(); });

@@ -229,11 +229,11 @@ void Partition::convert_to_array() {
   auto* const array = std::get_if<NarrowArray>(&storage_);
   for (size_t index = 0; index < states.size(); ++index) {
     if (array != nullptr && can_unpack_bytes(states[index])) continue;
+    const uint32_t* const translation = translations[index].data();
     std::visit(
         [&](auto& storage) {
           decode_runs(states[index], members_,
-                      [translation = translations[index].data(),
-                       write_run = make_run_writer(storage)](const Run& run) {
+                      [translation, write_run = make_run_writer(storage)](const Run& run) {
                         write_run(Run{run.begin, run.count, translation[run.label]});
                       });
         },

@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include "base/common/parallel.h"
 #include "base/sets/abbreviation.h"
+#include "base/sets/name_set.h"
 #include "tgfs/stacks/group_selection.h"
 
 namespace tgfs::stacks {
@@ -34,9 +36,14 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   diagnosis::Observation observation{.is_whole_job = options_.selects_whole_job() && has_all_nodes,
                                      .sample_count = sample_count_,
                                      .duration = last_sample_time_ - first_sample_time_};
-  for (const tools::ContentClass& content_class : last_result_.get_classes()) {
-    RangeSet ranks = rank_names.parse_set(content_class.members);
-    if (auto evidence = evidence::parse_evidence(content_class.content)) {
+  const std::vector<tools::SharedClass> classes = last_result_.get_shared_classes();
+  std::vector<RangeSet> sets(classes.size());
+  (last_result_.long_sets.empty() ? run_serially : run_in_parallel)(classes.size(), [&](size_t index) {
+    sets[index] = parse_range_list(classes[index].members.view).value_or(RangeSet());
+  });
+  for (size_t index = 0; index < classes.size(); ++index) {
+    RangeSet& ranks = sets[index];
+    if (auto evidence = evidence::parse_evidence(classes[index].content)) {
       observation.classes.push_back({std::move(ranks), std::move(*evidence)});
     } else {
       observation.unanswered_ranks |= ranks;
