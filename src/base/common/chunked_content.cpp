@@ -29,13 +29,6 @@ ChunkedContent ChunkedContent::get_range(uint64_t offset, uint64_t size) const {
   return range;
 }
 
-ChunkedContent ChunkedContent::get_next_range() const {
-  ChunkedContent range = *this;
-  range.offset_ += size_;
-  if (data_) range.size_ = std::min(size_, data_->offsets.back() - range.offset_);
-  return range;
-}
-
 Chunks ChunkedContent::render_chunks() const {
   Chunks chunks;
   for (uint64_t offset = offset_, end = offset_ + size_; offset < end; offset += chunks.back().view.size()) {

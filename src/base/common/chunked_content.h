@@ -36,10 +36,6 @@ class ChunkedContent {
   uint64_t size() const { return size_; }
   // Returns at most `size` bytes from `offset`.
   ChunkedContent get_range(uint64_t offset, uint64_t size = UINT64_MAX) const;
-  // Returns at most as many bytes as this range has, from its end on in the whole content.
-  ChunkedContent get_next_range() const;
-  // True for the same range of the same content.
-  bool operator==(const ChunkedContent&) const = default;
   // Returns non-empty chunks. Only lazy parts take new memory.
   Chunks render_chunks() const;
 

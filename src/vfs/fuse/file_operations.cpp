@@ -22,7 +22,6 @@ fuse_file_info add_file(MountState& state, fuse_ino_t id, int flags, OpenFilePoi
 
 void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
   state.files.erase(handle);
-  state.read_replies.discard_prepared_range();
   --state.inodes.get_inode(id).open_count;
   state.inodes.forget_lookups(id, 1);
 }
@@ -80,7 +79,6 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
     fuse_reply_err(request, EINVAL);
     return;
   }
-  if (offset == 0) state.read_replies.discard_prepared_range();
   const OpenFilePointer file = state.files.at(info->fh).file;
   const auto reply = [&state, request, offset, key = info->fh,
                       is_report = file->has_pending_report()](const ChunkedContent& content) {

@@ -36,12 +36,8 @@ void ReadReplies::flush_replies() {
   timer_->set_expiry(kNever);
   run_in_parallel(replies_.size(), [this](size_t index) {
     const auto& [request, content] = replies_[index];
-    reply_chunks(request, content == prepared_.content ? prepared_.chunks : content.render_chunks());
+    reply_chunks(request, content.render_chunks());
   });
-  prepared_ = {};  // The next range then reuses the memory, which is still in the cache.
-  if (const ChunkedContent next = replies_.front().second.get_next_range();
-      replies_.size() == 1 && next.size() > kMaxImmediateBytes)
-    prepared_ = {next, next.render_chunks()};
   replies_.clear();
 }
 

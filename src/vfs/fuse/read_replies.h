@@ -17,19 +17,10 @@ class ReadReplies {
   void send_reply(fuse_req_t request, const ChunkedContent& content);
   // Sends the waiting replies, on several cores if there are several.
   void flush_replies();
-  // Frees the result to which the prepared range belongs.
-  void discard_prepared_range() { prepared_ = {}; }
 
  private:
-  struct PreparedRange {
-    ChunkedContent content;
-    Chunks chunks;
-  };
-
   std::unique_ptr<Timer> timer_;
   std::vector<std::pair<fuse_req_t, ChunkedContent>> replies_;
-  PreparedRange
-      prepared_;  // What a single reader asks for next. It is rendered while that reader prepares its buffer.
 };
 
 }  // namespace tgfs::fuse
