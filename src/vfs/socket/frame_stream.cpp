@@ -96,15 +96,15 @@ bool FrameStream::deliver_request() {
   if (is_request_pending_ || !output_.empty() || received_size > header.body_size) return false;
   if (received_size < header.body_size) return true;
   is_request_pending_ = true;
-  std::string frame;
-  frame.swap(input_);
   discarded_size_ = 0;
   memory_.force_size(0);
   MemoryReservation frame_memory(admission_->budget);
-  frame_memory.force_size(frame.size());
+  frame_memory.force_size(input_.size());
   on_request_(std::exchange(admission_status_, {}).value_or(Status()).map([&] {
-    return std::string_view(frame).substr(sizeof header);
+    return std::string_view(input_).substr(sizeof header);
   }));
+  input_.clear();
+  input_.shrink_to_fit();
   return true;
 }
 
