@@ -116,16 +116,18 @@ def test_python_job(session, tmp_path, scenario):
 
 
 @pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
+@pytest.mark.parametrize("scenario", ["tested_request", "stopped_rank"])
 @run_in_pid_namespace
-def test_library_that_polls_below_python(session, tmp_path, implementation):
+def test_library_that_waits_below_python(session, tmp_path, implementation, scenario):
     source, library = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios.so"
     options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-shared", "-fPIC"]
     subprocess.run([f"mpicc.{implementation}", *options, "-o", library, source, "-lm"], check=True)
     script = (
         "import ctypes, os, sys\n"
+        "values_with_equal_key_texts = {(0, 1): 2, (1, 2): 9, (2, 3): 5}\n"
         "arguments = (ctypes.c_char_p * 4)(*map(os.fsencode, sys.argv[1:]))\n"
         "ctypes.CDLL(sys.argv[1], ctypes.RTLD_GLOBAL).main(3, arguments)"
     )
-    command = [sys.executable, "-c", script, str(library), "tested_request", str(tmp_path)]
+    command = [sys.executable, "-c", script, str(library), scenario, str(tmp_path)]
     with run_mpi_job(implementation, RANK_COUNT, Path(sys.executable), command):
-        check_diagnosis(session, tmp_path, source, "tested_request", MPI_SCENARIOS["tested_request"])
+        check_diagnosis(session, tmp_path, source, scenario, MPI_SCENARIOS[scenario])
