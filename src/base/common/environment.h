@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/common/error.h"
+#include "base/common/polling_round.h"
 #include "base/common/time.h"
 
 namespace tgfs {
@@ -44,6 +45,8 @@ class Environment {
   virtual void run_blocking(std::function<void()> work, std::function<void()> on_done) = 0;
   // Ensures that a thread is free for the next `run_blocking`. Returns EAGAIN if none can start.
   virtual Status reserve_thread() { return {}; }
+  // For use inside `run_blocking`.
+  virtual StepSystemCalls get_step_system_calls() { return {}; }
 
   // Ends the daemon after a bounded attempt to deliver the messages already sent.
   virtual void request_exit(Status status) = 0;

@@ -11,7 +11,9 @@ constinit EventCount round_events;
 
 PollingRound::PollingRound() : generation_(round_events.get_count()) {}
 
-void PollingRound::wait_for_end() const { round_events.wait_for_event(generation_, end_time_); }
+void PollingRound::wait_until(TimePoint end_time) const {
+  round_events.wait_for_event(generation_, end_time);
+}
 
 void end_polling_rounds() { round_events.add_event(); }
 

@@ -1,8 +1,8 @@
 // Waiting for tasks that advance in steps, so that one thread can serve many of them.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/common/time.h"
@@ -18,28 +18,39 @@ class PollingRound {
  public:
   PollingRound();
 
-  void add_next_step(TimePoint time) { end_time_ = std::min(end_time_, time); }
-  // Sleeps until the earliest added time, or until `end_polling_rounds` has been called since the
+  // Sleeps until `end_time`, or until `end_polling_rounds` has been called since the
   // construction.
-  void wait_for_end() const;
+  void wait_until(TimePoint end_time) const;
 
  private:
   uint32_t generation_;
-  TimePoint end_time_ = kNever;
 };
 
 // Called by another thread once a task can advance.
 void end_polling_rounds();
 
+// The system calls of a thread that runs steps. The defaults make none, as in a simulation.
+struct StepSystemCalls {
+  int (*get_cpu)() = [] { return -1; };
+  // Calls `run_round`, and waits for the step that it returns.
+  void (*run_and_wait)(const std::function<NextStep()>& run_round) = [](const auto& run_round) {
+    run_round();
+  };
+};
+
+// Calls `run_round`, and waits for the step that it returns. Returns whether there is one.
+template <typename Function>
+bool run_and_wait(const Function& run_round) {
+  const PollingRound round;
+  const NextStep next_step = run_round();
+  if (next_step) round.wait_until(*next_step);
+  return next_step.has_value();
+}
+
 // Calls `run_step`, which returns a NextStep, until its task has finished.
 template <typename Function>
 void run_steps(Function run_step) {
-  for (;;) {
-    PollingRound round;
-    const NextStep next_step = run_step();
-    if (!next_step) return;
-    round.add_next_step(*next_step);
-    round.wait_for_end();
+  while (run_and_wait(std::ref(run_step))) {
   }
 }
 

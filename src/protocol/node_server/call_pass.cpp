@@ -1,11 +1,7 @@
 #include "protocol/node_server/call_pass.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <utility>
-
-#include "base/common/polling_round.h"
 
 namespace tgfs {
 namespace {
@@ -30,20 +26,27 @@ size_t CallPass::add_workers() {
   return count;
 }
 
-void CallPass::run_worker() {
+void CallPass::run_worker(const StepSystemCalls& system_calls) {
   std::unique_lock lock(mutex_);
+  const auto advance_calls = [&](size_t count) {
+    lock.unlock();
+    system_calls.run_and_wait([this, count] { return run_round(count); });
+    lock.lock();
+  };
   // This thread must sleep for the processes on its own CPU. It gets that CPU back at once only before it has
   // used much of it, so they go first.
-  const auto is_local = [cpu = sched_getcpu()](const Call& call) { return call.steps.hints.cpu == cpu; };
+  const auto is_local = [cpu = system_calls.get_cpu()](const Call& call) {
+    return call.steps.hints.cpu == cpu;
+  };
   const auto local_end = std::partition(waiting_calls_.begin(), waiting_calls_.end(), is_local);
-  run_round(lock, std::distance(waiting_calls_.begin(), local_end));
-  while (!waiting_calls_.empty()) run_round(lock, waiting_calls_.size());
+  advance_calls(std::distance(waiting_calls_.begin(), local_end));
+  while (!waiting_calls_.empty()) advance_calls(waiting_calls_.size());
   --worker_count_;
 }
 
-void CallPass::run_round(std::unique_lock<std::mutex>& lock, size_t count) {
-  PollingRound round;
-  bool has_unfinished_call = false;
+NextStep CallPass::run_round(size_t count) {
+  std::unique_lock lock(mutex_);
+  NextStep next_step;
   for (; count > 0 && !waiting_calls_.empty(); --count) {
     std::list<Call> running;
     running.splice(running.end(), waiting_calls_, waiting_calls_.begin());
@@ -53,8 +56,7 @@ void CallPass::run_round(std::unique_lock<std::mutex>& lock, size_t count) {
     StepResult step = call.steps.run_step();
     const TimePoint* next_time = std::get_if<TimePoint>(&step);
     if (next_time != nullptr) {
-      round.add_next_step(*next_time);
-      has_unfinished_call = true;
+      next_step = std::min(next_step.value_or(kNever), *next_time);
     } else {
       call = {call.key, {}, std::get<Result<Bytes>>(std::move(step))};
     }
@@ -63,10 +65,7 @@ void CallPass::run_round(std::unique_lock<std::mutex>& lock, size_t count) {
     std::list<Call>& calls = next_time != nullptr ? waiting_calls_ : finished_calls_;
     calls.splice(calls.end(), running);
   }
-  if (!has_unfinished_call || waiting_calls_.empty()) return;
-  lock.unlock();
-  round.wait_for_end();
-  lock.lock();
+  return waiting_calls_.empty() ? std::nullopt : next_step;
 }
 
 std::list<CallPass::Call> CallPass::take_finished_calls() {

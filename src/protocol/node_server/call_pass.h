@@ -6,6 +6,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/common/polling_round.h"
 #include "provider/entry/file_query.h"
 
 namespace tgfs {
@@ -30,13 +31,13 @@ class CallPass {
   // inside a step while calls wait.
   size_t add_workers();
   // Returns when no call is waiting.
-  void run_worker();
+  void run_worker(const StepSystemCalls& system_calls);
   std::list<Call> take_finished_calls();
   bool has_workers();
 
  private:
-  // Gives the first `count` waiting calls a step each, and waits until one of them needs the next.
-  void run_round(std::unique_lock<std::mutex>& lock, size_t count);
+  // Gives the first `count` waiting calls a step each, and returns when one of them needs the next.
+  NextStep run_round(size_t count);
 
   std::mutex mutex_;
   std::list<Call> waiting_calls_;

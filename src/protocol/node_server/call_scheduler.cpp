@@ -99,7 +99,7 @@ void CallScheduler::start_call(uint64_t key, QueuedCall& call, CallSteps steps) 
 void CallScheduler::start_workers(const std::shared_ptr<CallPass>& pass) {
   for (size_t count = pass->add_workers(); count > 0; --count) {
     environment_.run_blocking(
-        [pass] { pass->run_worker(); },
+        [pass, system_calls = environment_.get_step_system_calls()] { pass->run_worker(system_calls); },
         [this, pass] {
           if (!pass->has_workers())
             passes_.remove_if([&](const RunningPass& running) { return running.pass == pass; });

@@ -1,6 +1,7 @@
 #include "runtime/transport/tls_environment.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <sched.h>
 
 #include <csignal>
 #include <map>
@@ -77,6 +78,10 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
       return is_awaiting_host(handshake->second.get_descriptor());
     const auto link = links_.find(id);
     return link != links_.end() && is_awaiting_host(link->second->get_descriptor());
+  }
+
+  StepSystemCalls get_step_system_calls() override {
+    return {sched_getcpu, [](const auto& run_round) { run_and_wait(run_round); }};
   }
 
   Status reserve_thread() override {
