@@ -7,7 +7,14 @@
 
 namespace tgfs::symbols {
 
-enum class Topic : uint8_t { kFunctionName, kSourceLines, kFrameRules, kFrameVariables, kGlobalVariable, kJitDescriptor };
+enum class Topic : uint8_t {
+  kFunctionName,
+  kSourceLines,
+  kFrameRules,
+  kFrameVariables,
+  kGlobalVariable,
+  kJitDescriptor
+};
 
 // What a resolver has loaded from a file for one topic. Not thread-safe.
 class FileTable {

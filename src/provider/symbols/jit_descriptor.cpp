@@ -28,7 +28,8 @@ uint64_t find_symbol(ElfFile& file, std::string_view name) {
   const std::string pattern = std::string(name) + '\0';
   std::set<uint64_t> name_offsets;
   std::string chunk;
-  for (uint64_t offset = 0; strings.sh_type == SHT_STRTAB && offset < strings.sh_size; offset += kChunkBytes) {
+  for (uint64_t offset = 0; strings.sh_type == SHT_STRTAB && offset < strings.sh_size;
+       offset += kChunkBytes) {
     chunk.resize(std::min(kChunkBytes + pattern.size(), strings.sh_size - offset));
     file.read_bytes(strings.sh_offset + offset, chunk);
     for (size_t index = 0; (index = chunk.find(pattern, index)) != std::string::npos; ++index)
@@ -37,7 +38,8 @@ uint64_t find_symbol(ElfFile& file, std::string_view name) {
   std::vector<Elf64_Sym> symbols;
   for (uint64_t offset = 0; !name_offsets.empty() && offset < table->header.sh_size; offset += kChunkBytes) {
     symbols.resize(std::min(kChunkBytes, table->header.sh_size - offset) / sizeof(Elf64_Sym));
-    file.read_bytes(table->header.sh_offset + offset, {reinterpret_cast<char*>(symbols.data()), std::span(symbols).size_bytes()});
+    file.read_bytes(table->header.sh_offset + offset,
+                    {reinterpret_cast<char*>(symbols.data()), std::span(symbols).size_bytes()});
     for (const Elf64_Sym& symbol : symbols) {
       if (symbol.st_shndx != SHN_UNDEF && name_offsets.contains(symbol.st_name)) return symbol.st_value;
     }

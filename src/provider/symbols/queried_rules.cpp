@@ -25,7 +25,8 @@ Result<uint64_t> QueriedRules::find_jit_descriptor(const unwind::LoadedFilePoint
 
 bool have_rules_arrived(QueryContext& queries, const CodeAddresses& addresses) {
   return std::ranges::any_of(addresses, [&queries](const auto& missing) {
-    if (missing.second == kJitDescriptorKey) return find_jit_descriptor(queries, missing.first).value_or(0) != 0;
+    if (missing.second == kJitDescriptorKey)
+      return find_jit_descriptor(queries, missing.first).value_or(0) != 0;
     return find_frame_rules(queries, missing.first, missing.second).value_or(std::nullopt).has_value();
   });
 }
