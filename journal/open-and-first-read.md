@@ -30,6 +30,11 @@ targets. The guess that those two would suffice was wrong. Timelines of the syst
 
 `tgfs up` ran the forks and execs of its two daemons in sequence, about 30 ms each on a saturated host. They now overlap.
 
+Two further designs were built. Neither they nor the overlap have been timed on an idle machine:
+
+- `alternatives/wait-for-preparation.patch` spends up to 25 ms of the saved time on waiting for the preparation before `tgfs up` returns.
+- `alternatives/initial-worker-threads.patch` starts five worker threads with the node server.
+
 ## The first `tgfs stacks` of 8 PyTorch ranks
 
 On an idle machine, `py-spy dump` of all ranks at once took 27.0-30.6 ms.
@@ -39,4 +44,4 @@ On an idle machine, `py-spy dump` of all ranks at once took 27.0-30.6 ms.
 | Prepared targets | 15.0-18.3 (median 17.6) |
 | The exported symbols are tried before a `.symtab` of over 65,536 entries | 14.1-16.4 (16.1) |
 
-The timeline then had 1.2 ms for probing the client again at its second open, and 1 ms for defining the other subcommands. Both were removed.
+The timeline then had 1.2 ms for probing the client again at its second open, and 1 ms for defining the other subcommands. Both were removed, which has not been timed.
