@@ -26,7 +26,7 @@ void measure_process(pid_t pid) {
   const ProcessPointer process = Process::open(pid).value();
   const unwind::Registers registers = read_blocked_context(*process, pid).value().registers;
   ModuleCache modules;
-  AddressSpace verified = AddressSpace::open(*process, pid, modules).value();
+  AddressSpace verified = open_address_space(*process, modules).value();
   StackCopy stack(verified.get_code_memory());
   stack.copy_stack(registers[unwind::kStackPointer].value());
   fmt::print("frame_count: {}\n", unwind::unwind_stack(registers, stack, verified).frames.size());

@@ -16,7 +16,7 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
   const auto torch_files = address_space->list_files(
       [](std::string_view path) { return path.find("/libtorch_") != std::string_view::npos; });
   if (!torch_files.empty()) {
-    PythonCapture capture(*read.process, *address_space, read.modules->python_installations);
+    PythonCapture capture(*address_space);
     const auto threads = capture.capture_threads(
         ThreadSelection::kMain,
         [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
@@ -27,8 +27,10 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
     if (torch) communication::add_collective_counts(*torch, torch_files, memory, file_memory);
   }
   const auto find_call = [&] {
-    return capture_threads(*read.process, *address_space, ThreadSelection::kMain, {},
-                           {.thread_id = read.process->get_pid(), .keeps_registers = true})
+    return capture_threads(*address_space, ThreadSelection::kMain, {},
+                           {.thread_id = read.process->get_pid(),
+                            .keeps_registers = true,
+                            .deadline = queries.get_times().deadline})
         .map([&](const std::vector<CapturedThread>& threads) {
           return communication::find_mpi_call(threads.front().stack, memory, file_memory, queries);
         });

@@ -70,8 +70,10 @@ class FrameVariableRead {
     const SnapshotHook hook = [this](const ThreadSnapshot& snapshot) {
       copy_.copy_stack(snapshot.registers[unwind::kStackPointer].value_or(0));
     };
-    auto threads = capture_threads(*read_.process, address_space_, ThreadSelection::kMain, hook,
-                                   {.thread_id = read_.process->get_pid(), .keeps_registers = true});
+    auto threads = capture_threads(address_space_, ThreadSelection::kMain, hook,
+                                   {.thread_id = read_.process->get_pid(),
+                                    .keeps_registers = true,
+                                    .deadline = queries.get_times().deadline});
     address_space_.set_file_rule_source(nullptr);
     missing_rules_ = rules.take_missing_addresses();
     if (miss_count_ == kMaxCaptureCount) copy_.freeze();

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "provider/entry/file_query.h"
-#include "provider/process/capture/module_cache.h"
+#include "provider/process/capture/target.h"
 #include "provider/process/process.h"
 
 namespace tgfs::process {

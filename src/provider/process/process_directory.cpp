@@ -65,7 +65,7 @@ constexpr auto kFileTypes =
          .read_with_queries =
              [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
                 const ByteRange& range, QueryContext& queries) {
-               return read_registers(*state->modules.targets.get_target(*process), queries.get_times().deadline)
+               return read_registers(*state->modules.get_target(*process), queries.get_times().deadline)
                    .map([&](std::string&& text) { return select_range(make_bytes(std::move(text)), range); });
              }},
         make_stack_type("stack", ThreadSelection::kMain, FrameStyle::kFunction),
@@ -145,7 +145,7 @@ class ProcessFile : public Entry {
 
   StackRead make_stack_read(const ByteRange& range) const {
     return {type_.stack_format.value_or(StackFormat()),
-            state_->modules.targets.get_target(*process_),
+            state_->modules.get_target(*process_),
             {state_, &state_->modules},
             range};
   }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "provider/entry/entry.h"
-#include "provider/process/capture/module_cache.h"
+#include "provider/process/capture/target.h"
 #include "provider/process/control.h"
 #include "provider/process/evidence/evidence_files.h"
 #include "provider/process/python_status.h"

@@ -27,7 +27,7 @@ void release_exited_processes(const std::weak_ptr<process::ProviderState>& weak_
     std::this_thread::sleep_for(kExitCheckInterval);
     const auto state = weak_state.lock();
     if (!state) return;
-    state->modules.targets.remove_exited_targets();
+    state->modules.remove_exited_targets();
     if (state->scanner.has_exited_rank()) std::ignore = state->scanner.scan_processes();
   }
 }

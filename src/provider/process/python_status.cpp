@@ -12,7 +12,7 @@ constexpr Duration kTimeout = std::chrono::milliseconds(250);
 std::optional<std::string> format_fields(const Process& process, ModuleCache& modules) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return std::nullopt;
-  PythonCapture capture(process, *address_space, modules.python_installations);
+  PythonCapture capture(*address_space);
   capture.discover_installation();  // After an exec, the first search only refreshes the list of files.
   const auto& installation = capture.get_installation();
   if (!installation)

@@ -3,7 +3,7 @@
 
 #include "base/common/blocking_calls.h"
 #include "base/common/lru_cache.h"
-#include "provider/process/capture/module_cache.h"
+#include "provider/process/capture/target.h"
 #include "provider/process/process.h"
 
 namespace tgfs::process {

@@ -27,18 +27,20 @@ bool is_runtime_frame(const python::Installation& installation, const unwind::Fr
 }
 
 // Calls `hook` while the main thread does not run, if the process has a supported interpreter.
-Result<PythonProcess> examine_python_frames(const VariableRead& read, const PythonHook& hook) {
+Result<PythonProcess> examine_python_frames(const VariableRead& read, const QueryContext& queries,
+                                            const PythonHook& hook) {
   const Process& process = *read.process;
   ModuleCache& modules = *read.modules;
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
-  PythonCapture capture(process, *address_space, modules.python_installations);
+  PythonCapture capture(*address_space);
   const auto threads = capture.capture_threads(
       ThreadSelection::kMain,
       [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
         hook(reader, stack,
              python::find_main_interpreter(*capture.find_interpreter(), address_space->get_memory()));
-      });
+      },
+      {}, {.deadline = queries.get_times().deadline});
   if (!threads) return forward_error(threads);
   if (capture.is_inconsistent(threads->front()))
     return make_error(EAGAIN, "the Python frames of the main thread are not consistent");
@@ -52,7 +54,8 @@ Result<PythonProcess> examine_python_frames(const VariableRead& read, const Pyth
 Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries) {
   std::vector<python::Variable> variables;
   const auto process = examine_python_frames(
-      read, [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
+      read, queries,
+      [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
         variables = python::read_variables(reader, stack, interpreter_state);
       });
   if (!process) return forward_error(process);
@@ -72,7 +75,8 @@ Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries) {
 Result<Bytes> read_global_variable(const VariableRead& read, const std::string& name, QueryContext& queries) {
   std::optional<python::Global> global;
   const auto process = examine_python_frames(
-      read, [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
+      read, queries,
+      [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
         global = python::find_global_variable(reader, stack, interpreter_state, name);
       });
   if (!process) return forward_error(process);

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/common/stack_formats.h"
+#include "provider/process/capture/trace_refusal.h"
 
 namespace tgfs::process {
 namespace {
@@ -33,10 +34,20 @@ bool is_segment_of(const Mapping& mapping, const unwind::ElfImage& image, uint64
 
 }  // namespace
 
-Result<AddressSpace> AddressSpace::open(const Process& process, pid_t thread_id, ModuleCache& modules) {
-  auto memory_file = process.open_file(fmt::format("task/{}/mem", thread_id));
-  if (!memory_file) return forward_error(memory_file);
-  return AddressSpace(process, thread_id, modules, std::move(*memory_file));
+Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules) {
+  const auto open_through_thread = [&](pid_t thread_id) -> Result<AddressSpace> {
+    auto memory_file = process.open_file(fmt::format("task/{}/mem", thread_id));
+    if (!memory_file) return tl::unexpected(explain_trace_error(process, thread_id, memory_file.error()));
+    return AddressSpace(process, thread_id, modules, std::move(*memory_file));
+  };
+  // A main thread that has exited has no memory. Depending on the kernel, the open fails or gives an empty
+  // file.
+  auto address_space = open_through_thread(process.get_pid());
+  if (address_space && !address_space->get_code_memory().get_direct_memory().is_released())
+    return address_space;
+  const auto thread_ids = process.list_threads();
+  if (!thread_ids || thread_ids->size() < 2) return address_space;
+  return open_through_thread((*thread_ids)[1]);
 }
 
 AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache& modules,
@@ -44,8 +55,8 @@ AddressSpace::AddressSpace(const Process& process, pid_t thread_id, ModuleCache&
     : process_(process),
       thread_id_(thread_id),
       modules_(modules),
-      target_(modules.targets.get_target(process)),
-      memory_(process, thread_id, RemoteMemory(std::move(memory_file)), modules.code.page_reads),
+      target_(modules.get_target(process)),
+      memory_(process, thread_id, RemoteMemory(std::move(memory_file)), modules.page_reads),
       maps_file_(std::move(maps_file)) {}
 
 CodeLayout& AddressSpace::get_layout() {
@@ -182,7 +193,7 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
                                 format_unnamed_frame(name, address - mapping.start + mapping.file_offset)};
     }
     const std::lock_guard lock(layout_->mutex);
-    layout_->files[*index] = slot;
+    if (*slot || mapping.path != "[vdso]") layout_->files[*index] = slot;
   }
   if (!*slot) return unwind::CodeRegion{nullptr, std::string(kGeneratedCodeFrame)};
   regions_.push_back({mapping.start, mapping.end, *slot});
@@ -251,7 +262,7 @@ bool AddressSpace::is_current(const Mapping& mapping, const MappedFile* file) {
   // Nothing in memory identifies a file without a build ID.
   return !file->code->get_image().build_id.empty() || (is_shared && times.attributes.load() >= start_time_) ||
          times.attributes.load() >= get_page_fault_time() ||
-         modules_.code.files.has_same_attributes(*file, memory_.get_timeout());
+         modules_.files.has_same_attributes(*file, memory_.get_timeout());
 }
 
 // Returns the object whose ELF header starts `header`, if `mapping` holds some of its code.
@@ -323,7 +334,7 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   if (mount_namespace_.empty())
     mount_namespace_ = process_.read_link(fmt::format("task/{}/ns/mnt", thread_id_));
   file->location = compute_digest(mount_namespace_ + file->path);
-  file->code = modules_.code.files.identify_file(*file, std::move(image), memory_.get_timeout());
+  file->code = modules_.files.identify_file(*file, std::move(image), memory_.get_timeout());
   return file;
 }
 

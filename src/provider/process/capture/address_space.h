@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "provider/process/capture/module_cache.h"
+#include "provider/process/capture/target.h"
 #include "provider/symbols/jit_objects.h"
 #include "provider/unwind/unwinder.h"
 
@@ -16,8 +16,6 @@ namespace tgfs::process {
 class AddressSpace : public unwind::CodeMap {
  public:
   // `thread_id` is any live thread of `process`.
-  static Result<AddressSpace> open(const Process& process, pid_t thread_id, ModuleCache& modules);
-
   // Opens `maps_file` when it is needed, if it is empty. Falls back to the text of /proc/PID/maps if it does
   // not support PROCMAP_QUERY.
   AddressSpace(const Process& process, pid_t thread_id, ModuleCache& modules, FileDescriptor memory_file,
@@ -26,6 +24,7 @@ class AddressSpace : public unwind::CodeMap {
   AddressSpaceFiles take_files() && {
     return {thread_id_, memory_.get_direct_memory().take_file(), std::move(maps_file_)};
   }
+  ModuleCache& get_modules() const { return modules_; }
   CaptureTarget& get_target() const { return *target_; }
   // May be stale. Valid until the next call of another method.
   CodeLayout& get_layout();
@@ -104,5 +103,8 @@ class AddressSpace : public unwind::CodeMap {
   };
   std::vector<VerifiedRegion> regions_;
 };
+
+// Works as long as any thread of `process` is alive.
+Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules);
 
 }  // namespace tgfs::process

@@ -4,7 +4,6 @@
 #include <array>
 #include <atomic>
 
-#include "provider/process/capture/code_memory.h"
 #include "provider/process/capture/mapped_file.h"
 
 namespace tgfs::process {
@@ -30,14 +29,6 @@ struct CodeLayout {
   // The descriptors of the GDB JIT interface: the exported ones, and the others. Empty until they are known.
   std::array<std::optional<std::vector<uint64_t>>, 2> jit_descriptors;
   std::vector<uint64_t> jit_entry_hints;  // See JitObjects.
-};
-
-// Thread-safe.
-struct CodeCache {
-  CodeFileTable files;
-  // A hung file system can block one thread for each file of each process.
-  ThreadPool page_readers{{.burst_thread_count = 16, .max_thread_count = 512}};
-  PageReads page_reads{page_readers};
 };
 
 }  // namespace tgfs::process

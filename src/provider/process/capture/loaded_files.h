@@ -1,7 +1,7 @@
 // The content of `maps`.
 #pragma once
 
-#include "provider/process/capture/module_cache.h"
+#include "provider/process/capture/target.h"
 #include "provider/process/process.h"
 
 namespace tgfs::process {

@@ -27,9 +27,8 @@ void append_stack(python::Stack& stack, python::Stack&& other) {
 
 }  // namespace
 
-PythonCapture::PythonCapture(const Process& process, AddressSpace& address_space,
-                             python::InstallationFinder& finder)
-    : process_(process), address_space_(address_space), finder_(finder) {
+PythonCapture::PythonCapture(AddressSpace& address_space)
+    : process_(*address_space.get_target().process), address_space_(address_space) {
   discover_installation();
 }
 
@@ -42,7 +41,8 @@ bool PythonCapture::discover_installation() {
     return (path.starts_with('/') && std::exchange(is_first, false)) || python::is_interpreter_path(path);
   };
   for (const auto& file : address_space_.list_files(is_candidate)) {
-    installation_ = finder_.find_installation(address_space_.get_code_memory(), file);
+    installation_ = address_space_.get_modules().python_installations.find_installation(
+        address_space_.get_code_memory(), file);
     if (installation_) return true;
   }
   return false;
@@ -151,9 +151,9 @@ Result<std::vector<CapturedThread>> PythonCapture::capture_threads(ThreadSelecti
   thread_states_.reset();
   retry_deadlines_.clear();
   // The list of files dates from the previous read. Unwinding refreshes it after an exec or a dlopen.
-  return process::capture_threads(
-      process_, address_space_, selection, hook, options,
-      [this](CapturedThread& thread) { return !discover_installation() && accept_thread(thread); });
+  return process::capture_threads(address_space_, selection, hook, options, [this](CapturedThread& thread) {
+    return !discover_installation() && accept_thread(thread);
+  });
 }
 
 bool PythonCapture::accept_thread(const CapturedThread& thread) {

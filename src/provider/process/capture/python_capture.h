@@ -15,7 +15,7 @@ class PythonCapture {
   // Runs during a thread's snapshot, to read more of its frames, such as their variables.
   using FramesHook = std::function<void(pid_t thread_id, python::ObjectReader&, const python::Stack&)>;
 
-  PythonCapture(const Process& process, AddressSpace& address_space, python::InstallationFinder& finder);
+  explicit PythonCapture(AddressSpace& address_space);
 
   const std::optional<python::Installation>& get_installation() const { return installation_; }
   // Searches the process's files again. Returns whether it has found an installation only now.
@@ -50,7 +50,6 @@ class PythonCapture {
  private:
   const Process& process_;
   AddressSpace& address_space_;
-  python::InstallationFinder& finder_;
   std::optional<python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
   std::optional<python::Gil> gil_;                                  // Only for its addresses.

@@ -21,7 +21,6 @@ class StackCopy : public unwind::Memory {
   void copy_sample(const StackSample& sample);
   // Whether the process's memory still equals the copy.
   bool is_unchanged() const;
-  bool is_empty() const { return ranges_.empty(); }
   size_t count_bytes() const { return byte_count_; }
   // ENOMEM if the process's budget has refused a part of the copy.
   const Status& get_status() const { return status_; }

@@ -11,20 +11,14 @@ using StackSetPointer = std::shared_ptr<const StackSet>;
 
 constexpr Duration kMinReadTimeGrowth = std::chrono::microseconds(20);
 
-// Returns the main thread's present counters, and its stack if it has not run since that was captured. The
-// counters are empty if they prove nothing.
+// Returns the main thread's present counters, and its stack if it has not run since that was captured.
 SleepingStack find_sleeping_stack(const StackRead& read) {
   CaptureTarget& target = *read.target;
   if (read.selection != ThreadSelection::kMain || target.was_main_thread_running) return {};
-  // The thread's CPU time, its time in a run queue, and how often it was given a CPU. The last grows before
-  // the thread executes anything. All are 0 in a kernel that keeps no scheduler statistics.
-  std::string counters =
-      target.process->read_thread_file(target.process->get_pid(), ThreadFile::kSchedulerCounters)
-          .value_or("");
-  if (counters.empty() || counters.ends_with(" 0\n")) return {};
+  const SchedulerCounters counters = read_scheduler_counters(*target.process, target.process->get_pid());
   const std::lock_guard lock(target.mutex);
   const SleepingStack& previous = target.sleeping_stacks[static_cast<size_t>(read.view)];
-  return previous.counters == counters ? previous : SleepingStack{std::move(counters)};
+  return previous.counters == counters ? previous : SleepingStack{counters};
 }
 
 // `missing_rules` lacked call frame information during the capture.
@@ -71,7 +65,7 @@ class StackReader {
     CaptureTarget& target = *read_.target;
     target.is_prepared = true;
     // Otherwise a later read could unwind the stack better.
-    if (!sleeping_stack_.counters.empty() && stacks_->is_small() && queries.is_decided() &&
+    if (sleeping_stack_.counters.run_count != 0 && stacks_->is_small() && queries.is_decided() &&
         address_space_->get_code_memory().get_failed_read_count() == 0) {
       sleeping_stack_.stacks = stacks_;
       const std::lock_guard lock(target.mutex);
@@ -116,7 +110,7 @@ class StackReader {
     if (read_.view != InterpreterView::kPythonFrames || python_ ||
         address_space_->get_layout().lacks_interpreter)
       return false;
-    python_.emplace(*read_.target->process, *address_space_, read_.modules->python_installations);
+    python_.emplace(*address_space_);
     if (python_->get_installation()) {
       hook_ = [this](const ThreadSnapshot& snapshot) { python_->record_frames(snapshot.thread_id); };
       return true;
@@ -135,7 +129,7 @@ class StackReader {
     if (thread.index == 0) read_.target->was_main_thread_running = !thread.snapshot.blocked_context;
     if (!thread.snapshot.blocked_context || !thread.stack.is_complete ||
         (python_ && python_->is_inconsistent(thread)))
-      sleeping_stack_.counters.clear();
+      sleeping_stack_ = {};
     if (python_) {
       python_->insert_frames(thread);
       python_->erase_frames(thread.snapshot.thread_id);
@@ -196,8 +190,8 @@ Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries) {
 void prepare_target(const Process& process, ModuleCache& modules) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return;
-  const PythonCapture python(process, *address_space, modules.python_installations);
-  if (capture_threads(process, *address_space, ThreadSelection::kMain, {},
+  const PythonCapture python(*address_space);
+  if (capture_threads(*address_space, ThreadSelection::kMain, {},
                       {.forbids_stop = true, .deadline = Clock::now() + std::chrono::milliseconds(100)})) {
     address_space->get_target().is_prepared = true;
   }

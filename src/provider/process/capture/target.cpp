@@ -18,12 +18,12 @@ void CaptureTarget::retain_threads(std::vector<pid_t> thread_ids) {
                 [&](const auto& thread) { return !std::ranges::binary_search(thread_ids, thread.first); });
 }
 
-std::shared_ptr<CaptureTarget> TargetTable::get_target(const Process& process) {
+std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {
   return targets_.find_or_create(process.get_key(),
                                  [&] { return std::make_shared<CaptureTarget>(process.shared_from_this()); });
 }
 
-void TargetTable::remove_exited_targets() {
+void ModuleCache::remove_exited_targets() {
   targets_.erase_values([](const CaptureTarget& target) { return target.process->has_exited(); });
 }
 

@@ -1,13 +1,16 @@
-// What a node server keeps about a process between reads.
+// What a node server keeps about processes between reads.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
 
 #include "provider/process/capture/code_layout.h"
+#include "provider/process/capture/code_memory.h"
 #include "provider/process/capture/stop_trigger.h"
 #include "provider/process/capture/user_mode_timer.h"
+#include "provider/python/discovery.h"
 
 namespace tgfs::process {
 
@@ -35,7 +38,7 @@ enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
 
 // The stack of a main thread that was asleep.
 struct SleepingStack {
-  std::string counters;  // Its `schedstat` from before the capture.
+  SchedulerCounters counters;  // From before the capture.
   std::shared_ptr<const StackSet> stacks;
 };
 
@@ -70,15 +73,22 @@ struct CaptureTarget {
 };
 
 // Thread-safe.
-class TargetTable {
+class ModuleCache {
  public:
   // Does not block.
   std::shared_ptr<CaptureTarget> get_target(const Process& process);
   // Closes their descriptors.
   void remove_exited_targets();
 
+  CodeFileTable files;
+  python::InstallationFinder python_installations;
+  // A hung file system can block one thread for each file of each process.
+  ThreadPool page_readers{{.burst_thread_count = 16, .max_thread_count = 512}};
+  PageReads page_reads{page_readers};
+
  private:
-  LruCache<uint64_t, CaptureTarget> targets_{1024};  // By process key.
+  // By process key. Each keeps about 8 descriptors.
+  LruCache<uint64_t, CaptureTarget> targets_{std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 16, 1, 1024)};
 };
 
 }  // namespace tgfs::process

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/common/stack_formats.h"
-#include "provider/process/capture/trace_refusal.h"
 
 namespace tgfs::process {
 namespace {
@@ -154,25 +153,9 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   return true;
 }
 
-Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules) {
-  const auto open_through_thread = [&](pid_t thread_id) {
-    return AddressSpace::open(process, thread_id, modules).map_error([&](const Error& error) {
-      return explain_trace_error(process, thread_id, error);
-    });
-  };
-  // A main thread that has exited has no memory. Depending on the kernel, the open fails or gives an empty
-  // file.
-  auto address_space = open_through_thread(process.get_pid());
-  if (address_space && !address_space->get_code_memory().get_direct_memory().is_released())
-    return address_space;
-  const auto thread_ids = process.list_threads();
-  if (!thread_ids || thread_ids->size() < 2) return address_space;
-  return open_through_thread((*thread_ids)[1]);
-}
-
-CaptureResult capture_threads(const Process& /*process*/, AddressSpace& address_space,
-                              ThreadSelection selection, const SnapshotHook& hook,
-                              const CaptureOptions& options, const ThreadVisitor& is_acceptable) {
+CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selection,
+                              const SnapshotHook& hook, const CaptureOptions& options,
+                              const ThreadVisitor& is_acceptable) {
   std::vector<CapturedThread> threads;
   ProcessCapture capture(address_space, selection, hook, options, [&](CapturedThread& thread) {
     if (is_acceptable && !is_acceptable(thread)) return false;

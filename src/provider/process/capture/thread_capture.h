@@ -28,9 +28,6 @@ struct CaptureOptions {
   TimePoint deadline = kNever;
 };
 
-// Works as long as any thread of `process` is alive.
-Result<AddressSpace> open_address_space(const Process& process, ModuleCache& modules);
-
 // Returns false to have the thread captured again.
 using ThreadVisitor = std::function<Result<bool>(CapturedThread&)>;
 
@@ -72,7 +69,7 @@ class ProcessCapture {
 using CaptureResult = Result<std::vector<CapturedThread>>;
 
 // `is_acceptable` is an optional ThreadVisitor.
-CaptureResult capture_threads(const Process& process, AddressSpace& address_space, ThreadSelection selection,
+CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selection,
                               const SnapshotHook& hook = {}, const CaptureOptions& options = {},
                               const ThreadVisitor& is_acceptable = {});
 

@@ -29,6 +29,8 @@ struct SchedulerCounters {
   // How often the thread was given a CPU. Grows before it executes anything. 0 in a kernel that keeps no
   // scheduler statistics.
   uint64_t run_count = 0;
+
+  bool operator==(const SchedulerCounters&) const = default;
 };
 
 SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id);

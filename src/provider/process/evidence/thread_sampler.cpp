@@ -78,7 +78,7 @@ ThreadSampler::ThreadSampler(const Process& process, AddressSpace& address_space
                              ChannelScanner& channels, const PeerResolver& resolve_peer)
     : process_(process),
       address_space_(address_space),
-      python_(process, address_space, modules.python_installations),
+      python_(address_space),
       thread_ids_(process.list_threads().value_or(std::vector<pid_t>())),
       namespace_thread_ids_(list_namespace_ids(python_, thread_ids_)),
       waits_(process, address_space.get_memory(), namespace_thread_ids_, interpreter_lock_, channels,

@@ -34,7 +34,7 @@ bool is_waiting_in_subprocess_module(const Process& process) {
   ModuleCache modules;
   auto address_space = open_address_space(process, modules);
   if (!address_space) return false;
-  PythonCapture capture(process, *address_space, modules.python_installations);
+  PythonCapture capture(*address_space);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     capture.record_frames(process.get_pid());
     if (const python::Stack* stack = capture.find_frames(process.get_pid()))

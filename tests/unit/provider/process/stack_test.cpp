@@ -155,7 +155,7 @@ TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
   // The ioctl fails with ENOTTY on any other file, as it does on `maps` before Linux 6.11.
   AddressSpace address_space(*process, target.get_pid(), modules, process->open_file("mem").value(),
                              process->open_file("stat").value());
-  const auto threads = capture_threads(*process, address_space, ThreadSelection::kMain);
+  const auto threads = capture_threads(address_space, ThreadSelection::kMain);
   const auto format_stack = [&](QueryContext& queries, Blocking /*blocking*/) -> Result<Bytes> {
     std::string text;
     symbols::append_stack(text, threads.value().front().stack, symbols::FrameStyle::kFunction, "", queries);
