@@ -17,8 +17,6 @@ constexpr double kMinUserModeShare = 0.02;
 // The kernel reports that time in steps of 10 ms, which is that share of this interval.
 constexpr Duration kUserModeInterval = 500ms;
 
-constexpr uint64_t get_signal_bit(int number) { return uint64_t{1} << (number - 1); }
-
 }  // namespace
 
 int choose_ignored_signal(const ThreadStatus& status) {
@@ -65,8 +63,10 @@ bool InterruptPolicy::stays_in_kernel(const Process& process, pid_t thread_id, D
   if (stays_in_kernel_ == false && interval < kUserModeInterval) return false;
   const auto stat = process.read_thread_file(thread_id, "stat").and_then(parse_process_stat);
   if (!stat) return true;
-  stays_in_kernel_ = convert_to_seconds(stat->user_ticks - interval_start_user_ticks_) <
-                     kMinUserModeShare * std::chrono::duration<double>(interval).count();
+  // A new thread has no step of either time yet.
+  stays_in_kernel_ = stat->cpu_ticks != stat->user_ticks &&
+                     convert_to_seconds(stat->user_ticks - interval_start_user_ticks_) <=
+                         kMinUserModeShare * std::chrono::duration<double>(interval).count();
   if (interval >= kUserModeInterval) {
     interval_start_cpu_time_ = cpu_time;
     interval_start_user_ticks_ = stat->user_ticks;

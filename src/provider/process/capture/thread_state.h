@@ -6,12 +6,14 @@
 
 namespace tgfs::process {
 
+constexpr uint64_t get_signal_bit(int number) { return uint64_t{1} << (number - 1); }
+
 struct ThreadStatus {
   char state = 0;
   pid_t tracer_id = 0;
   uint64_t sleep_count = 0;
   uint64_t preemption_count = 0;
-  // Bit N - 1 stands for signal N.
+  uint64_t pending_signals = 0;
   uint64_t blocked_signals = 0;
   uint64_t ignored_signals = 0;
   uint64_t caught_signals = 0;

@@ -27,7 +27,7 @@ constexpr size_t kMaxTraceeCount = 32;
 constexpr Duration kMaxPause = 500ms;
 // When the state of a thread that has not stopped is first checked.
 constexpr Duration kFirstCheckDelay = 150us;
-// For a thread that is bound to stop, but gets no CPU.
+// For a thread that is bound to stop, but gets no CPU or has blocked the signal.
 constexpr Duration kStopTimeout = 5s;
 constexpr Duration kSeizureTimeout = 15ms;
 constexpr Duration kPollInterval = 5ms;
@@ -78,7 +78,8 @@ class Tracee {
   }
 
   void poll_stop(TimePoint now) {
-    if (!is_waiting()) return;
+    // An abandoned thread stops for a signal of its own, and must not wait for the end of the round.
+    if (!is_waiting() && !is_abandoned()) return;
     const pid_t thread_id = request_.thread_id;
     siginfo_t info{};
     // With WNOWAIT the kernel still delivers an intercepted signal if the tracer exits. The call fails if
@@ -89,12 +90,18 @@ class Tracee {
     const auto registers =
         !has_failed && info.si_code == CLD_TRAPPED ? arch::read_user_registers(thread_id) : std::nullopt;
     if (!registers) return abandon();
+    const int event = info.si_status / 256;
+    const int signal_number = info.si_status % 256;
+    // Another signal came first, and a detach would leave the timer's pending.
+    if (request_.timer && event == 0 && signal_number != request_.signal_number &&
+        !request_.timer->cancel()) {
+      ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{signal_number});
+      return cancel_timer();
+    }
     phase_ = Phase::kStopped;
     stop_time_ = now;
     thread.registers = *registers;
     if (request_.needs_vector_registers) thread.vector_registers = arch::read_vector_registers(thread_id);
-    const int event = info.si_status / 256;
-    const int signal_number = info.si_status % 256;
     const bool is_group_stop = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
     record_trace_stop(thread_id, is_group_stop);
     intercepted_signal_ = event == 0 ? signal_number : 0;
@@ -114,8 +121,17 @@ class Tracee {
   void check_progress() {
     if (!is_waiting()) return;
     const auto status = read_thread_status(*request_.process, request_.thread_id);
-    if (status && (status->state == 'R' || status->state == 't')) return;
-    stop_deadline_ == kNever ? cancel_timer() : abandon();
+    if (!status || status->has_exited()) return abandon();
+    const uint64_t signal = request_.timer ? get_signal_bit(request_.signal_number) : 0;
+    // The thread has blocked the signal since it was chosen, and stops as soon as it unblocks it.
+    if ((status->pending_signals & signal) != 0 || status->state == 't') return;
+    if (stop_deadline_ == kNever) {
+      if (status->state != 'R' || (status->blocked_signals & signal) != 0) cancel_timer();
+    } else if (status->state != 'R') {
+      abandon();
+    } else if (request_.timer) {  // The thread is about to stop, unless it has accepted the signal.
+      stop_deadline_ = std::min(stop_deadline_, Clock::now() + kMaxPause);
+    }
   }
 
   void abandon_if_unneeded(bool is_round_ending, TimePoint now) {
@@ -165,7 +181,8 @@ class Tracee {
 
   void cancel_timer() {
     if (request_.timer->cancel()) return abandon();
-    stop_deadline_ = Clock::now() + (request_.timer->can_sample() ? kStopTimeout : kPollInterval);
+    stop_deadline_ = std::min(stop_deadline_,
+                              Clock::now() + (request_.timer->can_sample() ? kStopTimeout : kPollInterval));
   }
 
   // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
@@ -266,7 +283,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
         if (is_check_due) tracee.check_progress();
         tracee.detach_if_due(now);
       }
-      // An abandoned thread stays seized until the tracer exits, and a signal would stop it meanwhile.
+      // An abandoned thread stays seized until the tracer exits, and a signal that it ignores would wake it.
       const bool is_ending = count_tracees(&Tracee::is_abandoned) > 0;
       TimePoint wakeup = kNever;
       for (Tracee& tracee : tracees_) {

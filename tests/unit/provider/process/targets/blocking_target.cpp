@@ -55,13 +55,17 @@ int count_short_reads() {
   return short_count;
 }
 
-// Alternates between handling and ignoring SIGURG, with and without sleeps. Returns how often the handler
-// ran.
+// Handles or ignores SIGURG, blocks it or not, and sleeps or not, in all orders. Returns how often the
+// handler ran.
 int count_handled_signals() {
   static volatile sig_atomic_t signal_count = 0;
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGURG);
   for (int round = 0; round < 10000; ++round) {
+    pthread_sigmask(round % 5 < 2 ? SIG_BLOCK : SIG_UNBLOCK, &signals, nullptr);
     std::signal(
-        SIGURG, round % 2 == 0 ? SIG_DFL : +[](int) { signal_count = signal_count + 1; });
+        SIGURG, round % 3 == 0 ? SIG_DFL : +[](int) { signal_count = signal_count + 1; });
     const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(100);
     while (std::chrono::steady_clock::now() < end_time) {
     }
