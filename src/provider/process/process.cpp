@@ -84,6 +84,11 @@ std::string Process::read_link(const std::string& name) const {
 
 Result<ProcessStat> Process::read_stat() const { return read_file("stat").and_then(parse_process_stat); }
 
+uint64_t Process::read_page_fault_count() const {
+  const auto stat = stat_file_.read_content("stat", directory_.get()).and_then(parse_process_stat);
+  return stat ? stat->page_fault_count : 0;
+}
+
 Result<std::vector<pid_t>> Process::list_threads() const {
   auto thread_ids = list_ids("task", directory_.get()).map_error(translate_error);
   // IDs below the PID were allocated after a wrap-around.

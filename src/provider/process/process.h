@@ -42,6 +42,8 @@ class Process : public std::enable_shared_from_this<Process> {
   // Returns the target of the symbolic link `name`, or an empty string.
   std::string read_link(const std::string& name) const;
   Result<ProcessStat> read_stat() const;
+  // Of all threads. Keeps `stat` open. Returns 0 after the exit.
+  uint64_t read_page_fault_count() const;
   // The main thread comes first.
   Result<std::vector<pid_t>> list_threads() const;
   bool has_thread(pid_t thread_id) const;
@@ -59,6 +61,7 @@ class Process : public std::enable_shared_from_this<Process> {
   pid_t pid_ = 0;
   uint64_t key_ = 0;
   FileDescriptor directory_;
+  mutable PolledFile stat_file_;
   mutable std::array<PolledFile, 4> main_thread_files_;        // By ThreadFile.
   mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.
 };

@@ -11,6 +11,7 @@ namespace {
 
 // Of a file without a build ID: its headers, which have the size of every segment.
 constexpr size_t kMaxFingerprintBytes = 1024;
+constexpr size_t kMinPageBytes = 4096;  // A fingerprint lies within one page.
 // The header of remapped code is in the mapping itself, or in one of the few before it.
 constexpr ptrdiff_t kMaxHeaderDistance = 4;
 constexpr size_t kScanBytes = 64 << 10;
@@ -175,7 +176,10 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     const std::lock_guard lock(layout_->mutex);
     slot = layout_->files[*index];
   }
-  if (slot && !is_current(layout_->mappings[*index], slot->get())) slot.reset();
+  if (slot && !is_current(layout_->mappings[*index], slot->get())) {
+    if (*slot) target_->replaces_code = true;
+    slot.reset();
+  }
   // A file is only ever loaded from mappings of this read.
   if (!slot && !is_layout_fresh_) {
     refresh_layout();
@@ -192,12 +196,21 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
       return unwind::CodeRegion{nullptr,
                                 format_unnamed_frame(name, address - mapping.start + mapping.file_offset)};
     }
+    if (!*slot && memory_.get_direct_memory().is_released()) return std::nullopt;
     const std::lock_guard lock(layout_->mutex);
     if (*slot || mapping.path != "[vdso]") layout_->files[*index] = slot;
   }
   if (!*slot) return unwind::CodeRegion{nullptr, std::string(kGeneratedCodeFrame)};
   regions_.push_back({mapping.start, mapping.end, *slot});
   return unwind::CodeRegion{*slot};
+}
+
+void AddressSpace::forget_checks() {
+  regions_.clear();
+  page_fault_time_.reset();
+  is_layout_fresh_ = false;
+  start_time_ = Clock::now();
+  memory_.clear_pages();
 }
 
 std::vector<unwind::LoadedFilePointer> AddressSpace::list_files(
@@ -231,7 +244,7 @@ bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
 
 TimePoint AddressSpace::get_page_fault_time() {
   if (page_fault_time_) return *page_fault_time_;
-  const uint64_t count = process_.read_stat().value_or(ProcessStat()).page_fault_count;
+  const uint64_t count = process_.read_page_fault_count();
   const std::lock_guard lock(layout_->mutex);
   if (std::exchange(layout_->page_fault_count, count) != count || count == 0)
     layout_->page_fault_time = Clock::now();
@@ -328,9 +341,12 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   auto file = std::make_shared<MappedFile>(thread_id_, mapping, header_address, image);
   const bool has_build_id = !image.build_id.empty();
   file->fingerprint_address = has_build_id ? file->load_bias + image.build_id_address : header_address;
-  file->fingerprint = memory_.read_uncached(file->fingerprint_address,
-                                            has_build_id ? image.build_id.size() / 2 : kMaxFingerprintBytes);
-  if (file->fingerprint.empty()) return nullptr;
+  // From the same copy of the page as `image`, because another file may have taken its place since.
+  file->fingerprint.resize(std::min<size_t>(has_build_id ? image.build_id.size() / 2 : kMaxFingerprintBytes,
+                                            kMinPageBytes - file->fingerprint_address % kMinPageBytes));
+  if (memory_.read_bytes(file->fingerprint_address, std::as_writable_bytes(std::span(file->fingerprint))) ==
+      0)
+    return nullptr;
   if (mount_namespace_.empty())
     mount_namespace_ = process_.read_link(fmt::format("task/{}/ns/mnt", thread_id_));
   file->location = compute_digest(mount_namespace_ + file->path);

@@ -31,6 +31,9 @@ class AddressSpace : public unwind::CodeMap {
   // Lets this read rely on the checks that other reads have made since `time`.
   void set_start_time(TimePoint time) { start_time_ = std::min(start_time_, time); }
 
+  // Makes each mapping be checked again before its next use.
+  void forget_checks();
+
   // A read of a file's page blocks if the file system hangs.
   unwind::Memory& get_memory() { return memory_.get_direct_memory(); }
   // Has a timeout, and caches pages.

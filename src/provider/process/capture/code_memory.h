@@ -27,6 +27,7 @@ class CodeMemory : public unwind::Memory {
   // The same, up to the first page that is in memory or swapped out.
   size_t count_untouched_bytes(uint64_t address, size_t size);
 
+  void clear_pages() { pages_.clear(); }
   size_t get_failed_read_count() const { return failed_read_count_; }
   FileSystemTimeout& get_timeout() { return timeout_; }
   // Has neither a cache nor a timeout.

@@ -8,7 +8,7 @@ namespace tgfs::process {
 namespace {
 
 // A stack that exceeds its first copy takes another snapshot, and more if it keeps changing its extent.
-constexpr int kMaxSnapshotCount = 7;
+constexpr int kMaxSnapshotCount = 8;
 constexpr int kMaxSampleCount = 3;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentTaskCount = 64;
@@ -33,13 +33,29 @@ struct ProcessCapture::ThreadTask : SnapshotTask {
         index(thread_index),
         copy(capture.address_space_.get_code_memory()) {
     options.needs_stop = get_record().exceeded_sample_size != 0;
+    page_fault_count = capture.address_space_.get_target().page_fault_count;
+  }
+
+  // Returns whether another file may have taken the addresses of a frame between the snapshot and its
+  // unwinding, and then sets the options of the next snapshot. That needs the thread to run, and new code to
+  // fault.
+  bool detect_code_change(CaptureTarget& target) {
+    if (is_still_stopped() || (snapshot.blocked_context && !target.replaces_code)) return false;
+    const uint64_t count = target.page_fault_count = target.process->read_page_fault_count();
+    if (std::exchange(page_fault_count, count) == count) return false;
+    // A process that keeps faulting is unwound during a stop, unless that would take an interrupt.
+    if (++code_change_count > 1 && is_sample()) {
+      const auto thread = read_thread_status(*target.process, snapshot.thread_id);
+      options.needs_stop = thread && choose_ignored_signal(*thread) != 0 && !get_record().uses_signal_wait;
+    }
+    return true;
   }
 
   // Returns whether another snapshot can give a better stack than `stack`, and sets its options.
   bool plan_better_snapshot(const unwind::Stack& stack, size_t copied_size) {
     if (is_sample()) {
       if (copy.has_missed()) get_record().exceeded_sample_size = std::max<size_t>(copied_size, 1);
-      options.needs_stop = copy.has_missed() || snapshot_count >= kMaxSampleCount;
+      options.needs_stop |= copy.has_missed() || snapshot_count >= kMaxSampleCount;
       return copy.has_missed() ||
              (copy.has_missed_red_zone() && (!stack.is_complete || has_inferred_callers(stack)));
     }
@@ -62,6 +78,8 @@ struct ProcessCapture::ThreadTask : SnapshotTask {
   StackCopy copy;
   Phase phase = Phase::kSnapshot;
   int snapshot_count = 0;
+  int code_change_count = 0;
+  uint64_t page_fault_count = 0;  // Of the process, before the snapshot.
 };
 
 ProcessCapture::ProcessCapture(AddressSpace& address_space, ThreadSelection selection,
@@ -108,7 +126,7 @@ NextStep ProcessCapture::advance_task(ThreadTask& task) {
     if (const NextStep next_step = task.advance()) return next_step;
     task.phase = Phase::kUnwinding;
     // The threads that have stopped together with this one are copied first.
-    if (task.status && task.user_registers && !options_.defers_release) {
+    if (task.status && task.user_registers && !options_.defers_release && task.code_change_count == 0) {
       task.advance_release();
       return kImmediately;
     }
@@ -128,6 +146,8 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   const size_t copied_size = task.copy.count_bytes();
   const bool is_last_snapshot = ++task.snapshot_count >= kMaxSnapshotCount;
   if (is_last_snapshot) task.copy.freeze();
+  CaptureTarget& target = address_space_.get_target();
+  if (target.replaces_code || task.code_change_count > 0) address_space_.forget_checks();
   MemoryReservation frame_memory(get_process_budget());
   const auto reserve_bytes = [&](size_t size) {
     task.status = frame_memory.reserve(size);
@@ -140,9 +160,10 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   if (!stack.is_complete && address_space_.get_code_memory().get_direct_memory().is_released())
     task.status = make_error(ESRCH, "the process called execve or exited during the read");
   if (!task.status) return true;
-  if (!is_last_snapshot && task.plan_better_snapshot(stack, copied_size)) return false;
+  if (!is_last_snapshot && (task.plan_better_snapshot(stack, copied_size) || task.detect_code_change(target)))
+    return false;
   task.record_extent();
-  if (task.index == 0) address_space_.get_target().sampled_cpu = task.is_sample() ? task.sampled_cpu : -1;
+  if (task.index == 0) target.sampled_cpu = task.is_sample() ? task.sampled_cpu : -1;
   CapturedThread thread{task.index, task.snapshot, std::move(stack)};
   const Result<bool> is_accepted = visit_(thread);
   if (is_accepted == false) {

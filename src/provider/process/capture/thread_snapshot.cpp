@@ -192,13 +192,13 @@ NextStep SnapshotTask::copy_sleeping_thread(const ThreadStatus& thread, const Bl
 NextStep SnapshotTask::request_stop(const ThreadStatus& thread,
                                     const std::optional<BlockedContext>& context) {
   StopRequest request{.expected_context = context};
-  if (!context) {
+  if (state != 'T') {
     request.signal_number = record_->uses_signal_wait ? 0 : choose_ignored_signal(thread);
     auto timer = request.signal_number != 0 ? take_timer() : nullptr;
     if (!timer) return timer.error().code == ESRCH ? retry() : refuse(timer.error());
     request.timer = std::move(*timer);
     const std::lock_guard lock(record_->mutex);
-    if (!request.timer &&
+    if (!request.timer && !context &&
         !record_->interrupts.allows_interrupt(*process_, thread_id_, thread,
                                               std::exchange(was_running_, true)) &&
         !options.forbids_stop) {
@@ -242,6 +242,7 @@ NextStep SnapshotTask::poll_stop() {
     return retry();
   }
   user_registers = thread->registers;
+  if (thread->was_in_user_mode) snapshot.blocked_context.reset();
   snapshot = {thread_id_, arch::convert_registers(thread->registers), thread->registers.thread_pointer,
               snapshot.blocked_context, std::move(thread->vector_registers)};
   copy_thread_memory();

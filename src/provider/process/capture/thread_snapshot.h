@@ -49,6 +49,7 @@ class SnapshotTask {
 
   // Whether `needs_all_registers` would give more registers than the last snapshot has.
   bool can_get_all_registers() const;
+  bool is_still_stopped() { return stop_ && stop_->poll_state() == ThreadStop::State::kStopped; }
   bool is_sample() const { return !user_registers && !snapshot.blocked_context; }
   ThreadRecord& get_record() const { return *record_; }
 

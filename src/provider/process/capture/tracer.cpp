@@ -68,13 +68,14 @@ class Tracee {
     if (!is_waiting()) return;
     const Process& process = *request_.process;
     if (request_.timer) {
-      if (!process.has_thread(request_.thread_id) || !request_.timer->arm(request_.signal_number)) abandon();
-    } else if (is_in_context(process, request_.thread_id, request_.expected_context)) {
-      ptrace(PTRACE_INTERRUPT, request_.thread_id, nullptr, nullptr);
-      stop_deadline_ = Clock::now() + kStopTimeout;
-    } else {
-      abandon();
+      if (!process.has_thread(request_.thread_id) || !request_.timer->arm(request_.signal_number))
+        return abandon();
+      if (!request_.expected_context) return;
     }
+    if (!is_in_context(process, request_.thread_id, request_.expected_context))
+      return request_.timer ? cancel_timer() : abandon();
+    ptrace(PTRACE_INTERRUPT, request_.thread_id, nullptr, nullptr);
+    stop_deadline_ = Clock::now() + kStopTimeout;
   }
 
   void poll_stop(TimePoint now) {
@@ -92,22 +93,26 @@ class Tracee {
     if (!registers) return abandon();
     const int event = info.si_status / 256;
     const int signal_number = info.si_status % 256;
-    // Another signal came first, and a detach would leave the timer's pending.
-    if (request_.timer && event == 0 && signal_number != request_.signal_number &&
-        !request_.timer->cancel()) {
-      ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{signal_number});
-      return cancel_timer();
+    const bool is_group_stop = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
+    if (request_.timer && !is_group_stop && signal_number != request_.signal_number) {
+      if (request_.timer->cancel()) {
+        thread.timer = std::move(request_.timer);
+      } else if (event == 0 ||
+                 request_.timer->can_sample()) {  // A detach would leave the timer's signal pending.
+        ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{event == 0 ? signal_number : 0});
+        return cancel_timer();
+      }
     }
     phase_ = Phase::kStopped;
     stop_time_ = now;
     thread.registers = *registers;
     if (request_.needs_vector_registers) thread.vector_registers = arch::read_vector_registers(thread_id);
-    const bool is_group_stop = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
     record_trace_stop(thread_id, is_group_stop);
     intercepted_signal_ = event == 0 ? signal_number : 0;
     // The timer's signal is suppressed, because the thread may have installed a handler since it was chosen.
     if (request_.timer && intercepted_signal_ == request_.signal_number &&
         ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) == 0 && request_.timer->has_sent(info)) {
+      thread.was_in_user_mode = true;
       intercepted_signal_ = 0;
       waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
       thread.timer = std::move(request_.timer);

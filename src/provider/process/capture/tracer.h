@@ -15,8 +15,8 @@ inline constexpr const char* kTracerThreadName = "tgfs-tracer";
 struct StopRequest {
   ProcessPointer process;
   pid_t thread_id = 0;
-  // With a timer, the stop is the delivery of `signal_number`. Without one, it is a PTRACE_INTERRUPT, which
-  // is sent only if the thread is still in `expected_context`.
+  // A timer stops a running thread with `signal_number`. Any other thread gets a PTRACE_INTERRUPT, if it is
+  // still in `expected_context`. Should it wake just after that check, the timer stops it before it gets far.
   std::unique_ptr<UserModeTimer> timer;
   int signal_number = 0;
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
@@ -27,7 +27,8 @@ struct StopRequest {
 struct StoppedThread {
   arch::UserRegisters registers{};
   std::vector<uint64_t> vector_registers;
-  std::unique_ptr<UserModeTimer> timer;  // That of the request, if it has fired.
+  std::unique_ptr<UserModeTimer> timer;  // That of the request, if it can be armed again.
+  bool was_in_user_mode = false;         // The timer has stopped it.
 };
 
 class Tracee;

@@ -67,12 +67,13 @@ bool UserModeTimer::arm(int signal_number) {
     return false;
   }
   if (ring_ != nullptr) std::atomic_ref(ring_->data_tail) = std::atomic_ref(ring_->data_head).load();
+  if (std::exchange(was_canceled_, false)) return ioctl(event_.get(), PERF_EVENT_IOC_ENABLE, 0) == 0;
   return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, 1) == 0;
 }
 
 bool UserModeTimer::cancel() {
   ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0);
-  return can_sample() && !find_sample();
+  return was_canceled_ = can_sample() && !find_sample();
 }
 
 std::optional<StackSample> UserModeTimer::find_sample() const {

@@ -44,9 +44,10 @@ class UserModeTimer {
 
   // False if the user has no lockable memory left for samples.
   bool can_sample() const { return ring_ != nullptr; }
-  // Sends no signal if `signal_number` is 0. The timer must have fired since the previous call.
+  // Sends no signal if `signal_number` is 0. The timer must have fired or been canceled since the previous
+  // call.
   bool arm(int signal_number);
-  // Returns false if the timer may have fired. It must not be armed again.
+  // Returns false if the timer may have fired.
   bool cancel();
   bool has_sent(const siginfo_t& signal) const {
     return (signal.si_code == POLL_HUP || signal.si_code == POLL_IN || signal.si_code == SI_SIGIO) &&
@@ -59,6 +60,7 @@ class UserModeTimer {
   FileDescriptor event_;
   perf_event_mmap_page* ring_ = nullptr;
   int signal_number_ = 0;
+  bool was_canceled_ = false;  // Its one shot is then left, and a refresh would add another.
 };
 
 // The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance.

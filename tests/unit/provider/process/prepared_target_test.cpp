@@ -36,6 +36,20 @@ TEST_F(PreparedTargetTest, NamesEqualCodeThatHasReplacedALibrary) {
   }
 }
 
+TEST_F(PreparedTargetTest, NamesTheLibraryThatWasLoadedAtTheSnapshot) {
+  const Target target =
+      start_copy(fmt::format("objcopy -R .note.gnu.build-id --redefine-sym "
+                             "call_from_library=call_from_renamed library.so second.so && "
+                             "exec '{}' alternate ./library.so ./second.so",
+                             RELOADING_PROGRAM));
+  for (int count = 0; count < 500;) {
+    const std::string stack = read_path(target.get_path("stack"));
+    ASSERT_THAT(stack,
+                testing::Not(testing::ContainsRegex("_library\n.*briefly<1>|_renamed\n.*briefly<0>|^E")));
+    count += stack.find("spin_briefly<") != std::string::npos ? 1 : 0;
+  }
+}
+
 TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
   if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   const Target target = start_target("recurse 100");

@@ -1,6 +1,7 @@
 // Usage: reloading_target MODE FIRST_LIBRARY SECOND_LIBRARY
 // Spins below a function of the first library. After a SIGUSR1, it puts the second library's code at the same
-// address as MODE says, and spins below that. Writes its PID before each spin.
+// address as MODE says, and spins below that. Writes its PID before each spin. The mode `alternate` switches
+// all the time.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
@@ -9,6 +10,7 @@
 #include <sys/sendfile.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
@@ -31,6 +33,13 @@ void spin_until_signal() {
   is_spinning = 1;
   dprintf(STDOUT_FILENO, "%d\n", getpid());
   while (is_spinning != 0) {
+  }
+}
+
+template <int LibraryIndex>
+void spin_briefly() {
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(500 + LibraryIndex);
+  while (std::chrono::steady_clock::now() < end_time) {
   }
 }
 
@@ -65,6 +74,12 @@ int main(int /*argument_count*/, char** arguments) {
   prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
   std::signal(SIGUSR1, [](int) { is_spinning = 0; });
   const std::string mode = arguments[1];
+  for (int index = 0; mode == "alternate"; ++index) {
+    void* library = dlopen(arguments[2 + index % 2], RTLD_NOW);
+    if (index == 0) dprintf(STDOUT_FILENO, "%d\n", getpid());
+    find_function(library)(index % 2 == 0 ? spin_briefly<0> : spin_briefly<1>);
+    dlclose(library);
+  }
   void* library = dlopen(arguments[2], RTLD_NOW);
   Function function = find_function(library);
   if (mode == "mremap") find_function(dlopen(arguments[3], RTLD_NOW))([] {});
