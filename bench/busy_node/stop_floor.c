@@ -1,6 +1,6 @@
 // Usage: stop_floor PID...
-// For each byte of its input, interrupts all processes, copies their registers and 8 KiB of stack, resumes them,
-// and writes the byte. It unwinds nothing, and may shorten their system calls.
+// For each byte of its input, interrupts all processes, copies their registers and 8 KiB of stack, resumes
+// them, and writes the byte. It unwinds nothing, and may shorten their system calls.
 #include <elf.h>
 #include <err.h>
 #include <stdlib.h>

@@ -119,7 +119,11 @@ Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_h
     return text;
   };
   if (is_small()) return build_text().map([](const auto& text) { return Bytes{*text, text}; });
-  return find_or_build_text(compute_array_digest(std::array{key, compute_digest(lines)}), build_text);
+  // Unlike `key`, this is equal for stacks that differ only in addresses within their functions.
+  std::vector<Digest> parts{compute_digest(lines), compute_array_digest(offsets)};
+  for (const Thread& thread : threads_)
+    parts.insert(parts.end(), {compute_array_digest(thread.frame_ids), {thread.index, thread.is_complete ? 1U : 0U}});
+  return find_or_build_text(compute_array_digest(parts), build_text);
 }
 
 }  // namespace tgfs::process
