@@ -201,15 +201,20 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     if (*slot || mapping.path != "[vdso]") layout_->files[*index] = slot;
   }
   if (!*slot) return unwind::CodeRegion{nullptr, std::string(kGeneratedCodeFrame)};
+  if (snapshot_fault_count_ != 0 &&
+      (*slot)->verified_fault_count->exchange(snapshot_fault_count_) != snapshot_fault_count_)
+    ++unproven_file_count_;
   regions_.push_back({mapping.start, mapping.end, *slot});
   return unwind::CodeRegion{*slot};
 }
 
-void AddressSpace::forget_checks() {
+void AddressSpace::begin_unwinding() {
+  const uint64_t previous_count = std::exchange(snapshot_fault_count_, process_.read_page_fault_count());
+  if (previous_count == snapshot_fault_count_) return;
   regions_.clear();
   page_fault_time_.reset();
   is_layout_fresh_ = false;
-  start_time_ = Clock::now();
+  if (previous_count != 0 || target_->replaces_code) start_time_ = Clock::now();
   memory_.clear_pages();
 }
 
@@ -324,6 +329,7 @@ AddressSpace::FilePointer AddressSpace::load_file(const Mapping& mapping) {
 AddressSpace::FilePointer AddressSpace::load_remapped_file(const Mapping& mapping) {
   const auto& mappings = get_all_mappings();
   const auto end = std::ranges::upper_bound(mappings, mapping.start, {}, &Mapping::start);
+  if (end == mappings.begin() || end[-1].inode != mapping.inode) return nullptr;  // It was just unmapped.
   for (auto header = end; header != mappings.begin() && end - header < kMaxHeaderDistance;) {
     --header;
     auto image = header->inode != 0 || header->is_executable ? read_image(*header, mapping) : std::nullopt;

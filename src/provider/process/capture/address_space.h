@@ -31,8 +31,12 @@ class AddressSpace : public unwind::CodeMap {
   // Lets this read rely on the checks that other reads have made since `time`.
   void set_start_time(TimePoint time) { start_time_ = std::min(start_time_, time); }
 
-  // Makes each mapping be checked again before its next use.
-  void forget_checks();
+  // Follows the snapshot of a thread that may run on. New code must fault before it runs, so a file was in
+  // the snapshot if an earlier check has found it, and the process has had no page fault from then until this
+  // call.
+  void begin_unwinding();
+  // Of the files used so far for which that does not hold.
+  size_t get_unproven_file_count() const { return unproven_file_count_; }
 
   // A read of a file's page blocks if the file system hangs.
   unwind::Memory& get_memory() { return memory_.get_direct_memory(); }
@@ -91,6 +95,8 @@ class AddressSpace : public unwind::CodeMap {
   std::optional<uint64_t> fixed_page_count_;
   std::optional<TimePoint> page_fault_time_;
   std::string mount_namespace_;
+  uint64_t snapshot_fault_count_ = 0;
+  size_t unproven_file_count_ = 0;
   bool is_layout_fresh_ = false;
 
   struct GeneratedCode {

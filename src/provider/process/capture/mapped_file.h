@@ -34,6 +34,8 @@ class MappedFile : public unwind::LoadedFile {
   uint64_t fingerprint_address = 0;
   std::string fingerprint;
   std::shared_ptr<FileCheckTimes> check_times;
+  // The file was found mapped after its process had this many page faults.
+  std::shared_ptr<std::atomic<uint64_t>> verified_fault_count = std::make_shared<std::atomic<uint64_t>>();
 
  private:
   friend class CodeFileTable;

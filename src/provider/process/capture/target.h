@@ -59,8 +59,7 @@ struct CaptureTarget {
   const ProcessPointer process;
   // A stack has been unwound, so that the next read probably waits for no file system.
   std::atomic<bool> is_prepared = false;
-  std::atomic<bool> replaces_code = false;     // A file that a stack had used was later found unloaded.
-  std::atomic<uint64_t> page_fault_count = 0;  // After the last unwinding that needed it.
+  std::atomic<bool> replaces_code = false;  // A file that a stack had used was later found unloaded.
   std::atomic<bool> was_main_thread_running = false;
   std::atomic<int> sampled_cpu = -1;  // Of the main thread, or -1 if its last snapshot was no sample.
   // The expected time of a read's steps, by ThreadSelection.

@@ -10,6 +10,7 @@ namespace {
 // A stack that exceeds its first copy takes another snapshot, and more if it keeps changing its extent.
 constexpr int kMaxSnapshotCount = 8;
 constexpr int kMaxSampleCount = 3;
+constexpr int kMaxCodeChangeCount = 32;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentTaskCount = 64;
 
@@ -33,16 +34,16 @@ struct ProcessCapture::ThreadTask : SnapshotTask {
         index(thread_index),
         copy(capture.address_space_.get_code_memory()) {
     options.needs_stop = get_record().exceeded_sample_size != 0;
-    page_fault_count = capture.address_space_.get_target().page_fault_count;
   }
 
   // Returns whether another file may have taken the addresses of a frame between the snapshot and its
-  // unwinding, and then sets the options of the next snapshot. That needs the thread to run, and new code to
-  // fault.
-  bool detect_code_change(CaptureTarget& target) {
-    if (is_still_stopped() || (snapshot.blocked_context && !target.replaces_code)) return false;
-    const uint64_t count = target.page_fault_count = target.process->read_page_fault_count();
-    if (std::exchange(page_fault_count, count) == count) return false;
+  // unwinding, and then sets the options of the next snapshot.
+  bool detect_code_change(const AddressSpace& address_space) {
+    const CaptureTarget& target = address_space.get_target();
+    const size_t count = address_space.get_unproven_file_count();
+    if (std::exchange(unproven_file_count, count) == count || is_still_stopped() ||
+        (snapshot.blocked_context && !target.replaces_code))
+      return false;
     // A process that keeps faulting is unwound during a stop, unless that would take an interrupt.
     if (++code_change_count > 1 && is_sample()) {
       const auto thread = read_thread_status(*target.process, snapshot.thread_id);
@@ -79,7 +80,7 @@ struct ProcessCapture::ThreadTask : SnapshotTask {
   Phase phase = Phase::kSnapshot;
   int snapshot_count = 0;
   int code_change_count = 0;
-  uint64_t page_fault_count = 0;  // Of the process, before the snapshot.
+  size_t unproven_file_count = 0;  // Before the snapshot.
 };
 
 ProcessCapture::ProcessCapture(AddressSpace& address_space, ThreadSelection selection,
@@ -147,7 +148,7 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   const bool is_last_snapshot = ++task.snapshot_count >= kMaxSnapshotCount;
   if (is_last_snapshot) task.copy.freeze();
   CaptureTarget& target = address_space_.get_target();
-  if (target.replaces_code || task.code_change_count > 0) address_space_.forget_checks();
+  if (target.replaces_code || !task.snapshot.blocked_context) address_space_.begin_unwinding();
   MemoryReservation frame_memory(get_process_budget());
   const auto reserve_bytes = [&](size_t size) {
     task.status = frame_memory.reserve(size);
@@ -160,8 +161,13 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   if (!stack.is_complete && address_space_.get_code_memory().get_direct_memory().is_released())
     task.status = make_error(ESRCH, "the process called execve or exited during the read");
   if (!task.status) return true;
-  if (!is_last_snapshot && (task.plan_better_snapshot(stack, copied_size) || task.detect_code_change(target)))
-    return false;
+  if (!is_last_snapshot && task.plan_better_snapshot(stack, copied_size)) return false;
+  if ((!is_last_snapshot || target.replaces_code) && task.detect_code_change(address_space_)) {
+    if (task.code_change_count < kMaxCodeChangeCount) return false;
+    task.status = make_error(EAGAIN, "the process may have replaced a library during each of {} snapshots",
+                             kMaxCodeChangeCount);
+    return true;
+  }
   task.record_extent();
   if (task.index == 0) target.sampled_cpu = task.is_sample() ? task.sampled_cpu : -1;
   CapturedThread thread{task.index, task.snapshot, std::move(stack)};
