@@ -73,3 +73,30 @@ CPU time of a read of an open group, relative to c328a07: six clusters of 2,500 
 | With the changes above | | +9% | +14% |
 
 So libssl is 12 of the 17 us. The other 5 were in the node server's layers, and are won back. What remains equals libssl's share.
+
+## Result
+
+16,000 nodes with 32 scattered ranks each on the dedicated machine, whose floor was 31.2 ms (27.7 in an earlier series). The builds
+took turns, with three launches each and 15 reads of each kind; 7fc67b3 had six. A cell is the range of the launches' medians.
+The ranks did not change between the timed reads, and one result of each build was checked.
+
+| | c328a07 | 0965db2 | 7fc67b3 | second design |
+| --- | --- | --- | --- | --- |
+| Open plus read, ms | 119-127 | 81-89 | 68-78 | 67-72 |
+| The first one | 201-315 | 106-123 | 80-116 | 75-82 |
+| Read of an open group | 60-68 | 72-78 | 63-76 | 62-67 |
+| Node server, us for an open plus read | 125-135 | 93-100 | 73-82 | 70-74 |
+| Relays, us a node | 69-74 | 39-43 | 38-43 | 38-41 |
+
+Three of the six launches had a timeout of 5 s instead of 0.5 s for the launch's warm-up read. Their first reads took 80-99 ms
+against 82-116, which decides nothing, so the timeout stays. Earlier single launches had first reads of 148, 192 and 437 ms,
+whose cause was not found. At 1,024 nodes, one series gave 7.3 ms for 0965db2 and 7.0 ms with the changes, so tuned MRNet
+(4.1-4.4 ms in an earlier series) is still ahead there.
+
+**The second design** leaves the logic alone and changes how it is linked: the legacy cipher and the ordered functions together
+(`alternatives/legacy-cipher-and-function-order.patch`). Its gain is within the range of the launches. It needs an interface that
+OpenSSL has deprecated, another linker, and a list of symbols that goes stale.
+
+**Why twice the floor is missed.** The daemons' 117 us a node are 58 ms on 32 cores, and for another 14 ms cores are idle, 8 of them
+while the front end's one thread works. The kernel's part alone, about 29 us in a node server and 26 in a relay, equals the whole floor.
+Kernel TLS was not available. No other TLS library was measured.

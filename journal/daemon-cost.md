@@ -118,6 +118,8 @@ miss on a free chunk), 5% the return from `epoll_wait`, 3.5% digests, and no oth
 
 ## What remains of a read
 
+[cold-caches.md](cold-caches.md) continues this entry.
+
 A node server takes 56 us at 2,048 nodes and 63-65 us at 16,000: 45% in the kernel, 5% in OpenSSL, 5% in digests,
 and 9% in the first two user functions after the wakeup. A relay takes 27-29 us a child, 74% of it in the kernel.
 
