@@ -81,11 +81,8 @@ class LeafCollector {
     return globals;
   }
 
-  void add_node(Node node) {
-    if (nodes_.size() >= kMaxNodeCount) return;
-    // Different keys of a dictionary can have equal text, as all tuples of one length do.
-    while (!keys_.insert(node.key).second) node.key = make_key(node.key, "next");
-    nodes_.push_back(node);
+  void add_node(const Node& node) {
+    if (nodes_.size() < kMaxNodeCount) nodes_.push_back(node);
   }
 
   void add_attributes(uint64_t key, std::span<const Attribute> attributes, unsigned depth) {
@@ -125,7 +122,6 @@ class LeafCollector {
 
   ObjectReader& reader_;
   std::vector<Node> nodes_;  // The queue of the search.
-  std::unordered_set<uint64_t> keys_;
   std::unordered_set<uint64_t> expanded_objects_;
   std::vector<StateLeaf> leaves_;
 };
