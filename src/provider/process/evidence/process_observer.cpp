@@ -79,7 +79,13 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
     threads_[thread_id].pending_counters = read_thread_counters(process, thread_id);
   auto sampled_threads = sampler.sample_threads(verifier_.get());
   if (!sampled_threads) return forward_error(sampled_threads);
-  const TimePoint deadline = std::max(read_time + kMaxSamplingTime, Clock::now() + kMaxSamplingTime / 8);
+  // On a slow host, the passes would leave a loop too few samples to recur.
+  const Duration min_sampling_time =
+      kMaxSamplingTime / 8 * (1 << std::min(2 * paused_pass_count_, kMaxDoublingCount + 1));
+  const TimePoint now = Clock::now();
+  const TimePoint deadline =
+      std::max(read_time + kMaxSamplingTime,
+               now + std::min(min_sampling_time, (queries.get_times().deadline - now) / 3));
   sampler.set_deadline(deadline + kMaxSamplingTime / 2);
   FrameNamer namer(queries);
   std::map<pid_t, ObservedThread> live_threads;
@@ -222,9 +228,11 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
     thread.activity = Activity::kAdvances;
   // Samples in one call do not show that the call computes, or that it returns and is made again.
   if (observed.tracker.is_spinning_in_call() && is_only_writer) {
+    const bool counts_calls = variables.round_count > 1 && pages_->get_changes(Owner::kShared).has_any;
     if (page_count >= kMinComputedPageCount || (variables.has_any && !observed.tracker.has_static_library()))
       thread.moved_data =
-          std::max(thread.moved_data, page_count >= kMinRuntimePageCount ? Volume::kBulk : Volume::kLittle);
+          std::max(thread.moved_data,
+                   page_count >= kMinRuntimePageCount || counts_calls ? Volume::kBulk : Volume::kLittle);
   }
   return thread;
 }
