@@ -67,11 +67,14 @@ class VerdictBuilder {
   }
 
   Diagnosis report_unobserved_ranks() const {
-    Diagnosis diagnosis{.summary =
-                            "No observed rank made progress, but not every rank was observed. The evidence "
-                            "of the others would decide it." +
-                            describe_stuck_ranks(State::kLoops)};
-    if (!observation_.unanswered_ranks.empty()) {
+    const bool has_waiting_rank =
+        std::ranges::any_of(groups_, [](const RankGroup& group) { return group.finding.awaits_ranks(); });
+    Diagnosis diagnosis{
+        .summary =
+            "No observed rank made progress, but not every rank was observed. The evidence "
+            "of the others would decide it." +
+            describe_stuck_ranks(has_waiting_rank ? State::kLoops : State::kAwaitsOwnThreads)};
+    if (has_waiting_rank && !observation_.unanswered_ranks.empty()) {
       diagnosis.suspects = {{observation_.unanswered_ranks,
                              explainer_.format_subject(observation_.unanswered_ranks, "did", "did") +
                                  " not answer, and the other ranks may be waiting for that reason."}};

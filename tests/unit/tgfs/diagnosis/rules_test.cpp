@@ -134,8 +134,10 @@ TEST(Rules, DeviceWaitIsNoProof) {
 
 TEST(Rules, BlockedRankIsNoProofWhileOthersAreUnobserved) {
   const std::string reader = make_thread("thread 0", "idle", "load at a.c:5", "  waits_for: file\n");
-  EXPECT_EQ(diagnose_classes({{"0", reader}}, {.unanswered_ranks = parse_ranks("1")}).verdict,
-            Verdict::kUndetermined);
+  const Diagnosis diagnosis = diagnose_classes({{"0", reader}}, {.unanswered_ranks = parse_ranks("1")});
+  EXPECT_EQ(diagnosis.verdict, Verdict::kUndetermined);
+  EXPECT_THAT(diagnosis.suspects, IsEmpty());
+  EXPECT_THAT(diagnosis.summary, HasSubstr("Rank 0 waits for a file"));
 }
 
 // Rank 0 has the facts, and the other ranks wait in a barrier.
