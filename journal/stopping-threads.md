@@ -16,7 +16,7 @@ copying inside a `write`, or that was woken there and waits for a CPU. In a tran
 | --- | --- |
 | Stay attached, repeat the call for the remaining bytes, and add the counts | Not built. The thread stays traced while its peer stalls. If the node server dies meanwhile, the program gets only the second count and sends the first bytes again, which is worse than a short count. |
 | The same with a trampoline in the target | Not built. It survives the tracer, but writes code into the job, breaks unwinding through it, and can't tell a short count that the stop caused from one that the program would have seen. |
-| `perf_event_open` samples with registers and stack | Prototyped. No stop at all, and 1.3-1.8 ms for 30 spinning ranks against 1.0-1.3 ms for ptrace. But a sample has at most 64 KiB of stack, and Python frames can't be copied consistently with it. |
+| `perf_event_open` samples with registers and stack | Prototyped, and [later adopted](one-sampler.md) for native stacks. No stop at all, and 1.3-1.8 ms for 30 spinning ranks against 1.0-1.3 ms for ptrace. But a sample has at most 64 KiB of stack, and Python frames can't be copied consistently with it. |
 | A `perf_event_open` CPU timer that signals the seized thread | Chosen. With `exclude_kernel` it fires only in user mode, so the signal-delivery stop is outside any call. |
 | Interrupt only a thread that has not slept recently | The fallback where there is no timer. |
 
