@@ -122,7 +122,8 @@ Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_h
   // Unlike `key`, this is equal for stacks that differ only in addresses within their functions.
   std::vector<Digest> parts{compute_digest(lines), compute_array_digest(offsets)};
   for (const Thread& thread : threads_)
-    parts.insert(parts.end(), {compute_array_digest(thread.frame_ids), {thread.index, thread.is_complete ? 1U : 0U}});
+    parts.insert(parts.end(),
+                 {compute_array_digest(thread.frame_ids), {thread.index, thread.is_complete ? 1U : 0U}});
   return find_or_build_text(compute_array_digest(parts), build_text);
 }
 
