@@ -6,9 +6,13 @@
 #include "provider/process/capture/remote_memory.h"
 #include "provider/process/identity/child_wait.h"
 #include "provider/process/identity/loader_state.h"
+#include "provider/process/polling.h"
 
 namespace tgfs::process {
 namespace {
+
+// A process in the middle of execve has no variables yet, and beside a rank would make the result partial.
+constexpr Duration kExecTimeout = std::chrono::milliseconds(100);
 
 constexpr auto kWrapperPrograms = std::to_array<std::string_view>(
     {"sh",      "bash", "dash",    "zsh",   "ksh",     "csh",          "tcsh",   "fish",
@@ -59,12 +63,19 @@ class ProcessProbe {
     const Status status = read_memory(is_new_program);
     if (!status && !is_denied(status.error())) return status;
     if (!status) info_.access = Access::kNotDumpable;
+    // An exit during the probe hides the executable, so a shell or a utility would pass for another program.
+    if (lacks_executable_ && read_stat().map(&ProcessStat::is_exiting).value_or(true)) {
+      info_.access = Access::kExiting;
+      info_.arguments.clear();
+    }
     if (address_space && info_.access == Access::kReadable && (info_.has_claims() || info_.launcher) &&
         thread_id_ == info_.pid)
       info_.address_space = std::make_shared<const FileDescriptor>(std::move(*address_space));
     publish_(info_);
     return {};
   }
+
+  bool is_in_exec() const { return info_.access == Access::kBlocked; }
 
  private:
   Result<std::string> read_file(std::string_view name) const {
@@ -123,7 +134,9 @@ class ProcessProbe {
     std::string text = *command_line;
     std::erase_if(text, [](char character) { return is_digit(character) || character == '\0'; });
     info_.signature = compute_digest(text).low;
-    info_.kind = classify_program(read_link("exe"));
+    const std::string executable = read_link("exe");
+    lacks_executable_ = executable.empty();
+    info_.kind = classify_program(executable);
     info_.launcher = find_launcher_program(info_.stat.command, info_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
     if (info_.kind == ProgramKind::kWrapper) info_.launcher.reset();
@@ -207,6 +220,7 @@ class ProcessProbe {
   std::string_view node_name_;
   const std::function<void(const ProcessInfo&)>& publish_;
   pid_t thread_id_;
+  bool lacks_executable_ = false;
   ProcessInfo info_;
   std::optional<std::string> initial_environment_;
 };
@@ -230,7 +244,13 @@ ProcessInfoPointer read_basic_info(pid_t pid, Access access) {
 Status probe_process(pid_t pid, const ProcessInfoPointer& previous, std::string_view node_name,
                      const std::function<void(const ProcessInfo&)>& publish) {
   return Process::open(pid).and_then([&](const ProcessPointer& process) {
-    return ProcessProbe(*process, node_name, publish).collect_info(previous);
+    Status status;
+    wait_until(kExecTimeout, [&] {
+      ProcessProbe probe(*process, node_name, publish);
+      status = probe.collect_info(previous);
+      return !status || !probe.is_in_exec();
+    });
+    return status;
   });
 }
 
