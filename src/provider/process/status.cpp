@@ -44,7 +44,7 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
                                 CpuUsageTracker& cpu_usage) {
   const auto stat = process.read_stat();
   if (!stat) return forward_error(stat);
-  const auto main_thread = read_settled_status(process, process.get_pid());
+  const auto main_thread = read_untraced_status(process, process.get_pid());
   const auto state_name = main_thread.and_then(std::bind_front(read_state_name, std::cref(process)));
   if (!state_name) return forward_error(state_name);
   std::string text;

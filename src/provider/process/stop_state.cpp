@@ -233,7 +233,7 @@ uint64_t count_interrupted_sleeps(pid_t thread_id) {
   return get_records().get_record(thread_id).interrupted_sleep_count;
 }
 
-Result<ThreadStatus> read_settled_status(const Process& process, pid_t thread_id) {
+Result<ThreadStatus> read_untraced_status(const Process& process, pid_t thread_id) {
   return StateObserver(process, thread_id).read_status();
 }
 
@@ -242,7 +242,7 @@ Result<StopState> read_stop_state(const Process& process) {
   if (!thread_ids) return forward_error(thread_ids);
   std::string states;
   for (const pid_t thread_id : *thread_ids) {
-    const auto status = read_settled_status(process, thread_id);
+    const auto status = read_untraced_status(process, thread_id);
     if (!status && status.error().code != ESRCH) return forward_error(status);
     if (status && !status->has_exited()) states += status->state;
     if (states.ends_with('R') || states.ends_with('S')) break;

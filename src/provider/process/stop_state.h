@@ -23,7 +23,7 @@ uint64_t count_interrupted_sleeps(pid_t thread_id);
 // As read_thread_status, with the state that the thread would have without reads: `t` is a debugger's stop.
 // Waits for a thread that a read may have woken, and returns EBUSY if a stopped one gets no CPU to show
 // whether it still is.
-Result<ThreadStatus> read_settled_status(const Process& process, pid_t thread_id);
+Result<ThreadStatus> read_untraced_status(const Process& process, pid_t thread_id);
 
 enum class StopState : uint8_t {
   kRunning,

@@ -105,7 +105,7 @@ void ThreadSampler::describe_wait(const std::optional<BlockedContext>& context, 
   if (context->system_call) call = {*context->system_call, {}};
   for (size_t index = 0; call && index < arch::kArgumentRegisters.size(); ++index)
     call->arguments[index] = context->registers[arch::kArgumentRegisters[index]].value_or(0);
-  const auto status = read_settled_status(process_, thread.thread_id);
+  const auto status = read_untraced_status(process_, thread.thread_id);
   // The thread may have woken since, and outside a system call it has then not been waiting.
   thread.sample.wait = waits_.describe_wait(status ? status->state : 'R', call);
   thread.sample.awaited_byte_count = waits_.take_byte_count();
