@@ -43,6 +43,8 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   });
   for (size_t index = 0; index < classes.size(); ++index) {
     RangeSet& ranks = sets[index];
+    if (rank_names.has_qualified_names())
+      ranks = rank_names.parse_set(std::string(classes[index].members.view));
     if (auto evidence = evidence::parse_evidence(classes[index].content)) {
       observation.classes.push_back({std::move(ranks), std::move(*evidence)});
     } else {

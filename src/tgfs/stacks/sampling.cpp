@@ -72,8 +72,8 @@ std::string make_stack_path(const Options& options, std::string selection) {
 Result<client::File> open_stacks(client::Session& session, const Options& options) {
   const ProgressLine progress;
   progress.show_text("opening the job");
-  // With `--stop`, the report shows the states after the ranks have been resumed.
-  const bool needs_states = options.format != "folded" && !options.stops_job;
+  // With `--stop` or several samples, the report shows the states at its end.
+  const bool needs_states = options.format != "folded" && !options.stops_job && options.sample_count == 1;
   return session.open_file(
       make_stack_path(options, options.format_selection(options.ranks)),
       O_RDONLY | TGFS_O_READ_AT_OPEN | (needs_states ? kSurveyStatesFlag : kSurveyJobsFlag));
