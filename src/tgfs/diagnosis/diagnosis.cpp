@@ -8,6 +8,8 @@ namespace tgfs::diagnosis {
 namespace {
 
 constexpr size_t kMaxSuspectCount = 10;
+// On an overloaded host, a loop of equal blocking calls needs this long to complete enough of them.
+constexpr Duration kSlowCallObservationTime = std::chrono::seconds(10);
 
 class VerdictBuilder {
  public:
@@ -51,7 +53,10 @@ class VerdictBuilder {
     const State state = group.finding.state;
     if (state == State::kAdvances)
       return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
-    if (state <= State::kAwaitsTimer)
+    const bool may_repeat_call = state == State::kChanges && group.finding.call &&
+                                 group.finding.call->kind != evidence::CallKind::kPoll &&
+                                 observation_.duration < kSlowCallObservationTime;
+    if (state <= State::kAwaitsTimer || may_repeat_call)
       diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
     diagnosis.summary +=
         state == State::kNeedsSamples
