@@ -132,10 +132,13 @@ class StateObserver {
     }
     if (status_->tracer_id != 0 && status_->tracer_id == record_.tracer_id) {
       // PTRACE_SEIZE returns only when a stopped thread is in the state `t`. It stays there after a SIGCONT.
-      const bool is_known = state == 'R' || record_.stop_number == record_.seizure_number;
+      const bool is_known = state == 'R' ? record_.resting_state == record_.seized_state
+                                         : record_.stop_number == record_.seizure_number;
       return is_known && record_.resting_state != 'T' && replace_state(record_.resting_state);
     }
-    if (state == 't') return is_debugger(status_->tracer_id);
+    // During a detach, the kernel briefly reports the thread's parent as its tracer.
+    if (state == 't')
+      return observation_time_ >= record_.update_time + kSettlingTimeout && is_debugger(status_->tracer_id);
     return is_running();
   }
 
@@ -202,8 +205,9 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
     record.seizure_number = call_number;
     record.tracer_id = tracer_id;
     record.seized_state = is_sleeping ? 'S' : 'R';
-    // A tracer may give up on a stopped thread before it has seen the stop.
-    if (record.resting_state != 'T') record.resting_state = record.seized_state;
+    // A tracer may give up on a stopped thread before it has seen the stop. A thread in the state R
+    // may be returning to the sleep that the previous read interrupted.
+    if (record.resting_state == 'R') record.resting_state = record.seized_state;
     record.update_time = Clock::now();
   });
   return error_code;

@@ -21,6 +21,8 @@ constexpr Duration kSingleSleepTimeout = 2ms;
 constexpr Duration kSleepPollingTime = 100us;
 constexpr Duration kSnapshotTimeout = 30s;
 constexpr size_t kMaxRefusalCount = 100;
+// A seizure also times out if its tracer gets no CPU, so only a series of timeouts indicates an execve.
+constexpr size_t kMaxSeizureTimeoutCount = 5;
 constexpr Duration kMaxRetryDelay = 200us;
 // A timer that has not fired by then may belong to an earlier thread with this ID.
 constexpr Duration kMinAttemptTimeout = 100ms;
@@ -226,8 +228,10 @@ NextStep SnapshotTask::poll_stop() {
   if (stop_->poll_state() == ThreadStop::State::kEnded) {
     const int error_code = stop_->get_error_code();
     stop_.reset();
-    if (error_code == EINTR)
+    if (error_code == EINTR) {
+      if (++refusal_count_ < kMaxSeizureTimeoutCount) return retry();
       return refuse({EBUSY, "the thread cannot be stopped: another one is blocked in execve"});
+    }
     // EPERM may come from a concurrent read whose tracer has already detached, so only a series of refusals
     // counts.
     if (error_code == 0 || error_code == ESRCH || ++refusal_count_ < kMaxRefusalCount) return retry();
@@ -284,6 +288,7 @@ TimePoint SnapshotTask::get_attempt_deadline() const {
 NextStep SnapshotTask::finish(Status result) {
   status = std::move(result);
   start_time_ = kNever;
+  refusal_count_ = 0;
   return std::nullopt;
 }
 
