@@ -33,6 +33,7 @@ fit.wait: <function>
 fit.captured: 42
 wait.captured: 42
 """
+PENDING_VALUE = "<debug information not read>\n"
 EXPECTED_GLOBALS = {
     "global_step": "41",
     "trainer.epoch": "3",
@@ -53,7 +54,10 @@ def test_values(python_program, read_process_file, targets):
             assert read_process_file(process.pid, f"globals/{name}") == f"{value}\n", name
         for name in ["missing", "point.x", "trainer.missing", "global_step.real", "..."]:
             with pytest.raises(FileNotFoundError):
-                read_process_file(process.pid, f"globals/{name}")
+                wait_until(
+                    lambda name=name: read_process_file(process.pid, f"globals/{name}") != PENDING_VALUE,
+                    "the resolver's answer",
+                )
 
 
 @run_in_pid_namespace

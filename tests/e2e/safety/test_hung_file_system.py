@@ -20,13 +20,24 @@ def block_rank(rank):
     wait_until(lambda: not re.search("pipe|^0$", Path(f"/proc/{rank.pid}/wchan").read_text()), "the block")
 
 
+def block_mmap_lock(rank):
+    """Block a thread of `rank` in a page fault, and then its main thread in mmap."""
+    rank.stdin.write(b"\n")
+    (thread_id,) = wait_until(lambda: {thread.id for thread in rank.threads()} - {rank.pid}, "the thread")
+    wait_channel = Path(f"/proc/{thread_id}/wchan")
+    wait_until(
+        lambda: re.search("folio|page_bit|lock_page|request_wait", wait_channel.read_text()), "the page fault"
+    )
+    block_rank(rank)
+
+
 def prepare_blocking_rank(directory):
     """Return a directory with the file `data`, a mount point for it, and the program."""
     storage, remote, program = directory / "storage", directory / "remote", directory / "program"
     storage.mkdir()
     remote.mkdir()
     (storage / "data").write_bytes(bytes(4096))
-    subprocess.run(["cc", "-o", program, Path(__file__).with_name("blocking_rank.c")], check=True)
+    subprocess.run(["cc", "-pthread", "-o", program, Path(__file__).with_name("blocking_rank.c")], check=True)
     return storage, remote, program
 
 
@@ -116,13 +127,16 @@ def check_read_after_short_timeout(session, server, path_format):
 @run_in_pid_namespace
 def test_short_timeout_fails_no_read_of_another_client(session, tmp_path):
     storage, remote, program = prepare_blocking_rank(tmp_path)
+    (storage / "uncached").write_bytes(bytes(4096))
     (storage / "text").write_text("content\n")
     with contextlib.ExitStack() as remote_processes, run_file_server(storage, remote) as server:
-        rank = remote_processes.enter_context(run_target(program, remote / "data", "unmap", job="job"))
+        rank = remote_processes.enter_context(
+            run_target(program, remote / "data", remote / "uncached", "unmap", job="job")
+        )
         session.start("--export", f"remote={remote}", mount=False)
         assert session.run("read", "jobs/job/@all/cmdline").returncode == 0
         suspend_file_server(server)
         check_read_after_short_timeout(session, server, "nodes/@all:timeout={}/files/remote/text")
         suspend_file_server(server)
-        block_rank(rank)
+        block_mmap_lock(rank)
         check_read_after_short_timeout(session, server, "jobs/job/@all:timeout={}/cmdline")
