@@ -114,3 +114,67 @@ Each check ran once, with new seeds, and none had a violation.
 | Real ranks | 4 runs, 26,758 records, 268 faults, 810 moves, 454,077 stacks |
 | 48 clients with large and abandoned first reads | 5,791 opens; peaks of 220 MiB at the front end, 154 at a node and 19 at a relay |
 | A read of 64 MB at 400 Mbit/s | It and the 8 small reads beside it were complete. |
+
+## Independent check of shared trips and the new sampler
+
+The promises are those of the table above, and the manual's new ones: a shared trip is as fresh as each call, an open sees
+each earlier start, exit and `execve`, `release` ends one lease, and reads never refuse a `resume`.
+
+### Method
+
+The history checker barely tests shared trips: `history` is never shared, and the sum of the ranks never changes. It also
+reads no content of a real stack. So a separate program ran 42 real ranks on the hosts of the `network` scenario. Two of the six
+node servers had `perf_event_open` refused, and four joined through relays.
+
+- A rank spells its identity and phase in 28 nested calls. Every 4 phases it replaces a library with one that has equal code
+  and other names, and every 32 its executable. It counts early returns, short transfers and signals.
+- About twice a second a rank moves to another process, in half of the cases with an overlap.
+- Twelve clients use the mount and the library, with timeouts of 5, 1 and 0.2 s. Two check each `stop`, `stop_for`, `release`
+  and `resume` against a shared read. Further clients are killed during their reads.
+- The faults are those of `network`, kills of node servers about five times a second, and the loss of the roster.
+
+| Check | First pass, fd929df | Repeat, c8fff46 to ee08ca0 |
+| --- | --- | --- |
+| Simulator, new seeds | 20,000 | 20,000 |
+| Histories, five scenarios | Seeds 310001 to 310003: 57,340 operations, 540 faults | Seeds 320000 and 330000: 30,067 operations, 317 faults |
+| Real ranks | 66,660 operations, 266 faults, 430,975 stacks | 41,487 operations, 339 faults, 351,925 stacks |
+| Open files that fit in the budget, before and after mixed operations | 7,281 and 7,229, after 6,306 | 6,877 and 6,833, after 5,155 |
+
+The last difference is about 1 MiB. `results/` kept about 1,000 more reports by then, but we did not separate that from a leak.
+
+### Findings
+
+Promises 1 to 4 held in every run. No stack was stale or of another process, no stop state was wrong, and no thread stayed stopped.
+
+| Symptom | Cause | State |
+| --- | --- | --- |
+| 471 stacks had the function names of another file. | The file was replaced between the snapshot and the unwinding. | Reduced to 4 by f28d265 and c40f952. Those ranks also replaced a library during the read. **Open.** |
+| 44 stacks lacked frames, mostly as `[anonymous]`. | Probably a failed load after an `execve` or `dlclose` that was cached. | Reduced to 2 by the same commits. **Open.** |
+| 14 ranks had short transfers although perf events were allowed. | `registers` and `variables` interrupted a thread that had left its sleep. | None since f28d265. |
+| `resume` failed with `ENOMEM`. | [About 7,300 open files used up the budget.](memory-budgets.md#a-reserve-for-commands) | Fixed by d7f85a2. |
+| Seed 31006953 of fd929df lost four healthy nodes. | Most relays had failed, and the limit on bypass links was scaled down. A relay without links declined only after 1.8 s, and the proxy did not finish. | **Open.** Declining at once behind a silent host was not tried. |
+
+The manual already had these exceptions:
+
+- 34 calls with `timeout=200ms` were late by up to 90 ms, in runs with load averages up to about 150 on 32 cores.
+- In the repeat, three transfers were short without perf events, and `sigtimedwait` accepted `SIGURG` twice.
+- Two seeds had a node that recovered below failed relays, and one a slow member whose relay was cut off late.
+
+### At 160,000 nodes
+
+Two runs on 33 machines had the same five faults: a machine with a top relay cut off for 12 s, four machines cut off in one
+direction for 12 s, one paused for 10 s, a power loss and a lost machine. Five clients read all 5,120,000 ranks, and one wrote.
+The second run, on f483b42, added three clients of the history checker.
+
+All 573 reads accounted for every rank within their deadlines, and 514 shared a trip. The 66 that overlapped no write showed the
+last one. The checker's 207 operations kept the five promises. These findings are **open**, and have no confirmed cause:
+
+- In 3 of one client's 36 reads, 76 to 2,506 nodes of machines without a fault were absent, up to 13 s after a partition had ended.
+  The first run did not record which nodes were absent.
+- The last nodes of the four machines returned 30 s after the partition had ended. The front end discarded 34,707 replies in
+  that run, so hedges may prolong the overload.
+- Two listings of all ranks failed with `ENOMEM` beside the other clients.
+- After the first run, cutting the front end off for 6 s took its peak memory from 208 to 322 MiB.
+
+Not covered: Python frames, plug-ins, hung file systems, a node server's full budget, and invariants 7 to 9 and 11. The loss of the roster was
+exercised only in the first pass.

@@ -90,6 +90,11 @@ second thread, and a crash during that call could leave the mount hanging. Givin
 kernel drop its subtree without either risk: 240,000 such lookups then peak at 72 MiB. A walk that never passes the root
 again is not bounded by it.
 
+## A reserve for commands
+
+Headroom in proportion to a reservation's size protects nothing from many small ones: about 7,300 open stack files left no
+room for the open of `ctl`. Other open files and their results now also leave an eighteenth of the limit free, which costs 6% of those files.
+
 ## Selectors
 
 A set stays folded until it is compared with the members. Then it takes memory for each range, each name of a range
