@@ -24,7 +24,8 @@ class QueriedRules final : public unwind::FileRuleSource {
   CodeAddresses missing_addresses_;
 };
 
-// Whether one of `addresses` now has rules or a JIT descriptor, with which another capture may find other callers.
+// Whether one of `addresses` now has rules or a JIT descriptor, with which another capture may find other
+// callers.
 bool have_rules_arrived(QueryContext& queries, const CodeAddresses& addresses);
 
 }  // namespace tgfs::symbols

@@ -102,7 +102,8 @@ std::optional<FrameRules> read_frame_rules(Memory& memory, const ElfImage& image
   if (record.empty() || common_record.empty()) return std::nullopt;
   const auto common_distance = static_cast<uint32_t>(common_record.size() + sizeof(uint32_t));
   std::memcpy(&record[sizeof(uint32_t)], &common_distance, sizeof(common_distance));
-  auto rules = decode_frame_rules(image.header, common_record + record, record_address - common_record.size(), address);
+  auto rules = decode_frame_rules(image.header, common_record + record, record_address - common_record.size(),
+                                  address);
   if (rules) rules->function_start = table->p_vaddr + entry->function_offset;
   return rules;
 }

@@ -11,8 +11,8 @@ namespace tgfs::unwind {
 std::optional<FrameRules> read_frame_rules(Memory& memory, const ElfImage& image, uint64_t load_bias,
                                            uint64_t address);
 
-// The same for the CIEs and FDEs `records`, which are at `records_address` in an object with `header`. Does not set
-// `function_start`.
+// The same for the CIEs and FDEs `records`, which are at `records_address` in an object with `header`. Does
+// not set `function_start`.
 std::optional<FrameRules> decode_frame_rules(const Elf64_Ehdr& header, std::string_view records,
                                              uint64_t records_address, uint64_t address);
 
