@@ -93,8 +93,7 @@ Result<std::string> read_waits(const Process& process, const EvidenceSources& so
   const PeerResolver resolve_peer = make_peer_resolver(process, sources.scanner);
   std::string text;
   for (const SampledThread& thread :
-       ThreadSampler(process, *address_space, sources.modules, sources.channels, resolve_peer)
-           .sample_waits()) {
+       ThreadSampler(process, *address_space, sources.channels, resolve_peer).sample_waits()) {
     text += fmt::format("thread {}\n", thread.index);
     evidence::append_wait(text, thread.sample.wait);
   }

@@ -55,7 +55,7 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
   CodeMemory& memory = address_space->get_code_memory();
-  ThreadSampler sampler(process, *address_space, modules, channels, resolve_peer);
+  ThreadSampler sampler(process, *address_space, channels, resolve_peer);
   sampler.set_deadline(queries.get_times().deadline);
 
   const python::Interpreter* interpreter = sampler.find_interpreter();

@@ -74,8 +74,8 @@ std::vector<pid_t> list_namespace_ids(PythonCapture& python, std::vector<pid_t> 
 
 }  // namespace
 
-ThreadSampler::ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
-                             ChannelScanner& channels, const PeerResolver& resolve_peer)
+ThreadSampler::ThreadSampler(const Process& process, AddressSpace& address_space, ChannelScanner& channels,
+                             const PeerResolver& resolve_peer)
     : process_(process),
       address_space_(address_space),
       python_(address_space),

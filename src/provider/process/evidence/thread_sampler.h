@@ -18,8 +18,8 @@ struct SampledThread {
 // Serves one read. The arguments outlive it.
 class ThreadSampler {
  public:
-  ThreadSampler(const Process& process, AddressSpace& address_space, ModuleCache& modules,
-                ChannelScanner& channels, const PeerResolver& resolve_peer);
+  ThreadSampler(const Process& process, AddressSpace& address_space, ChannelScanner& channels,
+                const PeerResolver& resolve_peer);
 
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   // Neither stops a thread nor reads its stack. The samples have only a wait.
