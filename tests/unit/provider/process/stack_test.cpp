@@ -23,14 +23,18 @@ class StackTest : public ProviderTest {
 };
 
 // Runs `body` on a thread without capabilities, to which the kernel applies an ordinary user's rules.
+// It needs its own process, because pooled tracer threads inherit the capabilities and outlive the test.
 void run_unprivileged(const std::function<void()>& body) {
-  std::thread([&] {
+  const auto run_and_exit = [&] {
     __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, 2> capabilities{};
     ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
     ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
     body();
-  }).join();
+    _exit(testing::Test::HasFailure() ? 1 : 0);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run_and_exit(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(StackTest, ListsFunctionsOutermostFirst) {
