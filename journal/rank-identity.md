@@ -89,3 +89,16 @@ machine.
 | Open of a file that needs no scan | 0.3-0.7 | 0.3-0.5 |
 
 The first scan without workers became slower: it now reads the loader's lists of every process.
+
+## Scans during an exec or an exit
+
+A test of ranks that loop over `system("sleep 0.002")` failed once. A loop of `tgfs up`, one read and `tgfs down` on a loaded
+host gave 4 partial results in 2,046 first scans; 0965db2 gave some too. Two causes were found:
+
+- A sibling of the ranks was in the middle of `execve`, and counted as a possible rank whose memory blocks. The probe now
+  waits up to 100 ms for the end of the exec.
+- From reading the code: a shell that exits during its probe has no `exe` link, and so passed for an unknown program. It now
+  counts as exiting.
+
+A test with a sibling that calls `exec` in a loop passed on 0965db2 too, so it was not kept. A third cause is unknown: about
+1 scan in 2,000 names a live rank in `missing_members` without an error.
