@@ -13,6 +13,10 @@ TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
   const auto process = Process::open(target.get_pid()).value();
   for (int index = 0; index < 500; ++index) {
     ThreadStop stop({.process = process, .thread_id = target.get_pid()});
+    // A later poll would time out a seizure that is only slow, so it follows the end of the round.
+    const PollingRound round;
+    stop.poll_state();
+    round.wait_until(kNever);
     run_steps([&] {
       EXPECT_EQ(stop.begin_inspection(), nullptr);
       return stop.poll_state() == ThreadStop::State::kEnded ? NextStep() : stop.get_next_poll_time();
