@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <system_error>
 
 #include "protocol/overlay/layout.h"
@@ -127,6 +128,10 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     add_cause(absence.names.empty() ? unidentified_ranks_ : causes, span, absence);
   }
   job_names_.insert(record.job_names.begin(), record.job_names.end());
+  if (!record.resolved_job_name.empty()) {
+    nodes_by_resolved_job_[record.resolved_job_name].insert_range(
+        span.first_node, uint64_t{span.first_node} + span.node_count);
+  }
   has_writable_member_ |= record.has_writable_member;
   is_exclusive_ &= record.is_exclusive;
   if (record.scopes == previous_scopes_) return;
@@ -145,6 +150,7 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
   auto membership = build_table(roster);
   if (!membership) return membership;
   JobSurvey survey = build_survey(membership->table);
+  if (const Status status = remove_other_jobs(path, *membership); !status) return forward_error(status);
   if (is_exclusive_) remove_ambiguous_ranks(*membership, roster);
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
@@ -198,6 +204,26 @@ JobSurvey MembershipBuilder::build_survey(const MemberTable& table) const {
   }
   survey.stopped_members = table.names.format_names(indexes);
   return survey;
+}
+
+// Invariant: the ranks of a group belong to one job.
+Status MembershipBuilder::remove_other_jobs(const Path& path, Membership& membership) {
+  if (nodes_by_resolved_job_.size() <= 1) return {};
+  const std::string name = path.components.size() > 1 ? path.components[1].text : format_components(path);
+  const Error cause{ENOTUNIQ,
+                    fmt::format("'{}' names several jobs: {:.1000}", name,
+                                fmt::to_string(fmt::join(std::views::keys(nodes_by_resolved_job_), ", ")))};
+  const auto exact = nodes_by_resolved_job_.find(name);
+  if (exact == nodes_by_resolved_job_.end()) return tl::unexpected(cause);
+  const MemberTable& table = membership.table;
+  const RangeSet other_nodes = membership.nodes - exact->second;
+  if (other_nodes.empty()) return {};
+  RangeSet indexes;
+  other_nodes.for_each(
+      [&](uint64_t node) { indexes.insert_range(table.offsets[node], table.offsets[node + 1]); });
+  absent_ranks_[cause] = {table.names.select_runs(indexes), other_nodes};
+  membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - indexes);
+  return {};
 }
 
 // Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two

@@ -51,6 +51,8 @@ class MembershipBuilder {
   void add_record(const OpenSpan& span, const OpenRecord& record);
   Result<Membership> build_table(const Roster& roster);
   JobSurvey build_survey(const MemberTable& table) const;
+  // Nodes can resolve one name to different jobs. Returns ENOTUNIQ if it is an alias of each.
+  Status remove_other_jobs(const Path& path, Membership& membership);
   // Moves each rank that several processes claim from `membership` to `undecided_`.
   void remove_ambiguous_ranks(Membership& membership, const Roster& roster);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
@@ -70,6 +72,7 @@ class MembershipBuilder {
   std::map<uint32_t, std::map<std::string, SelectorScope>> scopes_;  // By selector index, then by prefix.
   std::vector<SelectorScope> previous_scopes_;
   std::set<std::string> job_names_;
+  std::map<std::string, RangeSet> nodes_by_resolved_job_;
   bool has_writable_member_ = false;
   bool is_exclusive_ = true;
 };

@@ -80,6 +80,7 @@ class PathWalker {
     if (!job) return ignore_absence(job.error());
     const PathComponent& component = path_.components[depth];
     if (*job) add_absent_ranks(**job, component);
+    if (*job && selector_index_ == 0) expansion_.record.resolved_job_name = (*job)->name;
     if (*job && selector_index_ == 0 && path_.components.size() == 4 &&
         path_.components[0].text == kJobsDirectory)
       expansion_.job_version = (*job)->version;

@@ -115,13 +115,14 @@ struct OpenRecord {
   std::vector<Absence> undecided;     // Matches whose file for the `where` option could not be read.
   std::vector<Absence> absent_ranks;  // See AbsentRank. One whose rank is unknown has no name.
   std::vector<SelectorScope> scopes;
+  std::string resolved_job_name;  // JobRanks::name of the one job that the path leads to, or empty.
 
   // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
   TGFS_FIELDS(has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
-              job_names, stopped_indexes)
+              resolved_job_name, job_names, stopped_indexes)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.

@@ -109,6 +109,7 @@ class MergedDirectory final : public Entry {
       if (!job) return job;
       if (!*job) continue;
       if (!merged) merged.emplace();
+      if (merged->name.empty()) merged->name = (*job)->name;
       merged->size = std::max(merged->size, (*job)->size);
       std::ranges::move((*job)->absent_ranks, std::back_inserter(merged->absent_ranks));
     }

@@ -36,6 +36,7 @@ struct JobRanks {
   std::vector<AbsentRank> absent_ranks;
   // Two directories of one path with equal versions have the same description and processes. 0 if unknown.
   uint64_t version = 0;
+  std::string name;  // As `jobs/` lists it, which the path to the directory need not use. May be empty.
 };
 
 // Gets the next part of a content, and the size that all parts together are expected to have. Returns whether

@@ -107,6 +107,7 @@ JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
     jobs.emplace(name, std::move(*job));
   }
   add_unreadable_jobs(tree, jobs);
+  for (auto& [name, job] : jobs) job.description.name = job.is_listed ? name : "";
   return jobs;
 }
 
