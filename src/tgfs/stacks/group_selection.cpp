@@ -19,14 +19,13 @@ Result<std::string> create_pid_group(client::Session& session, const Options& op
                                           escape_selector_set(options.pids), options.timeout));
 }
 
-// Returns the error message, or an empty string.
-std::string check_pids(const std::string& text) {
-  const auto pids = parse_range_list(text);
-  if (!pids) return pids.error().message;
-  return pids->empty() ? "the set is empty" : "";
-}
-
 }  // namespace
+
+std::string check_number_set(const std::string& text) {
+  const auto numbers = parse_range_list(text);
+  if (!numbers) return numbers.error().message;
+  return numbers->empty() ? "the set is empty" : "";
+}
 
 void add_group_options(CLI::App& command, Options& options) {
   CLI::Option* group = add_text_option(command, "--group", "NAME", options.group_name,
@@ -35,7 +34,7 @@ void add_group_options(CLI::App& command, Options& options) {
                           .add_option("--pids", options.pids,
                                       "Examines these processes, such as 4711-4714, instead of a job.")
                           ->type_name("SET")
-                          ->check(check_pids)
+                          ->check(check_number_set)
                           ->excludes(group);
   for (const char* name : {"JOB", "--ranks", "--children"}) {
     if (CLI::Option* option = command.get_option_no_throw(name)) option->excludes(group, pids);

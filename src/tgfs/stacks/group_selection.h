@@ -6,6 +6,9 @@
 
 namespace tgfs::stacks {
 
+// Returns why `text` is not a nonempty set of ranks or PIDs, or an empty string.
+std::string check_number_set(const std::string& text);
+
 // Adds `--group` and `--pids`, after the options that they exclude.
 void add_group_options(CLI::App& command, Options& options);
 

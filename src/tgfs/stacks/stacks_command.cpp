@@ -132,11 +132,7 @@ Result<ExitStatus> run_stacks(const CommandContext& context, const Options& opti
 }
 
 // Each check returns the error message, or an empty string.
-std::string check_ranks(const std::string& text) {
-  const auto ranks = parse_range_list(text);
-  if (ranks && ranks->empty()) return "the set is empty";
-  return ranks || text == "all" ? "" : ranks.error().message;
-}
+std::string check_ranks(const std::string& text) { return text == "all" ? "" : check_number_set(text); }
 
 std::string check_pattern(const std::string& text) { return RE2(text, RE2::Quiet).error(); }
 
