@@ -1,5 +1,7 @@
 #include "provider/process/process_directory.h"
 
+#include <algorithm>
+
 #include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/process/capture/loaded_files.h"
@@ -10,108 +12,92 @@
 namespace tgfs::process {
 namespace {
 
-using symbols::FrameStyle;
+using enum InterpreterView;
+using enum symbols::FrameStyle;
+using enum ThreadSelection;
 
-// One file of each process. Its functions run on a worker thread.
+constexpr std::string_view kChildrenName = "children";
+constexpr std::string_view kGlobalsName = "globals";
+
+enum class Content : uint8_t {
+  kCommandLine,
+  kCommunication,
+  kControl,
+  kEvidence,
+  kGlobal,
+  kLoadedFiles,
+  kProgress,
+  kRegisters,
+  kStacks,
+  kStatus,
+  kVariables,
+  kWaits
+};
+
 struct FileType {
   std::string_view name;
-  Result<std::string> (*generate_content)(ProviderState&, const Process&) = nullptr;
-  Status (*apply_write)(ProviderState&, const ProcessPointer&, std::string_view data) = nullptr;
-  // Replaces `generate_content` for content that needs answers about files.
-  Result<Bytes> (*read_with_queries)(const std::shared_ptr<ProviderState>&, const ProcessPointer&,
-                                     const ByteRange&, QueryContext&) = nullptr;
-  std::optional<StackFormat> stack_format;  // Replaces both for a file of stacks.
+  Content content;
+  StackFormat stack_format;
 
   Attributes get_attributes() const {
-    return apply_write != nullptr ? kWritableFileAttributes : kReadOnlyFileAttributes;
+    return content == Content::kControl ? kWritableFileAttributes : kReadOnlyFileAttributes;
   }
 };
 
-constexpr FileType make_stack_type(std::string_view name, ThreadSelection selection, FrameStyle style,
-                                   InterpreterView view = InterpreterView::kPythonFrames) {
-  return {.name = name, .stack_format = StackFormat{selection, style, view}};
-}
+constexpr FileType kGlobalType{kGlobalsName, Content::kGlobal};
+constexpr auto kFileTypes = std::to_array<FileType>({
+    {"cmdline", Content::kCommandLine},
+    {"communication", Content::kCommunication},
+    {"ctl", Content::kControl},
+    {"evidence", Content::kEvidence},
+    {"maps", Content::kLoadedFiles},
+    {"native_stack", Content::kStacks, {kMain, kFunction, kNativeFrames}},
+    {"native_stack_source", Content::kStacks, {kMain, kSource, kNativeFrames}},
+    {"native_thread_stacks", Content::kStacks, {kAll, kFunction, kNativeFrames}},
+    {"native_thread_stacks_source", Content::kStacks, {kAll, kSource, kNativeFrames}},
+    {"progress", Content::kProgress},
+    {"registers", Content::kRegisters},
+    {"stack", Content::kStacks, {kMain, kFunction}},
+    {"stack_source", Content::kStacks, {kMain, kSource}},
+    {"status", Content::kStatus},
+    {"thread_stacks", Content::kStacks, {kAll, kFunction}},
+    {"thread_stacks_source", Content::kStacks, {kAll, kSource}},
+    {"variables", Content::kVariables},
+    {"wait", Content::kWaits},
+});
 
-constexpr std::string_view kEvidenceName = "evidence";
-constexpr std::string_view kGlobalsName = "globals";
-
-constexpr auto kFileTypes =
-    std::to_array<FileType>({
-        {"cmdline", [](ProviderState&, const Process& process) { return read_command_line(process); }},
-        {"ctl", [](ProviderState&, const Process&) { return Result<std::string>(); },
-         [](ProviderState& state, const ProcessPointer& process, std::string_view data) {
-           return state.controller.apply_command(process, data);
-         }},
-        {"maps", [](ProviderState& state,
-                    const Process& process) { return read_loaded_files(process, state.modules); }},
-        make_stack_type("native_stack", ThreadSelection::kMain, FrameStyle::kFunction,
-                        InterpreterView::kNativeFrames),
-        make_stack_type("native_stack_source", ThreadSelection::kMain, FrameStyle::kSource,
-                        InterpreterView::kNativeFrames),
-        make_stack_type("native_thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction,
-                        InterpreterView::kNativeFrames),
-        make_stack_type("native_thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource,
-                        InterpreterView::kNativeFrames),
-        {.name = kEvidenceName},
-        {.name = "progress",
-         .read_with_queries =
-             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
-                const ByteRange& range, QueryContext& queries) {
-               return state->progress.read_progress(*process, state->get_evidence_sources(), range, queries);
-             }},
-        {"wait", [](ProviderState& state,
-                    const Process& process) { return read_waits(process, state.get_evidence_sources()); }},
-        {.name = "registers",
-         .read_with_queries =
-             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
-                const ByteRange& range, QueryContext& queries) {
-               return read_registers(*state->modules.get_target(*process), queries.get_times().deadline)
-                   .map([&](std::string&& text) { return select_range(make_bytes(std::move(text)), range); });
-             }},
-        make_stack_type("stack", ThreadSelection::kMain, FrameStyle::kFunction),
-        make_stack_type("stack_source", ThreadSelection::kMain, FrameStyle::kSource),
-        {"status",
-         [](ProviderState& state, const Process& process) {
-           return read_status(process, state.node_name, state.scanner, state.cpu_usage)
-               .map([&](std::string&& text) {
-                 return text +
-                        state.python_status.read_fields(process, {state.shared_from_this(), &state.modules});
-               });
-         }},
-        make_stack_type("thread_stacks", ThreadSelection::kAll, FrameStyle::kFunction),
-        make_stack_type("thread_stacks_source", ThreadSelection::kAll, FrameStyle::kSource),
-        {.name = "communication",
-         .read_with_queries =
-             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
-                const ByteRange& range, QueryContext& queries) {
-               return read_communication({process, {state, &state->modules}, range}, queries);
-             }},
-        {.name = "variables",
-         .read_with_queries =
-             [](const std::shared_ptr<ProviderState>& state, const ProcessPointer& process,
-                const ByteRange& range, QueryContext& queries) {
-               return read_variables({process, {state, &state->modules}, range}, queries);
-             }},
-    });
-
-// Each file of a process has its own key, so a read that hangs holds up neither `ctl` nor the other files.
-uint64_t make_call_key(const Process& process, std::string_view path) {
-  return compute_digest(path).low + process.get_key();
-}
-
-class ProcessFile : public Entry {
+// What all files and directories of one process share.
+class ProcessEntry : public Entry {
  public:
-  ProcessFile(std::shared_ptr<ProviderState> state, ProcessPointer process, const FileType& type)
-      : state_(std::move(state)),
-        process_(std::move(process)),
+  ProcessEntry(StatePointer state, ProcessPointer process)
+      : state_(std::move(state)), process_(std::move(process)) {}
+
+  Attributes get_attributes() const override { return kDirectoryAttributes; }
+  uint64_t get_ordering_key() const override { return process_->get_key(); }
+
+ protected:
+  // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All of
+  // `globals/` shares one, which bounds the threads that its names can block.
+  uint64_t make_call_key(std::string_view path) const {
+    return compute_digest(path.starts_with(kGlobalsName) ? kGlobalsName : path).low + process_->get_key();
+  }
+
+  StatePointer state_;
+  ProcessPointer process_;
+};
+
+class ProcessFile : public ProcessEntry {
+ public:
+  ProcessFile(const ProcessEntry& directory, const FileType& type, std::string_view global_name = {})
+      : ProcessEntry(directory),
         type_(type),
-        evidence_(type.name == kEvidenceName ? std::make_shared<EvidenceReader>() : nullptr) {}
+        global_name_(global_name),
+        evidence_(type.content == Content::kEvidence ? std::make_shared<EvidenceReader>() : nullptr) {}
 
   Attributes get_attributes() const override { return type_.get_attributes(); }
-  bool is_shareable() const override { return type_.stack_format || type_.generate_content != nullptr; }
-  uint64_t get_ordering_key() const override { return process_->get_key(); }
+  bool is_shareable() const override { return !evidence_; }
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
-    return make_call_key(*process_, type_.name);
+    return make_call_key(type_.name);
   }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
@@ -123,126 +109,106 @@ class ProcessFile : public Entry {
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kAllowed)
       return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
-    return type_.stack_format ? read_stacks_without_blocking(make_stack_read(range), queries)
-                              : make_would_block_error();
+    return type_.content == Content::kStacks ? read_stacks_without_blocking(make_stack_read(range), queries)
+                                             : make_would_block_error();
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
-    if (type_.apply_write == nullptr) return Entry::write(request, blocking);
+    if (type_.content != Content::kControl) return Entry::write(request, blocking);
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return type_.apply_write(*state_, process_, request.data);
+    return state_->controller.apply_command(process_, request.data);
   }
 
  private:
   Result<Bytes> generate_content(const ByteRange& range, QueryContext& queries) {
-    if (evidence_) return evidence_->read_evidence(*process_, state_->get_evidence_sources(), range, queries);
-    if (type_.read_with_queries != nullptr) return type_.read_with_queries(state_, process_, range, queries);
-    if (type_.stack_format) return read_stacks(make_stack_read(range), queries);
-    return type_.generate_content(*state_, *process_).map([&](std::string&& content) {
-      return select_range(make_bytes(std::move(content)), range);
-    });
+    const auto select_text = [&](std::string text) {
+      return select_range(make_bytes(std::move(text)), range);
+    };
+    const Process& process = *process_;
+    switch (type_.content) {
+      case Content::kCommandLine:
+        return read_command_line(process).map(select_text);
+      case Content::kCommunication:
+        return read_communication({process_, get_modules(), range}, queries);
+      case Content::kControl:
+        break;
+      case Content::kEvidence:
+        return evidence_->read_evidence(process, state_->get_evidence_sources(), range, queries);
+      case Content::kGlobal:
+        return read_global_variable({process_, get_modules(), range}, global_name_, queries);
+      case Content::kLoadedFiles:
+        return read_loaded_files(process, state_->modules).map(select_text);
+      case Content::kProgress:
+        return state_->progress.read_progress(process, state_->get_evidence_sources(), range, queries);
+      case Content::kRegisters:
+        return read_registers(*state_->modules.get_target(process), queries.get_times().deadline)
+            .map(select_text);
+      case Content::kStacks:
+        return read_stacks(make_stack_read(range), queries);
+      case Content::kStatus:
+        return read_status(process, state_->node_name, state_->scanner, state_->cpu_usage)
+            .map([&](const std::string& text) {
+              return select_text(text + state_->python_status.read_fields(process, get_modules()));
+            });
+      case Content::kVariables:
+        return read_variables({process_, get_modules(), range}, queries);
+      case Content::kWaits:
+        return read_waits(process, state_->get_evidence_sources()).map(select_text);
+    }
+    return select_text({});
   }
+
+  std::shared_ptr<ModuleCache> get_modules() const { return {state_, &state_->modules}; }
 
   StackRead make_stack_read(const ByteRange& range) const {
-    return {type_.stack_format.value_or(StackFormat()),
-            state_->modules.get_target(*process_),
-            {state_, &state_->modules},
-            range};
+    return {type_.stack_format, state_->modules.get_target(*process_), get_modules(), range};
   }
 
-  std::shared_ptr<ProviderState> state_;
-  ProcessPointer process_;
   const FileType& type_;
+  std::string global_name_;
   std::shared_ptr<EvidenceReader> evidence_;  // Only of `evidence`, which remembers its earlier reads.
 };
 
-class GlobalFile : public Entry {
- public:
-  GlobalFile(std::shared_ptr<ProviderState> state, ProcessPointer process, std::string_view name)
-      : state_(std::move(state)), process_(std::move(process)), name_(name) {}
-
-  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
-  uint64_t get_ordering_key() const override { return process_->get_key(); }
-  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
-    return make_call_key(*process_, kGlobalsName);
-  }
-
-  Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
-    return read_with_local_answers(
-        [&](QueryContext& queries) { return read_with_queries(range, blocking, queries); });
-  }
-
-  Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
-    if (blocking == Blocking::kForbidden) return make_would_block_error();
-    return retry_after_exec(*process_, [&] {
-      return read_global_variable({process_, {state_, &state_->modules}, range}, name_, queries);
-    });
-  }
-
- private:
-  std::shared_ptr<ProviderState> state_;
-  ProcessPointer process_;
-  std::string name_;
-};
-
 // Has a file of every name and lists none, so that only a read examines the process.
-class GlobalsDirectory : public Directory {
+class GlobalsDirectory : public ProcessEntry {
  public:
-  GlobalsDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process)
-      : state_(std::move(state)), process_(std::move(process)) {}
+  using ProcessEntry::ProcessEntry;
 
-  uint64_t get_ordering_key() const override { return process_->get_key(); }
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
-    return make_call_key(*process_, kGlobalsName);
+    return make_call_key(kGlobalsName);
   }
-
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
-    return std::make_shared<GlobalFile>(state_, process_, name);
+    return std::make_shared<ProcessFile>(*this, kGlobalType, name);
   }
-  Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
-    return std::vector<DirectoryEntry>();
-  }
-
- private:
-  std::shared_ptr<ProviderState> state_;
-  ProcessPointer process_;
+  Result<Listing> list_children(Blocking /*blocking*/) override { return Listing(); }
 };
 
-constexpr std::string_view kChildrenName = "children";
-
-class ProcessDirectory : public Directory {
+class ProcessDirectory : public ProcessEntry {
  public:
   // `children/` holds all descendants, so the directories in it have none of their own.
-  ProcessDirectory(std::shared_ptr<ProviderState> state, ProcessPointer process, SnapshotPointer snapshot,
+  ProcessDirectory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot,
                    bool has_children_directory)
-      : state_(std::move(state)),
-        process_(std::move(process)),
+      : ProcessEntry(std::move(state), std::move(process)),
         snapshot_(std::move(snapshot)),
         has_children_directory_(has_children_directory) {}
 
-  uint64_t get_ordering_key() const override { return process_->get_key(); }
   uint64_t get_call_key(std::span<const std::string> relative_path) const override {
-    // All of `globals/` shares one key, which bounds the threads that its names can block.
-    if (!relative_path.empty() && relative_path[0] == kGlobalsName) relative_path = relative_path.first(1);
-    return make_call_key(*process_, fmt::to_string(fmt::join(relative_path, "/")));
+    return make_call_key(fmt::to_string(fmt::join(relative_path, "/")));
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
     if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(state_, process_);
-    for (const FileType& type : kFileTypes) {
-      if (type.name == name) return std::make_shared<ProcessFile>(state_, process_, type);
-    }
-    return make_not_found_error(name);
+    const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
+    if (type == kFileTypes.end()) return make_not_found_error(name);
+    return std::make_shared<ProcessFile>(*this, *type);
   }
 
-  Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
-    std::vector<DirectoryEntry> entries;
-    entries.reserve(kFileTypes.size() + 2);
+  Result<Listing> list_children(Blocking /*blocking*/) override {
+    Listing entries{{std::string(kGlobalsName), kDirectoryAttributes}};
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
       entries.push_back({std::string(type.name), type.get_attributes()});
-    entries.push_back({std::string(kGlobalsName), kDirectoryAttributes});
     sort_listing(entries);
     return entries;
   }
@@ -261,16 +227,13 @@ class ProcessDirectory : public Directory {
     return make_fixed_directory(std::move(children));
   }
 
-  std::shared_ptr<ProviderState> state_;
-  ProcessPointer process_;
   SnapshotPointer snapshot_;
   bool has_children_directory_;
 };
 
 }  // namespace
 
-EntryPointer make_process_directory(std::shared_ptr<ProviderState> state, ProcessPointer process,
-                                    SnapshotPointer snapshot) {
+EntryPointer make_process_directory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot) {
   return std::make_shared<ProcessDirectory>(std::move(state), std::move(process), std::move(snapshot), true);
 }
 

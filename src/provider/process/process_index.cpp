@@ -6,9 +6,6 @@
 namespace tgfs::process {
 namespace {
 
-using StatePointer = std::shared_ptr<ProviderState>;
-using Listing = std::vector<DirectoryEntry>;
-
 template <typename Number, typename Value>
 Listing list_numbers(const std::map<Number, Value>& numbers) {
   Listing entries;
@@ -71,7 +68,7 @@ class JobDirectory : public Directory {
   Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
     JobRanks description = job_.description;
     if (!description.absent_ranks.empty()) return description;
-    std::string ranks = encode_value(description.size);
+    std::string ranks = description.name + encode_value(description.size);
     for (const auto& [rank, pid] : job_.rank_pids) {
       const ProcessPointer& process = snapshot_->ranks.at(pid);
       if (!process) return description;
