@@ -6,7 +6,7 @@
 
 #include <filesystem>
 
-#include "provider/process/anchor/protocol.h"
+#include "runtime/anchor/protocol.h"
 #include "tgfsd/process_setup.h"
 
 namespace tgfs {

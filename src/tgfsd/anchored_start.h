@@ -1,4 +1,4 @@
-// The start of a node server below the tracing anchor (provider/process/anchor/protocol.h).
+// The start of a node server below the tracing anchor (runtime/anchor/protocol.h).
 #pragma once
 
 #include <optional>

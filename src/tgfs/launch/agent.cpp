@@ -5,8 +5,8 @@
 #include <iostream>
 
 #include "base/common/lines.h"
-#include "provider/process/anchor/protocol.h"
 #include "provider/process/capture/yama.h"
+#include "runtime/anchor/protocol.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"

@@ -4,10 +4,10 @@
 #include <filesystem>
 
 #include "base/common/child_process.h"
-#include "provider/process/anchor/protocol.h"
-#include "provider/process/anchor/server.h"
 #include "provider/process/capture/yama.h"
 #include "provider/process/polling.h"
+#include "runtime/anchor/protocol.h"
+#include "runtime/anchor/server.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/session_processes.h"

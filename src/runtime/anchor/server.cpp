@@ -1,4 +1,4 @@
-#include "provider/process/anchor/server.h"
+#include "runtime/anchor/server.h"
 
 #include <poll.h>
 #include <sched.h>
@@ -11,8 +11,8 @@
 #include <map>
 
 #include "base/common/child_process.h"
-#include "provider/process/anchor/protocol.h"
 #include "provider/process/process.h"
+#include "runtime/anchor/protocol.h"
 
 namespace tgfs::process {
 namespace {

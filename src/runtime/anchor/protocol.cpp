@@ -1,4 +1,4 @@
-#include "provider/process/anchor/protocol.h"
+#include "runtime/anchor/protocol.h"
 
 #include <sys/socket.h>
 #include <sys/un.h>

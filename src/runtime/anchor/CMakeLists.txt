@@ -1,0 +1,1 @@
+tgfs_add_module(anchor tgfs_process)
