@@ -27,14 +27,19 @@ void measure_process(pid_t pid) {
   const unwind::Registers registers = read_blocked_context(*process, pid).value().registers;
   ModuleCache modules;
   AddressSpace verified = open_address_space(*process, modules).value();
-  StackCopy stack(verified.get_code_memory());
+  StackCopy stack(verified.get_memory());
   stack.copy_stack(registers[unwind::kStackPointer].value());
   fmt::print("frame_count: {}\n", unwind::unwind_stack(registers, stack, verified).frames.size());
 
   const auto unwind_afresh = [&](ModuleCache& cache, bool has_mapping_query) {
     // The ioctl fails on any other file, as it does on `maps` before Linux 6.11.
-    AddressSpace address_space(*process, pid, cache, process->open_file("mem").value(),
-                               has_mapping_query ? FileDescriptor() : process->open_file("stat").value());
+    auto target = cache.get_target(*process);
+    // The ioctl fails on `stat`, as it does on `maps` before Linux 6.11.
+    AddressSpace address_space =
+        has_mapping_query || target->layout
+            ? open_address_space(*process, cache).value()
+            : AddressSpace(std::move(target), cache, RemoteMemory::open(*process, pid).value(),
+                           process->open_file("stat").value());
     unwind::unwind_stack(registers, stack, address_space);
   };
   for (const bool has_query : {true, false}) {

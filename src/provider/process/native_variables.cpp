@@ -48,7 +48,7 @@ class FrameVariableRead {
       : read_(std::move(read)),
         interpreted_(std::move(interpreted)),
         address_space_(std::move(address_space)),
-        copy_(address_space_.get_code_memory()) {}
+        copy_(address_space_.get_memory()) {}
 
   Result<Bytes> read_variables(QueryContext& queries) {
     for (bool needs_capture = !thread_ || symbols::have_rules_arrived(queries, missing_rules_);;
@@ -87,7 +87,7 @@ class FrameVariableRead {
     const auto mark = std::ranges::find(frames, kInferredCallersFrame, &unwind::Frame::text);
     const auto first_proven = mark == frames.end() ? frames.begin() : mark + 1;
     const unwind::Registers no_registers;
-    SnapshotMemory memory(thread_->stack, copy_, address_space_.get_code_memory().get_direct_memory());
+    SnapshotMemory memory(thread_->stack, copy_, address_space_.get_memory());
     std::set<std::string_view> unread_files;
     symbols::VariableBinder binder(address_space_.get_code_memory());
     std::string text = interpreted_.text;
@@ -156,8 +156,7 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
                           quote_json(name), first_file->get_name(), file->get_name());
       }
     }
-    return symbols::format_value(first_global.variable,
-                                 {{{}, address_space->get_code_memory().get_direct_memory()}});
+    return symbols::format_value(first_global.variable, {{{}, address_space->get_memory()}});
   }
   return make_error(ENOENT, "the process has no global variable {}, or no debug information for it",
                     quote_json(name));

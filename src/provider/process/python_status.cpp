@@ -12,8 +12,8 @@ constexpr Duration kTimeout = std::chrono::milliseconds(250);
 std::optional<std::string> format_fields(const Process& process, ModuleCache& modules) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return std::nullopt;
+  address_space->get_complete_layout();
   PythonCapture capture(*address_space);
-  capture.discover_installation();  // After an exec, the first search only refreshes the list of files.
   const auto& installation = capture.get_installation();
   if (!installation)
     return address_space->get_code_memory().get_failed_read_count() == 0 ? std::optional<std::string>("")

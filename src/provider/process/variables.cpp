@@ -13,7 +13,7 @@ using PythonHook =
     std::function<void(python::ObjectReader&, const python::Stack&, uint64_t interpreter_state)>;
 
 struct PythonProcess {
-  std::optional<python::Installation> installation;
+  std::shared_ptr<const python::Installation> installation;
   bool is_embedded = false;  // The executable is not the interpreter.
   unwind::Stack native_stack;
 };
@@ -33,6 +33,7 @@ Result<PythonProcess> examine_python_frames(const VariableRead& read, const Quer
   ModuleCache& modules = *read.modules;
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
+  address_space->get_complete_layout();  // A new interpreter need not be on the stack.
   PythonCapture capture(*address_space);
   const auto threads = capture.capture_threads(
       ThreadSelection::kMain,

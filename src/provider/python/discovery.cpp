@@ -67,15 +67,15 @@ bool is_interpreter_path(std::string_view path) {
   return name.starts_with("python") || name.starts_with("libpython");
 }
 
-std::optional<Installation> InstallationFinder::find_installation(unwind::Memory& memory,
-                                                                  const unwind::LoadedFilePointer& file) {
+std::shared_ptr<const Installation> InstallationFinder::find_installation(
+    unwind::Memory& memory, const unwind::LoadedFilePointer& file) {
   const auto cached = installations_.find_or_create(file->code->get_identity(), [&] {
     CheckedMemory checked_memory(memory);
     auto result = std::make_shared<const std::optional<Installation>>(examine_file(checked_memory, *file));
     return checked_memory.has_failed() ? nullptr : result;
   });
-  if (!cached || !*cached) return std::nullopt;
-  std::optional<Installation> installation = *cached;
+  if (!cached || !*cached) return nullptr;
+  auto installation = std::make_shared<Installation>(**cached);
   installation->file = file;
   installation->is_embedded = !is_interpreter_path(file->path);
   if (auto& interpreter = installation->interpreter) {

@@ -25,9 +25,9 @@ bool is_interpreter_path(std::string_view path);
 // Remembers what each file contains, by its identity. Thread-safe.
 class InstallationFinder {
  public:
-  // Returns nothing if `file` has no interpreter, or if `memory` is unreadable.
-  std::optional<Installation> find_installation(unwind::Memory& memory,
-                                                const unwind::LoadedFilePointer& file);
+  // Returns null if `file` has no interpreter, or if `memory` is unreadable.
+  std::shared_ptr<const Installation> find_installation(unwind::Memory& memory,
+                                                        const unwind::LoadedFilePointer& file);
 
  private:
   // With link-time addresses and no `file`.

@@ -4,7 +4,7 @@
 
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
-#include "provider/process/capture/thread_capture.h"
+#include "provider/process/capture/address_space.h"
 
 namespace tgfs::process {
 namespace {
@@ -19,7 +19,7 @@ std::string format_version(const unwind::ElfImage& image) {
 Result<std::string> read_loaded_files(const Process& process, ModuleCache& modules) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
-  const std::vector<Mapping> mappings = address_space->read_code_mappings();
+  const std::vector<Mapping> mappings = address_space->get_complete_layout().mappings;
   if (mappings.empty()) return make_exited_error();
   std::set<std::string> lines;
   for (const Mapping& mapping : mappings) {

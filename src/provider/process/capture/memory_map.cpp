@@ -1,5 +1,6 @@
 #include "provider/process/capture/memory_map.h"
 
+#include <absl/strings/str_replace.h>
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 
@@ -40,7 +41,7 @@ Mapping parse_mapping(std::string_view line) {
   const uint64_t device_major = parse_leading_number(take_field(':'), 16);
   mapping.device = makedev(device_major, parse_leading_number(take_field(' '), 16));
   mapping.inode = parse_leading_number(take_field(' '));
-  mapping.path = line;
+  mapping.path = absl::StrReplaceAll(std::string(line), {{"\\012", "\n"}});
   return mapping;
 }
 

@@ -17,7 +17,6 @@ struct Mapping {
   bool is_shared = false;
 
   bool operator==(const Mapping&) const = default;
-  bool contains_address(uint64_t address) const { return start <= address && address < end; }
 };
 
 // Parses the text of /proc/PID/maps.

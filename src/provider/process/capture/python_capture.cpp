@@ -25,6 +25,28 @@ void append_stack(python::Stack& stack, python::Stack&& other) {
   });
 }
 
+std::shared_ptr<const python::Installation> find_installation(AddressSpace& address_space) {
+  if (const std::lock_guard lock(address_space.get_layout().mutex);
+      const auto& known = address_space.get_layout().runtimes.python)
+    return *known;
+  // The executable has the lowest address. It comes first, because a statically linked interpreter is the one
+  // that runs even if an extension module has also loaded libpython.
+  bool is_first = true;
+  const auto is_candidate = [&](std::string_view path) {
+    return (path.starts_with('/') && std::exchange(is_first, false)) || python::is_interpreter_path(path);
+  };
+  PageCache& memory = address_space.get_code_memory();
+  std::shared_ptr<const python::Installation> installation;
+  for (const auto& file : address_space.list_files(is_candidate)) {
+    if (!installation)
+      installation = address_space.get_modules().python_installations.find_installation(memory, file);
+  }
+  const std::lock_guard lock(address_space.get_layout().mutex);
+  if (installation || memory.get_failed_read_count() == 0)
+    address_space.get_layout().runtimes.python = installation;
+  return installation;
+}
+
 }  // namespace
 
 PythonCapture::PythonCapture(AddressSpace& address_space)
@@ -33,19 +55,9 @@ PythonCapture::PythonCapture(AddressSpace& address_space)
 }
 
 bool PythonCapture::discover_installation() {
-  if (installation_) return false;
-  // The executable has the lowest address. It comes first, because a statically linked interpreter is the one
-  // that runs even if an extension module has also loaded libpython.
-  bool is_first = true;
-  const auto is_candidate = [&](std::string_view path) {
-    return (path.starts_with('/') && std::exchange(is_first, false)) || python::is_interpreter_path(path);
-  };
-  for (const auto& file : address_space_.list_files(is_candidate)) {
-    installation_ = address_space_.get_modules().python_installations.find_installation(
-        address_space_.get_code_memory(), file);
-    if (installation_) return true;
-  }
-  return false;
+  const auto previous = std::exchange(installation_, find_installation(address_space_));
+  return installation_ && (!previous || previous->file->code != installation_->file->code ||
+                           previous->file->load_bias != installation_->file->load_bias);
 }
 
 const python::Interpreter* PythonCapture::find_interpreter() const {
@@ -68,7 +80,7 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
     const std::lock_guard lock(record->mutex);
     return std::exchange(record->python_pages, std::move(pages));
   };
-  SnapshotPages memory(address_space_.get_code_memory(), thread_id, exchange_pages({}));
+  PageCache memory(address_space_.get_memory(), exchange_pages({}));
   if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
   const pid_t namespace_id = get_namespace_thread_id(thread_id);
   python::ObjectReader reader(*interpreter, memory);

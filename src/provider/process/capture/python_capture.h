@@ -17,8 +17,8 @@ class PythonCapture {
 
   explicit PythonCapture(AddressSpace& address_space);
 
-  const std::optional<python::Installation>& get_installation() const { return installation_; }
-  // Searches the process's files again. Returns whether it has found an installation only now.
+  const std::shared_ptr<const python::Installation>& get_installation() const { return installation_; }
+  // Searches the process's files again if they have changed. Returns whether the installation is a new one.
   bool discover_installation();
   // Returns null without a supported interpreter.
   const python::Interpreter* find_interpreter() const;
@@ -50,7 +50,7 @@ class PythonCapture {
  private:
   const Process& process_;
   AddressSpace& address_space_;
-  std::optional<python::Installation> installation_;
+  std::shared_ptr<const python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
   std::optional<python::Gil> gil_;                                  // Only for its addresses.
   std::unordered_map<pid_t, std::optional<python::Stack>> stacks_;  // Empty for inconsistent frames.

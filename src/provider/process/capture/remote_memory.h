@@ -1,22 +1,63 @@
-// The memory of another process.
+// The only reader of another process's memory and page table.
 #pragma once
 
-#include "base/common/file_descriptor.h"
+#include "base/common/blocking_calls.h"
+#include "provider/process/process.h"
 #include "provider/unwind/machine_state.h"
 
 namespace tgfs::process {
 
-// Reads /proc/PID/mem.
+// Whether the process has exited or called execve since its `mem` or `pagemap` was opened as `file`.
+bool is_address_space_released(const FileDescriptor& file);
+
+// Stays bound to one address space. Copies share the descriptors, and each has its own timeout.
 class RemoteMemory : public unwind::Memory {
  public:
-  explicit RemoteMemory(FileDescriptor file) : file_(std::move(file)) {}
-  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
-  // Whether the memory no longer exists, because the process has exited or called execve.
+  static constexpr uint64_t kPageBytes = 4096;  // Divides every page size.
+
+  // `thread_id` is any live thread of `process`.
+  static Result<RemoteMemory> open(const Process& process, pid_t thread_id);
+
+  pid_t get_thread_id() const { return files_->thread_id; }
   bool is_released() const;
-  FileDescriptor take_file() { return std::move(file_); }
+
+  // Blocks on a page of a file whose file system hangs.
+  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
+  // Reads up to the end of the page at most. Returns no bytes if the page does not arrive in time.
+  std::string read_with_timeout(uint64_t address, size_t size);
+  // Reads kPageBytes at each address in one system call. Returns the pages before the first unreadable one.
+  std::string read_pages(std::span<const uint64_t> addresses) const;
+
+  // Returns how many of the `size` bytes at `address` precede the first page that is not in memory. Examines
+  // 32 pages at most.
+  size_t count_resident_bytes(uint64_t address, size_t size) const;
+  // The same, up to the first page that is in memory or swapped out.
+  size_t count_untouched_bytes(uint64_t address, size_t size) const;
+
+  // Waits for a call to the file system of a mapped file. The timeout halves with each expiry, so that 100
+  // files on a hung file system cost less than 3 s together.
+  template <typename Value>
+  Value wait_for_file_system(const PendingCall<Value>& call) {
+    auto result = call.wait_for_result(timeout_);
+    if (!result) timeout_ = std::max<Duration>(timeout_ / 2, std::chrono::milliseconds(8));
+    return std::move(result).value_or(Value());
+  }
+  bool has_timed_out() const { return timeout_ < kFirstTimeout; }
 
  private:
-  FileDescriptor file_;
+  static constexpr Duration kFirstTimeout = std::chrono::seconds(1);
+
+  struct Files {
+    uint64_t process_key = 0;
+    pid_t thread_id = 0;
+    FileDescriptor memory;
+    FileDescriptor page_map;  // Empty if the kernel has none.
+  };
+
+  size_t count_matching_bytes(uint64_t address, size_t size, uint64_t flags, bool has_flag) const;
+
+  std::shared_ptr<const Files> files_;
+  Duration timeout_ = kFirstTimeout;
 };
 
 }  // namespace tgfs::process

@@ -35,7 +35,7 @@ std::span<const std::byte> StackCopy::find_bytes(uint64_t address) const {
 
 std::vector<std::byte> StackCopy::read_range(uint64_t address, size_t size) const {
   std::vector<std::byte> bytes(size);
-  bytes.resize(source_->get_direct_memory().read_bytes(address, bytes));
+  bytes.resize(source_->read_bytes(address, bytes));
   return bytes;
 }
 
@@ -94,7 +94,8 @@ std::span<const std::byte> StackCopy::serve_miss(uint64_t address, size_t size) 
     return {};
   }
   // The read brings in a page that is swapped out, with a timeout.
-  if (is_frozen_ || !status_ || byte_count_ >= kMaxByteCount || source_->read_uncached(address, 1).empty())
+  if (is_frozen_ || !status_ || byte_count_ >= kMaxByteCount ||
+      source_->read_with_timeout(address, 1).empty())
     return {};
   add_resident_range(address);
   if (find_bytes(address).empty()) add_range(address, size);

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/common/memory_budget.h"
-#include "provider/process/capture/code_memory.h"
+#include "provider/process/capture/remote_memory.h"
 #include "provider/process/capture/user_mode_timer.h"
 
 namespace tgfs::process {
@@ -13,7 +13,7 @@ namespace tgfs::process {
 // pages that the next copy must include.
 class StackCopy : public unwind::Memory {
  public:
-  explicit StackCopy(CodeMemory& source) : source_(&source) {}
+  explicit StackCopy(RemoteMemory& source) : source_(&source) {}
 
   // Copies the top of the stack, and again every range that it held before. The thread must not run
   // meanwhile. A plausible `expected_end` saves the search for the end of the top.
@@ -49,7 +49,7 @@ class StackCopy : public unwind::Memory {
   void add_range(uint64_t address, size_t size);
   std::span<const std::byte> serve_miss(uint64_t address, size_t size);
 
-  CodeMemory* source_;
+  RemoteMemory* source_;
   MemoryReservation memory_{get_process_budget()};
   Status status_;
   Ranges ranges_;

@@ -58,8 +58,8 @@ class StackReader {
     if (const NextStep next_step = capture_->advance()) return *next_step;
     if (const Status status = capture_->get_status(); !status) return forward_error(status);
     stacks_->finish();
-    if (CodeMemory& code = address_space_->get_code_memory();
-        code.get_failed_read_count() > 0 && code.get_timeout().has_expired())
+    if (address_space_->get_code_memory().get_failed_read_count() > 0 &&
+        address_space_->get_memory().has_timed_out())
       queries.add_failure(
           {ETIMEDOUT, "a page of code has not arrived from its file system, so frames may be missing"});
     CaptureTarget& target = *read_.target;
@@ -71,30 +71,14 @@ class StackReader {
       const std::lock_guard lock(target.mutex);
       std::swap(target.sleeping_stacks[static_cast<size_t>(read_.view)], sleeping_stack_);
     }
-    if (are_stacks_complete_ && !address_space_->get_layout().is_forked) {
-      AddressSpaceFiles files = std::move(*address_space_).take_files();
-      const std::lock_guard lock(target.mutex);
-      std::swap(target.files, files);
-    }
     return format_stacks(read_, stacks_, rules_->take_missing_addresses(), queries);
   }
 
  private:
   Status start_capture(QueryContext& queries) {
-    CaptureTarget& target = *read_.target;
-    std::unique_lock lock(target.mutex);
-    AddressSpaceFiles files = std::move(target.files);
-    lock.unlock();
-    has_earlier_files_ = static_cast<bool>(files.memory);
-    if (has_earlier_files_) {
-      address_space_.emplace(*target.process, files.thread_id, *read_.modules, std::move(files.memory),
-                             std::move(files.maps));
-    } else if (auto address_space = open_address_space(*target.process, *read_.modules)) {
-      address_space_.emplace(std::move(*address_space));
-    } else {
-      return forward_error(address_space);
-    }
-    address_space_->set_start_time(queries.get_times().start_time);
+    auto address_space = open_address_space(*read_.target->process, *read_.modules);
+    if (!address_space) return forward_error(address_space);
+    address_space_.emplace(std::move(*address_space));
     address_space_->set_file_rule_source(&rules_.emplace(queries));
     discover_interpreter();
     stacks_ = std::make_shared<StackSet>();
@@ -107,24 +91,15 @@ class StackReader {
   // Returns whether it has found an interpreter only now. One that is on a stack but not in the layout makes
   // the unwinder replace the layout.
   bool discover_interpreter() {
-    if (read_.view != InterpreterView::kPythonFrames || python_ ||
-        address_space_->get_layout().lacks_interpreter)
-      return false;
-    python_.emplace(*address_space_);
-    if (python_->get_installation()) {
+    if (read_.view != InterpreterView::kPythonFrames) return false;
+    const bool is_new = python_ ? python_->discover_installation()
+                                : python_.emplace(*address_space_).get_installation() != nullptr;
+    if (is_new)
       hook_ = [this](const ThreadSnapshot& snapshot) { python_->record_frames(snapshot.thread_id); };
-      return true;
-    }
-    python_.reset();
-    address_space_->get_layout().lacks_interpreter =
-        address_space_->get_code_memory().get_failed_read_count() == 0;
-    return false;
+    return is_new;
   }
 
   Result<bool> add_thread(CapturedThread& thread) {
-    are_stacks_complete_ &= thread.stack.is_complete;
-    if (!are_stacks_complete_ && has_earlier_files_)
-      return make_error(ESRCH, "the process may have called execve");
     if (discover_interpreter() || (python_ && !python_->accept_thread(thread))) return false;
     if (thread.index == 0) read_.target->was_main_thread_running = !thread.snapshot.blocked_context;
     if (!thread.snapshot.blocked_context || !thread.stack.is_complete ||
@@ -144,8 +119,6 @@ class StackReader {
   std::optional<symbols::QueriedRules> rules_;
   std::optional<PythonCapture> python_;
   SnapshotHook hook_;
-  bool has_earlier_files_ = false;
-  bool are_stacks_complete_ = true;
   std::shared_ptr<StackSet> stacks_;
   std::optional<ProcessCapture> capture_;
 };

@@ -6,8 +6,8 @@
 #include <map>
 #include <mutex>
 
+#include "base/common/lru_cache.h"
 #include "provider/process/capture/code_layout.h"
-#include "provider/process/capture/code_memory.h"
 #include "provider/process/capture/stop_trigger.h"
 #include "provider/process/capture/user_mode_timer.h"
 #include "provider/python/discovery.h"
@@ -42,13 +42,6 @@ struct SleepingStack {
   std::shared_ptr<const StackSet> stacks;
 };
 
-// `mem` and `maps` of a thread. They stay bound to one address space, which can outlive an execve.
-struct AddressSpaceFiles {
-  pid_t thread_id = 0;
-  FileDescriptor memory;
-  FileDescriptor maps;
-};
-
 struct CaptureTarget {
   explicit CaptureTarget(ProcessPointer pinned_process) : process(std::move(pinned_process)) {}
 
@@ -59,7 +52,6 @@ struct CaptureTarget {
   const ProcessPointer process;
   // A stack has been unwound, so that the next read probably waits for no file system.
   std::atomic<bool> is_prepared = false;
-  std::atomic<bool> replaces_code = false;  // A file that a stack had used was later found unloaded.
   std::atomic<bool> was_main_thread_running = false;
   std::atomic<int> sampled_cpu = -1;  // Of the main thread, or -1 if its last snapshot was no sample.
   // The expected time of a read's steps, by ThreadSelection.
@@ -68,7 +60,6 @@ struct CaptureTarget {
 
   std::mutex mutex;  // Guards the members below. Never held during a call that can block.
   std::shared_ptr<CodeLayout> layout;
-  AddressSpaceFiles files;  // A read of stacks takes them, and returns them if all its stacks are complete.
   std::map<pid_t, std::shared_ptr<ThreadRecord>> threads;
   std::array<SleepingStack, 2> sleeping_stacks;  // By InterpreterView.
 };
@@ -81,11 +72,10 @@ class ModuleCache {
   // Closes their descriptors.
   void remove_exited_targets();
 
-  CodeFileTable files;
+  LruCache<Digest, unwind::CodeFile> files{1024};  // By identity.
+  // By device, inode number and path.
+  BlockingCalls<std::pair<std::pair<uint64_t, uint64_t>, std::string>, InodePointer> inode_lookups;
   python::InstallationFinder python_installations;
-  // A hung file system can block one thread for each file of each process.
-  ThreadPool page_readers{{.burst_thread_count = 16, .max_thread_count = 512}};
-  PageReads page_reads{page_readers};
 
  private:
   // By process key. Each keeps about 8 descriptors.

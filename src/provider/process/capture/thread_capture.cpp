@@ -10,7 +10,7 @@ namespace {
 // A stack that exceeds its first copy takes another snapshot, and more if it keeps changing its extent.
 constexpr int kMaxSnapshotCount = 8;
 constexpr int kMaxSampleCount = 3;
-constexpr int kMaxCodeChangeCount = 32;
+constexpr int kMaxCodeChangeCount = 256;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentTaskCount = 64;
 
@@ -32,24 +32,16 @@ struct ProcessCapture::ThreadTask : SnapshotTask {
                       .forbids_stop = capture.options_.forbids_stop},
                      capture.options_.deadline),
         index(thread_index),
-        copy(capture.address_space_.get_code_memory()) {
+        copy(capture.address_space_.get_memory()) {
     options.needs_stop = get_record().exceeded_sample_size != 0;
   }
 
-  // Returns whether another file may have taken the addresses of a frame between the snapshot and its
-  // unwinding, and then sets the options of the next snapshot.
-  bool detect_code_change(const AddressSpace& address_space) {
-    const CaptureTarget& target = address_space.get_target();
-    const size_t count = address_space.get_unproven_file_count();
-    if (std::exchange(unproven_file_count, count) == count || is_still_stopped() ||
-        (snapshot.blocked_context && !target.replaces_code))
-      return false;
-    // A process that keeps faulting is unwound during a stop, unless that would take an interrupt.
-    if (++code_change_count > 1 && is_sample()) {
-      const auto thread = read_thread_status(*target.process, snapshot.thread_id);
-      options.needs_stop = thread && choose_ignored_signal(*thread) != 0 && !get_record().uses_signal_wait;
-    }
-    return true;
+  // A process that keeps faulting is unwound during a stop, unless that would take an interrupt.
+  void plan_stop() {
+    options.needs_all_registers |= can_get_all_registers();
+    if (!is_sample()) return;
+    const auto thread = read_thread_status(get_process(), snapshot.thread_id);
+    options.needs_stop = thread && choose_ignored_signal(*thread) != 0 && !get_record().uses_signal_wait;
   }
 
   // Returns whether another snapshot can give a better stack than `stack`, and sets its options.
@@ -80,7 +72,6 @@ struct ProcessCapture::ThreadTask : SnapshotTask {
   Phase phase = Phase::kSnapshot;
   int snapshot_count = 0;
   int code_change_count = 0;
-  size_t unproven_file_count = 0;  // Before the snapshot.
 };
 
 ProcessCapture::ProcessCapture(AddressSpace& address_space, ThreadSelection selection,
@@ -148,26 +139,29 @@ bool ProcessCapture::unwind_snapshot(ThreadTask& task) {
   const bool is_last_snapshot = ++task.snapshot_count >= kMaxSnapshotCount;
   if (is_last_snapshot) task.copy.freeze();
   CaptureTarget& target = address_space_.get_target();
-  if (target.replaces_code || !task.snapshot.blocked_context) address_space_.begin_unwinding();
   MemoryReservation frame_memory(get_process_budget());
   const auto reserve_bytes = [&](size_t size) {
     task.status = frame_memory.reserve(size);
     return task.status.has_value();
   };
-  unwind::Stack stack = unwind::unwind_stack(task.snapshot.registers, task.copy, address_space_,
-                                             {options_.keeps_registers, std::ref(reserve_bytes)});
+  auto unwound = address_space_.unwind_snapshot(
+      task.snapshot.registers, task.copy, {options_.keeps_registers, std::ref(reserve_bytes)},
+      task.get_attempt_time(), [&] { return task.is_still_paused(); });
   if (task.status) task.status = task.copy.get_status();
+  if (!unwound) {
+    --task.snapshot_count;
+    if (++task.code_change_count > 1) task.plan_stop();
+    if (task.code_change_count == kMaxCodeChangeCount)
+      task.status = make_error(EAGAIN, "the process may have replaced a library during each of {} snapshots",
+                               kMaxCodeChangeCount);
+    return !task.status;
+  }
+  unwind::Stack& stack = *unwound;
   // The check costs a system call, and a snapshot from another address space does not unwind to its end.
-  if (!stack.is_complete && address_space_.get_code_memory().get_direct_memory().is_released())
+  if (!stack.is_complete && address_space_.get_memory().is_released())
     task.status = make_error(ESRCH, "the process called execve or exited during the read");
   if (!task.status) return true;
   if (!is_last_snapshot && task.plan_better_snapshot(stack, copied_size)) return false;
-  if ((!is_last_snapshot || target.replaces_code) && task.detect_code_change(address_space_)) {
-    if (task.code_change_count < kMaxCodeChangeCount) return false;
-    task.status = make_error(EAGAIN, "the process may have replaced a library during each of {} snapshots",
-                             kMaxCodeChangeCount);
-    return true;
-  }
   task.record_extent();
   if (task.index == 0) target.sampled_cpu = task.is_sample() ? task.sampled_cpu : -1;
   CapturedThread thread{task.index, task.snapshot, std::move(stack)};

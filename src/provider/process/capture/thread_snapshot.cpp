@@ -58,6 +58,15 @@ bool SnapshotTask::can_get_all_registers() const {
          can_stop_sleeping_thread(state, *snapshot.blocked_context);
 }
 
+bool SnapshotTask::is_still_paused() {
+  if (user_registers) return stop_ && stop_->poll_state() == ThreadStop::State::kStopped;
+  // Reading the context waits until the thread is off its CPU, so any run since has changed the counts.
+  if (is_sample() || !read_blocked_context(*process_, thread_id_)) return false;
+  const auto thread = read_thread_status(*process_, thread_id_);
+  return thread && thread->sleep_count == sleeping_status_.sleep_count &&
+         thread->preemption_count == sleeping_status_.preemption_count;
+}
+
 bool SnapshotTask::needs_stop() const {
   return options.needs_stop || options.needs_all_registers || options.needs_vector_registers ||
          (options.hook != nullptr && *options.hook);
@@ -182,6 +191,7 @@ NextStep SnapshotTask::copy_sleeping_thread(const ThreadStatus& thread, const Bl
   };
   snapshot = {thread_id_, context.registers, std::nullopt, context};
   user_registers.reset();
+  sleeping_status_ = thread;
   copy_thread_memory();
   // Reading the context waits until the thread is off its CPU, so any run since has changed the status.
   if (!is_in_same_call()) return retry();

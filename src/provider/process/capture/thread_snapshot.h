@@ -49,7 +49,11 @@ class SnapshotTask {
 
   // Whether `needs_all_registers` would give more registers than the last snapshot has.
   bool can_get_all_registers() const;
-  bool is_still_stopped() { return stop_ && stop_->poll_state() == ThreadStop::State::kStopped; }
+  // Whether the thread has not run since the last snapshot.
+  bool is_still_paused();
+  // Precedes the last snapshot.
+  TimePoint get_attempt_time() const { return attempt_time_; }
+  const Process& get_process() const { return *process_; }
   bool is_sample() const { return !user_registers && !snapshot.blocked_context; }
   ThreadRecord& get_record() const { return *record_; }
 
@@ -90,7 +94,8 @@ class SnapshotTask {
   TimePoint check_time_;                        // When to check that a thread with an armed timer still runs.
   std::unique_ptr<UserModeTimer> armed_timer_;  // For a sample.
   std::optional<ThreadStop> stop_;
-  bool was_inspected_ = false;  // In `stop_`.
+  bool was_inspected_ = false;    // In `stop_`.
+  ThreadStatus sleeping_status_;  // From before the last copy of a sleeping thread.
 
   // Of the earlier attempts.
   size_t refusal_count_ = 0;

@@ -28,7 +28,7 @@ const re2::LazyRE2 kRuntimePath{
 // A read of a device's mapping can have an effect.
 const re2::LazyRE2 kMemoryDevicePath{"^/dev/(shm/|zero|hugepages/)"};
 
-uint64_t digest_page(CodeMemory& memory, const MemoryBlock& page) {
+uint64_t digest_page(RemoteMemory& memory, const MemoryBlock& page) {
   const std::vector<uint64_t> words = read_resident_words(memory, page.start, page.end);
   return digest_values(std::span(words));
 }
@@ -60,11 +60,11 @@ std::vector<MemoryBlock> list_writable_memory(const Process& process, const Rang
   return regions;
 }
 
-std::vector<uint64_t> read_resident_words(CodeMemory& memory, uint64_t start, uint64_t end) {
+std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, uint64_t end) {
   std::vector<uint64_t> words((end - start) / sizeof(uint64_t));
   for (auto remainder = std::as_writable_bytes(std::span(words)); !remainder.empty();) {
     size_t size = memory.count_resident_bytes(start, remainder.size());
-    if (size > 0) memory.get_direct_memory().read_bytes(start, remainder.first(size));
+    if (size > 0) memory.read_bytes(start, remainder.first(size));
     if (size == 0) size = memory.count_untouched_bytes(start, remainder.size());
     if (size == 0) size = std::min(remainder.size(), kPageBytes - start % kPageBytes);  // It is swapped out.
     start += size;
@@ -73,7 +73,7 @@ std::vector<uint64_t> read_resident_words(CodeMemory& memory, uint64_t start, ui
   return words;
 }
 
-PageSample::PageSample(CodeMemory& memory, std::vector<MemoryBlock> regions) {
+PageSample::PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions) {
   std::erase_if(regions, [](const MemoryBlock& region) { return region.owner == Owner::kLibrary; });
   // Small regions, such as the program's variables, are taken whole, and large ones share what remains.
   std::ranges::stable_sort(regions, {}, [](const MemoryBlock& region) { return region.end - region.start; });
@@ -101,7 +101,7 @@ PageSample::PageSample(CodeMemory& memory, std::vector<MemoryBlock> regions) {
   }
 }
 
-void PageSample::add_round(CodeMemory& memory) {
+void PageSample::add_round(RemoteMemory& memory) {
   std::array<size_t, std::tuple_size_v<decltype(changes_)>> counts{};
   for (Page& page : pages_) {
     const uint64_t previous_digest = std::exchange(page.digest, digest_page(memory, page));
@@ -120,7 +120,7 @@ uint64_t MemoryVerifier::get_min_block_bytes() const {
   return digester_ ? python::HeapDigester::kAlignmentBytes : kPageBytes;
 }
 
-uint64_t MemoryVerifier::digest_block(CodeMemory& memory, const MemoryBlock& block) const {
+uint64_t MemoryVerifier::digest_block(RemoteMemory& memory, const MemoryBlock& block) const {
   uint64_t sum = 1;
   for (uint64_t start = block.start, end = 0; start < block.end; start = end) {
     end = std::min((start / kChunkBytes + 1) * kChunkBytes, block.end);
@@ -140,7 +140,7 @@ void MemoryVerifier::append_parts(const MemoryBlock& block) {
     blocks_.push_back({start, std::min((start / size + 1) * size, block.end), block.owner});
 }
 
-void MemoryVerifier::continue_pass(CodeMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
+void MemoryVerifier::continue_pass(RemoteMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
                                    TimePoint deadline) {
   if (has_overflowed_) return;
   if (regions != regions_) {
@@ -172,7 +172,7 @@ void MemoryVerifier::continue_pass(CodeMemory& memory, std::vector<MemoryBlock> 
   if (!epoch_ && !has_overflowed_) epoch_ = round;
 }
 
-std::vector<StateWord> MemoryVerifier::read_volatile_words(CodeMemory& memory) const {
+std::vector<StateWord> MemoryVerifier::read_volatile_words(RemoteMemory& memory) const {
   std::vector<StateWord> words;
   if (!epoch_) return words;
   if (digester_) words.push_back({kPageBytes, false, 0});

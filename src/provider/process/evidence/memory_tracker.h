@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/sets/range_set.h"
-#include "provider/process/capture/code_memory.h"
+#include "provider/process/capture/remote_memory.h"
 #include "provider/process/evidence/state_history.h"
 #include "provider/python/heap_digest.h"
 
@@ -28,7 +28,7 @@ struct MemoryBlock {
 std::vector<MemoryBlock> list_writable_memory(const Process& process, const RangeSet& excluded_addresses);
 
 // A page that is not resident gives zeros.
-std::vector<uint64_t> read_resident_words(CodeMemory& memory, uint64_t start, uint64_t end);
+std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, uint64_t end);
 
 // A sample of up to 1,024 pages. It can show progress cheaply, but not its absence.
 class PageSample {
@@ -39,9 +39,9 @@ class PageSample {
     bool has_any = false;       // Also a change back and forth.
   };
 
-  PageSample(CodeMemory& memory, std::vector<MemoryBlock> regions);
+  PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions);
 
-  void add_round(CodeMemory& memory);
+  void add_round(RemoteMemory& memory);
   const Changes& get_changes(MemoryBlock::Owner owner) const { return changes_[static_cast<size_t>(owner)]; }
   size_t count_bytes() const { return pages_.capacity() * sizeof(Page); }
 
@@ -61,9 +61,9 @@ class MemoryVerifier {
   explicit MemoryVerifier(const std::optional<python::HeapDigester>& digester) : digester_(digester) {}
 
   // Starts or continues a pass, before the samples of `round`, and pauses it at `deadline`.
-  void continue_pass(CodeMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
+  void continue_pass(RemoteMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
                      TimePoint deadline);
-  std::vector<StateWord> read_volatile_words(CodeMemory& memory) const;
+  std::vector<StateWord> read_volatile_words(RemoteMemory& memory) const;
 
   // Whether more memory has changed than can be volatile.
   bool has_overflowed() const { return has_overflowed_; }
@@ -74,7 +74,7 @@ class MemoryVerifier {
   size_t count_bytes() const { return (regions_.size() + 2 * blocks_.size()) * sizeof(MemoryBlock); }
 
  private:
-  uint64_t digest_block(CodeMemory& memory, const MemoryBlock& block) const;
+  uint64_t digest_block(RemoteMemory& memory, const MemoryBlock& block) const;
   void append_parts(const MemoryBlock& block);
   uint64_t get_min_block_bytes() const;
 

@@ -54,7 +54,7 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   if (!address_space) return forward_error(address_space);
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
-  CodeMemory& memory = address_space->get_code_memory();
+  RemoteMemory& memory = address_space->get_memory();
   ThreadSampler sampler(process, *address_space, channels, resolve_peer);
   sampler.set_deadline(queries.get_times().deadline);
 

@@ -123,7 +123,7 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
   };
   const auto copy_memory = [&](const ThreadSnapshot& snapshot) {
     ThreadSample& sample = samples[snapshot.thread_id];
-    CodeMemory& memory = address_space_.get_code_memory();
+    RemoteMemory& memory = address_space_.get_memory();
     sample.time = Clock::now();
     sample.stack_address =
         std::max(snapshot.registers[unwind::kStackPointer].value_or(0), 2 * kUnusedStackBytes) -
@@ -170,7 +170,7 @@ Result<std::vector<SampledThread>> ThreadSampler::sample_threads(const MemoryVer
 std::optional<ThreadSample> ThreadSampler::take_timer_sample(UserModeTimer& timer) {
   const auto sample = timer.find_sample();
   if (!sample) return std::nullopt;
-  StackCopy copy(address_space_.get_code_memory());
+  StackCopy copy(address_space_.get_memory());
   copy.copy_sample(*sample);
   copy.freeze();
   const unwind::Stack stack = unwind::unwind_stack(sample->registers, copy, address_space_, {});

@@ -162,7 +162,7 @@ class ProcessProbe {
   }
 
   Status read_loader_state() {
-    auto file = process_.open_file(fmt::format("task/{}/mem", thread_id_));
+    auto file = RemoteMemory::open(process_, thread_id_);
     if (!file && !is_denied(file.error())) return forward_error(file);
     // Yama can deny `mem` where it allows `environ` and `maps`.
     if (!file) {
@@ -170,7 +170,7 @@ class ProcessProbe {
         info_.library = find_mapped_communication_library(read_file("maps").value_or(""));
       return {};
     }
-    RemoteMemory memory(std::move(*file));
+    RemoteMemory& memory = *file;
     const auto read_auxiliary_vector = [this] { return read_file("auxv").value_or(""); };
     if (info_.environ_address == 0)
       info_.environ_address = find_environ_address(memory, read_auxiliary_vector());

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "provider/process/capture/remote_memory.h"
+
 namespace tgfs::process {
 
 bool ProcessInfo::is_address_space_released() const {
-  // The kernel checks the address space before it rejects this size.
-  char byte = 0;
-  return address_space && pread(address_space->get(), &byte, 1, 0) == 0;
+  return address_space && process::is_address_space_released(*address_space);
 }
 
 ProcessTree::ProcessTree(std::vector<ProcessInfoPointer> processes) : processes_(std::move(processes)) {

@@ -13,8 +13,8 @@ class MemoryVerifierTest : public testing::Test {
  protected:
   void run_pass(TimePoint deadline = TimePoint::max()) {
     const auto start = reinterpret_cast<uint64_t>(words_.data());
-    verifier_.continue_pass(address_space_.get_code_memory(),
-                            {{start, start + words_.size() * sizeof(uint64_t)}}, ++round_, deadline);
+    verifier_.continue_pass(address_space_.get_memory(), {{start, start + words_.size() * sizeof(uint64_t)}},
+                            ++round_, deadline);
   }
 
   std::vector<uint64_t> words_ = std::vector<uint64_t>(1 << 21, 1);
@@ -33,7 +33,7 @@ TEST_F(MemoryVerifierTest, OneChangingWordOfALargeArrayBecomesPartOfTheState) {
   }
   EXPECT_LT(verifier_.get_epoch().value(), round_);
   EXPECT_EQ(verifier_.get_verified_round(), round_);
-  EXPECT_EQ(std::ranges::count(verifier_.read_volatile_words(address_space_.get_code_memory()), kMarker,
+  EXPECT_EQ(std::ranges::count(verifier_.read_volatile_words(address_space_.get_memory()), kMarker,
                                &StateWord::value),
             1);
   EXPECT_LT(verifier_.count_bytes(), 64 << 10);

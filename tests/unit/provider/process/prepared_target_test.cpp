@@ -36,19 +36,29 @@ TEST_F(PreparedTargetTest, NamesEqualCodeThatHasReplacedALibrary) {
   }
 }
 
-TEST_F(PreparedTargetTest, NamesTheLibraryThatWasLoadedAtTheSnapshot) {
+class ReplacedLibraryTest : public ProviderTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(ReplacedLibraryTest, NamesTheLibraryThatWasLoadedAtTheSnapshot) {
   const Target target =
       start_copy(fmt::format("objcopy -R .note.gnu.build-id --redefine-sym "
                              "call_from_library=call_from_renamed library.so second.so && "
-                             "exec '{}' alternate ./library.so ./second.so",
-                             RELOADING_PROGRAM));
-  for (int count = 0; count < 500;) {
+                             "exec '{}' {} ./library.so ./second.so",
+                             RELOADING_PROGRAM, GetParam()));
+  for (int index = 0, count = 0; count < 500; ++index) {
+    // A first read has the longest time between its snapshot and its reading of the mappings.
+    if (index % 4 == 0) provider_ = create_real_process_provider("test-node");
     const std::string stack = read_path(target.get_path("stack"));
+    ASSERT_THAT(stack, testing::Not(testing::StartsWith("E")));
+    if (stack.find("wait_briefly<") == std::string::npos) continue;
     ASSERT_THAT(stack,
-                testing::Not(testing::ContainsRegex("_library\n.*briefly<1>|_renamed\n.*briefly<0>|^E")));
-    count += stack.find("spin_briefly<") != std::string::npos ? 1 : 0;
+                testing::ContainsRegex("\nmain\ncall_from_(library\n.*briefly<0>|renamed\n.*briefly<1>)"));
+    ++count;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Modes, ReplacedLibraryTest,
+                         testing::Values("alternate", "alternate_sleep", "alternate_fault",
+                                         "alternate_sleep_fault"));
 
 TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
   if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";

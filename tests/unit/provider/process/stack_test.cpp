@@ -157,7 +157,8 @@ TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
   const ProcessPointer process = Process::open(target.get_pid()).value();
   ModuleCache modules;
   // The ioctl fails with ENOTTY on any other file, as it does on `maps` before Linux 6.11.
-  AddressSpace address_space(*process, target.get_pid(), modules, process->open_file("mem").value(),
+  AddressSpace address_space(modules.get_target(*process), modules,
+                             RemoteMemory::open(*process, target.get_pid()).value(),
                              process->open_file("stat").value());
   const auto threads = capture_threads(address_space, ThreadSelection::kMain);
   const auto format_stack = [&](QueryContext& queries, Blocking /*blocking*/) -> Result<Bytes> {

@@ -1,7 +1,8 @@
 // Usage: reloading_target MODE FIRST_LIBRARY SECOND_LIBRARY
 // Spins below a function of the first library. After a SIGUSR1, it puts the second library's code at the same
-// address as MODE says, and spins below that. Writes its PID before each spin. The mode `alternate` switches
-// all the time.
+// address as MODE says, and spins below that. Writes its PID before each spin. A mode that starts with
+// `alternate` switches all the time. With `sleep` it sleeps instead, and with `fault` another thread keeps
+// faulting.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
@@ -16,6 +17,7 @@
 #include <cstdio>
 #include <fstream>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -36,11 +38,19 @@ void spin_until_signal() {
   }
 }
 
+bool is_sleeper = false;
+
 template <int LibraryIndex>
-void spin_briefly() {
-  const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(500 + LibraryIndex);
+void wait_briefly() {
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(300 + LibraryIndex);
+  if (is_sleeper) usleep(300);
   while (std::chrono::steady_clock::now() < end_time) {
   }
+}
+
+void fault_forever() {
+  void* page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  while (madvise(page, 1, MADV_DONTNEED) == 0) *static_cast<volatile char*>(page) = 1;
 }
 
 Function find_function(void* library) {
@@ -74,10 +84,12 @@ int main(int /*argument_count*/, char** arguments) {
   prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
   std::signal(SIGUSR1, [](int) { is_spinning = 0; });
   const std::string mode = arguments[1];
-  for (int index = 0; mode == "alternate"; ++index) {
+  is_sleeper = mode.find("sleep") != std::string::npos;
+  if (mode.ends_with("fault")) std::thread(fault_forever).detach();
+  for (int index = 0; mode.starts_with("alternate"); ++index) {
     void* library = dlopen(arguments[2 + index % 2], RTLD_NOW);
     if (index == 0) dprintf(STDOUT_FILENO, "%d\n", getpid());
-    find_function(library)(index % 2 == 0 ? spin_briefly<0> : spin_briefly<1>);
+    find_function(library)(index % 2 == 0 ? wait_briefly<0> : wait_briefly<1>);
     dlclose(library);
   }
   void* library = dlopen(arguments[2], RTLD_NOW);
