@@ -1,5 +1,5 @@
 // The content of the file `communication`: what a rank has started and not completed. Ranks in the same
-// situation have equal text. See docs/communication.md.
+// state have equal text. See docs/communication.md.
 #pragma once
 
 #include <compare>

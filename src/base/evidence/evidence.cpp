@@ -15,8 +15,8 @@ constexpr auto kWaitNames = std::to_array<std::string_view>(
     {"nothing", "resume", "sleep", "signal", "mutex", "join", "gil", "condition", "child", "pipe", "socket",
      "connection", "terminal", "file", "file lock", "event", "other"});
 constexpr auto kPeerNames =
-    std::to_array<std::string_view>({"unknown", "thread", "exited thread", "self", "parent", "child",
-                                     "rank 0", "rank", "other process", "other host"});
+    std::to_array<std::string_view>({"unknown", "thread", "exited thread", "other host", "other process",
+                                     "self", "rank", "rank 0", "parent", "child"});
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
 constexpr auto kMemoryChangeNames =
@@ -72,6 +72,7 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "busy") thread.is_busy = value == "true";
   if (name == "library_thread") thread.is_library_thread = value == "true";
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
+  if (name == "possible_deadline") thread.may_have_deadline = value == "true";
   if (name == "library_location") thread.library_location = value;
   if (name == "system_call") thread.wait.system_call = value;
   if (name == "object") thread.wait.object = value;
@@ -119,6 +120,7 @@ std::string format_evidence(const Evidence& evidence) {
       append_field(text, "memory_change", kMemoryChangeNames[static_cast<size_t>(thread.memory_change)]);
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
+    if (thread.may_have_deadline) append_field(text, "possible_deadline", "true");
     append_wait(text, thread.wait);
     append_field(text, "location", thread.location);
     append_field(text, "library_location", thread.library_location);

@@ -1,5 +1,5 @@
 // The contents of the files `wait` and `evidence`. Node servers write them, and the diagnosis reads them.
-// They hold no address, PID or counter, so that ranks in the same situation have equal text.
+// They hold no address, PID or counter, so that ranks in the same state have equal text.
 #pragma once
 
 #include <compare>
@@ -34,17 +34,18 @@ enum class WaitKind : uint8_t {
 
 // The owner of a lock, or the holder of the other end of a pipe or socket.
 struct Peer {
+  // Of several holders, the one with the last kind is the likely peer.
   enum class Kind : uint8_t {
     kUnknown,
     kThread,        // `number` is the index of a thread of the same process.
     kExitedThread,  // Or a thread of the parent, if the lock was held during a fork.
-    kSelf,
-    kParent,
-    kChild,
-    kRank,          // Only rank 0, which often has every rank as its peer.
-    kRelativeRank,  // `number` is the peer's rank minus this rank, so that neighbors in a ring merge.
+    kOtherHost,
     kOtherProcess,
-    kOtherHost
+    kSelf,
+    kRelativeRank,  // `number` is the peer's rank minus this rank, so that neighbors in a ring merge.
+    kRank,          // Only rank 0, which often has every rank as its peer.
+    kParent,
+    kChild
   };
 
   Kind kind = Kind::kUnknown;
@@ -69,7 +70,7 @@ enum class Activity : uint8_t {
   kUnknown,  // There are too few comparable samples.
   kIdle,     // It stayed in one wait.
   kRepeats,  // It ran, and returned to the same values.
-  kChanges,  // The same, but for one counter or a clock.
+  kChanges,  // The same, but for one counter.
   kAdvances
 };
 
@@ -88,6 +89,7 @@ struct Thread {
   bool is_busy = false;            // It computed in most samples, in contrast to waiting or polling.
   bool is_library_thread = false;  // It has only frames of installed libraries.
   bool has_pending_timer = false;  // The observation has not outlasted its timeout.
+  bool may_have_deadline = false;  // Its loop reads a clock or awaits an alarm, or that is unknown.
   Wait wait;
   std::string location;             // The innermost frame of the program, or else of an installed library.
   std::string library_location;     // The innermost frame of an installed library that `location` has called.

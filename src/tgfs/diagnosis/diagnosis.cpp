@@ -8,8 +8,6 @@ namespace tgfs::diagnosis {
 namespace {
 
 constexpr size_t kMaxSuspectCount = 10;
-// On an overloaded host, a loop of equal blocking calls needs this long to complete enough of them.
-constexpr Duration kSlowCallObservationTime = std::chrono::seconds(10);
 
 class VerdictBuilder {
  public:
@@ -43,7 +41,7 @@ class VerdictBuilder {
     const auto group = std::ranges::find_if(groups_, [&](const RankGroup& candidate) {
       return candidate.finding.state >= State::kDeadlocked && candidate.finding.state <= max_state;
     });
-    return (group == groups_.end() ? "" : " " + explainer_.describe_group(*group) + ".") +
+    return (group == groups_.end() ? "" : fmt::format(" {}.", explainer_.describe_group(*group))) +
            describe_unanswered();
   }
 
@@ -53,16 +51,15 @@ class VerdictBuilder {
     const State state = group.finding.state;
     if (state == State::kAdvances)
       return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
-    const bool may_repeat_call = state == State::kChanges && group.finding.call &&
-                                 group.finding.call->kind != evidence::CallKind::kPoll &&
-                                 observation_.duration < kSlowCallObservationTime;
-    if (state <= State::kAwaitsTimer || may_repeat_call)
+    if (state <= State::kAwaitsTimer)
       diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
     diagnosis.summary +=
         state == State::kNeedsSamples
             ? ", and too few samples are comparable. A longer observation would decide it."
         : state == State::kAwaitsTimer
             ? ", which may end by itself. An observation that outlasts this wait would decide it."
+        : thread.may_have_deadline
+            ? ", and may be waiting for a deadline. An observation that outlasts it would decide it."
         : state == State::kChanges
             ? " without clear progress: slow work and a loop that only counts its retries look the same. The "
               "file `variables` would decide it."
@@ -91,6 +88,12 @@ class VerdictBuilder {
     Diagnosis diagnosis{Verdict::kHung, "No rank made progress."};
     const WaitGraph graph(observation_, groups_);
     const std::vector<Culprits> suspects = select_suspects(groups_, graph);
+    if (const RankGroup* pollers =
+            find_unexplained_pollers(groups_, suspects.empty() ? Culprits() : suspects.front())) {
+      RankGroup group{pollers->bounded_pollers, pollers->finding};
+      group.finding.state = State::kChanges;
+      return report_active_ranks(group);
+    }
     for (const Culprits& culprits : std::span(suspects).first(std::min(suspects.size(), kMaxSuspectCount)))
       diagnosis.suspects.push_back(explainer_.explain_suspect(culprits));
     if (!suspects.empty()) diagnosis.waits = graph.list_waits(suspects.front().ranks);

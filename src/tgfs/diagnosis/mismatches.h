@@ -14,8 +14,8 @@ struct Mismatch {
   bool is_message = false;  // `ranks` send, and `other_ranks` receive from them.
 };
 
-// The position in the wait-for graph that makes ranks suspects, if their own state does not tell it.
-enum class Role : uint8_t { kNone, kLockOwner, kCycle, kAwaitedPeer };
+// The position in the wait-for graph that makes ranks suspects.
+enum class Role : uint8_t { kNone, kSink, kLockOwner, kCycle, kAwaitedPeer };
 
 struct Culprits {
   RangeSet ranks;

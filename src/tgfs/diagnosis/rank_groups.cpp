@@ -37,8 +37,12 @@ std::vector<RankGroup> group_ranks(const Observation& observation) {
   for (const auto& [ranks, evidence] : observation.classes) {
     Finding finding = find_rank_state(evidence, context);
     RankGroup& group = groups_by_position[{finding.state, make_position_key(finding)}];
-    if (const evidence::Wait& wait = finding.get_last_thread().wait; wait.peer.is_rank())
-      group.peer_waits.emplace_back(ranks, wait);
+    const evidence::Thread& thread = finding.get_last_thread();
+    if (thread.wait.peer.is_rank()) group.peer_waits.emplace_back(ranks, thread.wait);
+    group.has_deadline_poller |= finding.awaits_ranks() && thread.may_have_deadline;
+    if (finding.awaits_ranks() &&
+        (thread.may_have_deadline || thread.memory_change == evidence::MemoryChange::kCounters))
+      group.bounded_pollers |= ranks;
     const std::optional<evidence::Call> call = group.finding.call;
     const bool has_other_call = call && finding.call && call->kind != finding.call->kind;
     if (group.ranks.empty() || ranks.front() < group.ranks.front()) group.finding = std::move(finding);

@@ -11,6 +11,9 @@ struct RankGroup {
   Finding finding;  // Of its lowest rank. The chain is empty for ranks that exited.
   // Those of the ranks whose lock, pipe or socket has another rank as its peer.
   std::vector<std::pair<RangeSet, evidence::Wait>> peer_waits;
+  // Those that poll for a message and may give up, because they count their attempts or read a clock.
+  RangeSet bounded_pollers;
+  bool has_deadline_poller = false;
 
   bool has_exited() const { return finding.chain.empty(); }
   bool is_in_collective() const {

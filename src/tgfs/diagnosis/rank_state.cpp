@@ -71,7 +71,7 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
   const Activity activity = thread.activity;
   const MemoryChange memory = thread.memory_change;
   const bool is_idle = activity == Activity::kIdle;
-  // A loop that only tests requests is a wait, also if it counts its attempts.
+  // A loop that only tests requests is a wait. If it counts or times its attempts, the job's suspect decides.
   // In Python it spends most of its time in the interpreter, and then its own variables must repeat.
   const bool is_polling =
       call && call->kind == CallKind::kPoll &&
@@ -89,8 +89,9 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
       {data == Volume::kLittle || (traffic == Volume::kBulk && thread.wait.kind == WaitKind::kCondition),
        State::kChanges},
       {thread.has_pending_timer && thread.wait.timeout_ms <= kMaxTimerMs, State::kAwaitsTimer},
+      {thread.may_have_deadline && !is_polling, State::kChanges},
       {memory == MemoryChange::kPending, State::kNeedsSamples},
-      {!is_idle && !recurs, State::kChanges}};
+      {is_idle ? memory > MemoryChange::kNone : !recurs, State::kChanges}};
   const auto* row = std::ranges::find(rows, true, &std::pair<bool, State>::first);
   return row != rows.end() ? row->second : classify_wait(thread, call, context);
 }

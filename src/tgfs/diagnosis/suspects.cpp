@@ -32,14 +32,18 @@ Groups list_sinks(const Groups& groups, const WaitGraph& graph) {
            (group.finding.state <= State::kStopped || group.has_exited() ||
             graph.may_be_awaited(group.ranks));
   });
+  // A socket can lead to the orphan of a rank that has exited, but other I/O does not depend on that rank.
+  const auto awaits_socket = [](const RankGroup& group) {
+    return !group.has_exited() && group.finding.get_last_thread().wait.kind == evidence::WaitKind::kSocket;
+  };
+  const bool may_await_exited_rank =
+      !graph.get_waiting_ranks().empty() || std::ranges::any_of(sinks, awaits_socket);
   std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
     const State state = group.finding.state;
-    // A socket can lead to the orphan of a rank that has exited, but other I/O does not depend on that rank.
-    const bool is_independent = state == State::kBlocked && !group.has_exited() &&
-                                group.finding.get_last_thread().wait.kind != evidence::WaitKind::kSocket;
-    return std::tuple(state > State::kStopped, 2 * group.ranks.size() > rank_count,
-                      may_be_idle_by_design(group, rank_count), group.ranks.size(), !is_independent,
-                      !group.has_exited(), state);
+    const bool is_independent = state == State::kBlocked && !group.has_exited() && !awaits_socket(group);
+    return std::tuple(state > State::kStopped, group.has_exited() && !may_await_exited_rank,
+                      2 * group.ranks.size() > rank_count, may_be_idle_by_design(group, rank_count),
+                      group.ranks.size(), !is_independent, !group.has_exited(), state);
   });
   return sinks;
 }
@@ -173,8 +177,20 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
   // The others have finished, and these ranks wait for something that nobody owed them.
   if (suspects.empty() && !has_clear_sink && sinks.front().has_exited() && !waiting_ranks.empty())
     suspects.push_back({waiting_ranks});
-  for (const RankGroup& sink : sinks) suspects.push_back({sink.ranks});
+  for (const RankGroup& sink : sinks)
+    suspects.push_back({sink.ranks, has_clear_sink ? Role::kSink : Role::kNone});
   return suspects;
+}
+
+const RankGroup* find_unexplained_pollers(const Groups& groups, const Culprits& first_suspect) {
+  const RangeSet& ranks = first_suspect.ranks;
+  const auto group = std::ranges::find_if(groups, [&](const RankGroup& candidate) {
+    // Workers test for a message from rank 0 by design, which waits for their results meanwhile.
+    return !candidate.bounded_pollers.empty() &&
+           (candidate.has_deadline_poller || ranks.empty() || is_only_rank_zero(ranks) ||
+            !(ranks & candidate.bounded_pollers).empty());
+  });
+  return first_suspect.role == Role::kSink || group == groups.end() ? nullptr : &*group;
 }
 
 }  // namespace tgfs::diagnosis

@@ -2,12 +2,14 @@
 
 #include <thread>
 
-#include "base/common/parallel.h"
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "tgfs/stacks/group_selection.h"
 
 namespace tgfs::stacks {
+
+constexpr size_t kMinProofSampleCount = 50;
+constexpr Duration kMaxProofInterval = std::chrono::milliseconds(300);
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
   if (const Status status = check_member_names(session, options); !status) return forward_error(status);
@@ -37,15 +39,10 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
                                      .sample_count = sample_count_,
                                      .duration = last_sample_time_ - first_sample_time_};
   const std::vector<tools::SharedClass> classes = last_result_.get_shared_classes();
-  std::vector<RangeSet> sets(classes.size());
-  (last_result_.long_sets.empty() ? run_serially : run_in_parallel)(classes.size(), [&](size_t index) {
-    sets[index] = parse_range_list(classes[index].members.view).value_or(RangeSet());
-  });
-  for (size_t index = 0; index < classes.size(); ++index) {
-    RangeSet& ranks = sets[index];
-    if (rank_names.has_qualified_names())
-      ranks = rank_names.parse_set(std::string(classes[index].members.view));
-    if (auto evidence = evidence::parse_evidence(classes[index].content)) {
+  std::vector<std::string_view> members;
+  for (const tools::SharedClass& shared_class : classes) members.push_back(shared_class.members.view);
+  for (size_t index = 0; RangeSet & ranks : rank_names.parse_sets(members)) {
+    if (auto evidence = evidence::parse_evidence(classes[index++].content)) {
       observation.classes.push_back({std::move(ranks), std::move(*evidence)});
     } else {
       observation.unanswered_ranks |= ranks;
@@ -87,15 +84,18 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
 
 Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names) {
   const TimePoint deadline = Clock::now() + options.max_extension;
-  while (true) {
+  for (size_t count = 0;; ++count) {
     JobDiagnosis diagnosis = observer.diagnose(rank_names);
     const bool can_be_decided = diagnosis.decision_delay
                                     ? *diagnosis.decision_delay <= options.max_extension
                                     : diagnosis.verdict == diagnosis::Verdict::kUndetermined &&
                                           diagnosis.suspects.empty() &&
                                           diagnosis.sample_count < options.sample_count;
-    if (!can_be_decided || Clock::now() + options.interval > deadline) return diagnosis;
-    std::this_thread::sleep_for(options.interval);
+    const bool has_time = can_be_decided && Clock::now() + options.interval <= deadline;
+    const bool needs_samples =
+        diagnosis.decision_delay && *diagnosis.decision_delay <= std::chrono::seconds(1);
+    if (!has_time && (!needs_samples || count >= kMinProofSampleCount)) return diagnosis;
+    std::this_thread::sleep_for(has_time ? options.interval : std::min(options.interval, kMaxProofInterval));
     if (const Status status = observer.take_sample(); !status) return forward_error(status);
   }
 }

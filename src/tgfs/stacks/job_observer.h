@@ -36,7 +36,8 @@ class JobObserver {
   TimePoint last_sample_time_;
 };
 
-// Takes further samples for up to `options.max_extension`, as long as they can decide the verdict.
+// Takes further samples for up to `options.max_extension`, as long as they can decide the verdict. A proof
+// gets a minimum number of samples, however long they take.
 Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names);
 
 }  // namespace tgfs::stacks

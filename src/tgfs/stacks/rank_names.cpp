@@ -1,5 +1,8 @@
 #include "tgfs/stacks/rank_names.h"
 
+#include <algorithm>
+
+#include "base/common/parallel.h"
 #include "base/common/parsing.h"
 #include "base/sets/name_set.h"
 #include "client/client.h"
@@ -7,6 +10,7 @@
 namespace tgfs::stacks {
 
 constexpr uint64_t kFirstQualifiedValue = uint64_t{1} << 32;
+constexpr size_t kMinParallelBytes = 16 << 10;
 
 RangeSet RankNames::parse_set(const std::string& text) {
   if (auto ranks = parse_range_list(text)) return std::move(*ranks);
@@ -22,6 +26,17 @@ RangeSet RankNames::parse_set(const std::string& text) {
     values.insert(entry->second);
   }
   return values;
+}
+
+std::vector<RangeSet> RankNames::parse_sets(const std::vector<std::string_view>& texts) {
+  std::vector<RangeSet> sets(texts.size());
+  const bool is_long = std::ranges::any_of(texts, [](auto text) { return text.size() >= kMinParallelBytes; });
+  (is_long ? run_in_parallel : run_serially)(
+      texts.size(), [&](size_t index) { sets[index] = parse_range_list(texts[index]).value_or(RangeSet()); });
+  for (size_t index = 0; index < texts.size(); ++index) {
+    if (sets[index].empty()) sets[index] = parse_set(std::string(texts[index]));
+  }
+  return sets;
 }
 
 std::string RankNames::format_set(const RangeSet& values) const {

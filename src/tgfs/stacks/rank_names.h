@@ -14,6 +14,8 @@ namespace tgfs::stacks {
 class RankNames {
  public:
   RangeSet parse_set(const std::string& text);
+  // Parses long lists of ranks on several cores.
+  std::vector<RangeSet> parse_sets(const std::vector<std::string_view>& texts);
   std::string format_set(const RangeSet& values) const;
   // Returns the rank of `value`, without any node.
   uint64_t get_rank(uint64_t value) const;

@@ -11,7 +11,7 @@ import pytest
 
 from tgfs_testing import wait_until
 from tgfs_testing.mpi import run_mpi_job
-from tgfs_testing.processes import run_in_pid_namespace
+from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
 RANK_COUNT = 4
@@ -34,6 +34,7 @@ MPI_SCENARIOS = {
     "read_beside_heartbeat": ("hung", "2"),
     "inherited_lock": ("hung", "1"),
     "receive_first": ("hung", "0-3"),
+    "polling_ring": ("hung", "0-3"),
     "counted_retries": ("undetermined", None),
     "nan_residual": ("undetermined", None),
     "wait_beside_heartbeat": ("undetermined", None),
@@ -41,6 +42,15 @@ MPI_SCENARIOS = {
     "work_between_probes": (NOT_HUNG, None),
     "brief_subcommands": (NOT_HUNG, None),
     "spin_until_deadline": (NOT_HUNG, None),
+    "sleep_until_deadline": (NOT_HUNG, None),
+    "file_test_with_deadline": (NOT_HUNG, None),
+    "tests_until_deadline": (NOT_HUNG, None),
+    "timer_descriptor": (NOT_HUNG, None),
+    "pending_alarm": (NOT_HUNG, None),
+    "histogram_between_probes": (NOT_HUNG, None),
+    "one_counting_worker": (NOT_HUNG, None),
+    "counting_workers": (NOT_HUNG, None),
+    "counting_ring": (NOT_HUNG, None),
     "long_sleep": ("undetermined", None),
     "serial_phase": ("progressing", None),
     "slow_checkpoint": ("progressing", None),
@@ -59,6 +69,8 @@ SOCKET_SCENARIOS = {
     "untraceable_rank": ("undetermined", "3"),
     "long_builtin": (NOT_HUNG, None),
     "deep_state": (NOT_HUNG, None),
+    "sleep_until_deadline": (NOT_HUNG, None),
+    "sleep_until_date": (NOT_HUNG, None),
     "slow_items": ("progressing", None),
     "slow_coroutine": ("undetermined", None),
     "dead_producer": ("hung", "3"),
@@ -74,14 +86,18 @@ SOCKET_SCENARIOS = {
 }
 
 
-def check_diagnosis(session, directory, source, scenario, expected):
+def diagnose_job(session, has_perf):
+    wrapper = [] if has_perf else [sys.executable, Path(__file__).parents[1] / "without_new_system_calls.py"]
+    subprocess.run([*wrapper, session.program, "up"], env=session.environment, check=True)
+    report = session.run_json("diagnose", "--interval=150ms", "--timeout=60s", "--format", "json")
+    print(report["diagnosis"])
+    return report["diagnosis"]
+
+
+def check_diagnosis(session, directory, source, scenario, expected, has_perf=True):
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
-    session.start(mount=False)
     verdict, culprits = expected
-    diagnosis = session.run_json("diagnose", "--interval=150ms", "--timeout=60s", "--format", "json")[
-        "diagnosis"
-    ]
-    print(diagnosis)
+    diagnosis = diagnose_job(session, has_perf)
     assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
     lines = source.read_text().splitlines()
@@ -91,15 +107,49 @@ def check_diagnosis(session, directory, source, scenario, expected):
         assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
 
 
-@pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
-@pytest.mark.parametrize("scenario", MPI_SCENARIOS)
-@run_in_pid_namespace
-def test_mpi_job(session, tmp_path, scenario, implementation):
+def check_mpi_job(session, tmp_path, scenario, implementation, has_perf):
     source, program = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios"
     options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-pthread"]
     subprocess.run([f"mpicc.{implementation}", *options, "-o", program, source, "-lm"], check=True)
     with run_mpi_job(implementation, RANK_COUNT, program, [str(program), scenario, str(tmp_path)]):
-        check_diagnosis(session, tmp_path, source, scenario, MPI_SCENARIOS[scenario])
+        check_diagnosis(session, tmp_path, source, scenario, MPI_SCENARIOS[scenario], has_perf)
+
+
+@pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
+@pytest.mark.parametrize("scenario", MPI_SCENARIOS)
+@run_in_pid_namespace
+def test_mpi_job(session, tmp_path, scenario, implementation):
+    check_mpi_job(session, tmp_path, scenario, implementation, has_perf=True)
+
+
+@pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
+@pytest.mark.parametrize("scenario", ["cyclic_list", "tested_request", "sleep_until_deadline"])
+@run_in_pid_namespace
+def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
+    check_mpi_job(session, tmp_path, scenario, implementation, has_perf=False)
+
+
+@pytest.mark.parametrize(
+    ("scenario", "has_perf", "verdict"),
+    [
+        ("spinning_calls", True, "progressing"),
+        ("spinning_calls", False, "undetermined"),
+        ("sleeping_calls", True, "progressing"),
+        ("sleeping_calls", False, "undetermined"),
+        ("one_call", True, "hung"),
+        ("one_call", False, "hung"),
+        ("timed_waits", True, "hung"),
+        ("timed_waits_until_deadline", True, "undetermined"),
+    ],
+)
+@run_in_pid_namespace
+def test_mock_transport(session, tmp_path, scenario, has_perf, verdict):
+    source, program = PROGRAM_DIRECTORY / "mock_transport.cpp", tmp_path / "rank"
+    subprocess.run(
+        ["g++", "-std=c++20", "-g", "-O2", "-fno-optimize-sibling-calls", "-o", program, source], check=True
+    )
+    with run_target(program, scenario, job="job"):
+        assert diagnose_job(session, has_perf)["verdict"] == verdict
 
 
 @pytest.mark.parametrize("scenario", SOCKET_SCENARIOS)

@@ -5,77 +5,51 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 namespace tgfs::process {
 namespace {
 
-#define TGFS_CALL(name, ...) \
-  { SYS_##name, #name, __VA_ARGS__ }
-constexpr auto kCallTypes = std::to_array<CallType>({
+// Each row has the calls that share a shape and a timeout argument.
+std::map<uint64_t, CallType> make_call_table() {
+  std::map<uint64_t, CallType> table;
+  const auto add_row = [&](Shape shape, std::initializer_list<std::pair<uint64_t, std::string_view>> calls,
+                           TimeoutUnit unit = TimeoutUnit::kNone, size_t timeout_index = 0) {
+    for (const auto& [number, name] : calls) table[number] = {number, name, shape, unit, timeout_index};
+  };
+#define CALL(name) std::pair(SYS_##name, #name)
 #ifdef SYS_poll  // Newer architectures lack these.
-    TGFS_CALL(poll, Shape::kPoll, TimeoutUnit::kMilliseconds, 2),
-    TGFS_CALL(select, Shape::kSelect, TimeoutUnit::kTimeval, 4),
-    TGFS_CALL(epoll_wait, Shape::kDescriptor, TimeoutUnit::kMilliseconds, 3),
-    TGFS_CALL(pause, Shape::kSignal),
-    TGFS_CALL(vfork, Shape::kChild),
-    TGFS_CALL(open, Shape::kPath),
-    TGFS_CALL(creat, Shape::kPath),
-    TGFS_CALL(stat, Shape::kPath),
-    TGFS_CALL(lstat, Shape::kPath),
-    TGFS_CALL(access, Shape::kPath),
-    TGFS_CALL(mkdir, Shape::kPath),
-    TGFS_CALL(unlink, Shape::kPath),
-    TGFS_CALL(rename, Shape::kPath),
+  add_row(Shape::kPoll, {CALL(poll)}, TimeoutUnit::kMilliseconds, 2);
+  add_row(Shape::kSelect, {CALL(select)}, TimeoutUnit::kTimeval, 4);
+  add_row(Shape::kDescriptor, {CALL(epoll_wait)}, TimeoutUnit::kMilliseconds, 3);
+  add_row(Shape::kSignal, {CALL(pause)});
+  add_row(Shape::kChild, {CALL(vfork)});
+  add_row(Shape::kPath, {CALL(open), CALL(creat), CALL(stat), CALL(lstat), CALL(access), CALL(mkdir),
+                         CALL(unlink), CALL(rename)});
 #endif
-    TGFS_CALL(ppoll, Shape::kPoll, TimeoutUnit::kTimespec, 2),
-    TGFS_CALL(pselect6, Shape::kSelect, TimeoutUnit::kTimespec, 4),
-    TGFS_CALL(epoll_pwait, Shape::kDescriptor, TimeoutUnit::kMilliseconds, 3),
-    TGFS_CALL(futex, Shape::kFutex),
-    TGFS_CALL(nanosleep, Shape::kSleep, TimeoutUnit::kTimespec, 0),
-    TGFS_CALL(clock_nanosleep, Shape::kSleep, TimeoutUnit::kTimespec, 2),
-    TGFS_CALL(rt_sigsuspend, Shape::kSignal),
-    TGFS_CALL(rt_sigtimedwait, Shape::kSignal, TimeoutUnit::kTimespec, 2),
-    TGFS_CALL(wait4, Shape::kChild),
-    TGFS_CALL(waitid, Shape::kChild),
-    TGFS_CALL(clone, Shape::kChild),
-    TGFS_CALL(semop, Shape::kCondition),
-    TGFS_CALL(semtimedop, Shape::kCondition, TimeoutUnit::kTimespec, 3),
-    TGFS_CALL(flock, Shape::kFileLock),
-    TGFS_CALL(fcntl, Shape::kFileLock),
-    TGFS_CALL(openat, Shape::kPathAt),
-    TGFS_CALL(newfstatat, Shape::kPathAt),
-    TGFS_CALL(statx, Shape::kPathAt),
-    TGFS_CALL(faccessat, Shape::kPathAt),
-    TGFS_CALL(mkdirat, Shape::kPathAt),
-    TGFS_CALL(unlinkat, Shape::kPathAt),
-    TGFS_CALL(renameat, Shape::kPathAt),
-    TGFS_CALL(execve, Shape::kPath),
-    TGFS_CALL(statfs, Shape::kPath),
-    TGFS_CALL(read, Shape::kDescriptor),
-    TGFS_CALL(readv, Shape::kDescriptor),
-    TGFS_CALL(pread64, Shape::kDescriptor),
-    TGFS_CALL(preadv, Shape::kDescriptor),
-    TGFS_CALL(write, Shape::kDescriptor),
-    TGFS_CALL(writev, Shape::kDescriptor),
-    TGFS_CALL(pwrite64, Shape::kDescriptor),
-    TGFS_CALL(pwritev, Shape::kDescriptor),
-    TGFS_CALL(sendfile, Shape::kDescriptor),
-    TGFS_CALL(splice, Shape::kDescriptor),
-    TGFS_CALL(fsync, Shape::kDescriptor),
-    TGFS_CALL(fdatasync, Shape::kDescriptor),
-    TGFS_CALL(fstat, Shape::kDescriptor),
-    TGFS_CALL(getdents64, Shape::kDescriptor),
-    TGFS_CALL(ftruncate, Shape::kDescriptor),
-    TGFS_CALL(ioctl, Shape::kDescriptor),
-    TGFS_CALL(recvfrom, Shape::kDescriptor),
-    TGFS_CALL(recvmsg, Shape::kDescriptor),
-    TGFS_CALL(sendto, Shape::kDescriptor),
-    TGFS_CALL(sendmsg, Shape::kDescriptor),
-    TGFS_CALL(connect, Shape::kDescriptor),
-    TGFS_CALL(accept, Shape::kDescriptor),
-    TGFS_CALL(accept4, Shape::kDescriptor),
-});
-#undef TGFS_CALL
+  add_row(Shape::kPoll, {CALL(ppoll)}, TimeoutUnit::kTimespec, 2);
+  add_row(Shape::kSelect, {CALL(pselect6)}, TimeoutUnit::kTimespec, 4);
+  add_row(Shape::kDescriptor, {CALL(epoll_pwait)}, TimeoutUnit::kMilliseconds, 3);
+  add_row(Shape::kFutex, {CALL(futex)});
+  add_row(Shape::kSleep, {CALL(nanosleep)}, TimeoutUnit::kTimespec, 0);
+  add_row(Shape::kSleep, {CALL(clock_nanosleep)}, TimeoutUnit::kTimespec, 2);
+  add_row(Shape::kSignal, {CALL(rt_sigsuspend)});
+  add_row(Shape::kSignal, {CALL(rt_sigtimedwait)}, TimeoutUnit::kTimespec, 2);
+  add_row(Shape::kChild, {CALL(wait4), CALL(waitid), CALL(clone)});
+  add_row(Shape::kCondition, {CALL(semop)});
+  add_row(Shape::kCondition, {CALL(semtimedop)}, TimeoutUnit::kTimespec, 3);
+  add_row(Shape::kFileLock, {CALL(flock), CALL(fcntl)});
+  add_row(Shape::kPathAt, {CALL(openat), CALL(newfstatat), CALL(statx), CALL(faccessat), CALL(mkdirat),
+                           CALL(unlinkat), CALL(renameat)});
+  add_row(Shape::kPath, {CALL(execve), CALL(statfs)});
+  add_row(Shape::kDescriptor,
+          {CALL(read),     CALL(readv),      CALL(pread64),   CALL(preadv), CALL(write),    CALL(writev),
+           CALL(pwrite64), CALL(pwritev),    CALL(sendfile),  CALL(splice), CALL(fsync),    CALL(fdatasync),
+           CALL(fstat),    CALL(getdents64), CALL(ftruncate), CALL(ioctl),  CALL(recvfrom), CALL(recvmsg),
+           CALL(sendto),   CALL(sendmsg),    CALL(connect),   CALL(accept), CALL(accept4)});
+#undef CALL
+  return table;
+}
 
 constexpr uint64_t kMinAddress = 65536;
 
@@ -105,8 +79,8 @@ uint64_t round_up_timeout_ms(double milliseconds) {
 
 const CallType* find_call_type(uint64_t number, const std::array<uint64_t, 6>& arguments) {
   if (number == SYS_restart_syscall) number = find_restarted_call(arguments);
-  const auto* type = std::ranges::find(kCallTypes, number, &CallType::number);
-  return type == kCallTypes.end() ? nullptr : type;
+  static const auto& table = *new auto(make_call_table());  // Workers can outlive static objects.
+  return table.contains(number) ? &table.at(number) : nullptr;
 }
 
 std::optional<uint64_t> read_timeout_ms(unwind::Memory& memory, uint64_t address,

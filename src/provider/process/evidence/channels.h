@@ -4,46 +4,59 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <vector>
 
-#include "base/common/time.h"
+#include "base/evidence/evidence.h"
 #include "provider/process/evidence/sockets.h"
-#include "provider/process/process.h"
+#include "provider/process/identity/scanner.h"
 
 namespace tgfs::process {
 
-// An open descriptor.
-struct OpenFile {
-  std::string target;  // Its link in /proc: a path, `pipe:[INODE]`, `socket:[INODE]` or `anon_inode:TYPE`.
-  mode_t access = 0;   // S_IRUSR, S_IWUSR or both.
+struct Descriptor {
+  pid_t pid = 0;
+  int number = 0;
 
-  std::optional<uint64_t> get_socket_inode() const;
+  // `directory` is `fd` or `fdinfo`.
+  std::string get_path(std::string_view directory) const {
+    return fmt::format("/proc/{}/{}/{}", pid, directory, number);
+  }
 };
 
-// `link_path` is that of a descriptor under /proc. Does not wait for the descriptor's file system.
-std::optional<OpenFile> read_open_file(const std::string& link_path);
+// By the link in /proc: a path, `pipe:[INODE]`, `socket:[INODE]` or `anon_inode:TYPE`.
+using DescriptorTable = std::multimap<std::string, Descriptor>;
 
-struct ChannelTable {
-  struct Holder {
-    pid_t pid = 0;
-    int descriptor = 0;
-    mode_t access = 0;
-  };
+// Does not wait for the file system of a descriptor.
+DescriptorTable list_descriptors(pid_t pid);
+// Of all processes of the current user.
+DescriptorTable list_all_descriptors();
 
-  SocketTable sockets;
-  std::multimap<std::string, Holder> holders;  // By OpenFile::target, for the current user's processes.
-  std::map<pid_t, uint64_t> byte_counts;       // Through TCP, by process.
-};
+// Returns what the process `other_pid` is to the process `own_pid`.
+evidence::Peer find_relation(const ProcessSnapshot& processes, pid_t own_pid, pid_t other_pid);
 
 // Shares one scan among the members of a group read. Thread-safe.
-class ChannelScanner {
+template <typename Value>
+class SharedScan {
  public:
-  std::shared_ptr<const ChannelTable> get_recent_table();
+  // Calls `scan` unless the previous call started at or after `start_time`.
+  std::shared_ptr<const Value> get_result(TimePoint start_time, absl::FunctionRef<Value()> scan) {
+    const std::lock_guard lock(mutex_);
+    if (scan_time_ < start_time) {
+      scan_time_ = Clock::now();
+      result_ = std::make_shared<const Value>(scan());
+    }
+    return result_;
+  }
 
  private:
   std::mutex mutex_;
-  std::shared_ptr<const ChannelTable> table_;
-  TimePoint expiry_time_;
+  std::shared_ptr<const Value> result_;
+  TimePoint scan_time_;
+};
+
+// Each scan runs only if a member needs it.
+struct ChannelScanner {
+  SharedScan<SocketTable> sockets;
+  SharedScan<DescriptorTable> descriptors;
+  SharedScan<Result<SnapshotPointer>> processes;
 };
 
 }  // namespace tgfs::process

@@ -26,14 +26,6 @@ int get_relevance(const Wait& wait) {
   return wait.peer.kind == Peer::Kind::kSelf && wait.object.empty() ? 1 : 4;
 }
 
-// Children inherit both ends of a pipe, and so do the processes that a launcher starts.
-int get_closeness(const Peer& peer) {
-  if (peer.kind == Peer::Kind::kChild) return 5;
-  if (peer.kind == Peer::Kind::kParent) return 4;
-  if (peer.is_rank()) return 3;
-  return peer.kind == Peer::Kind::kSelf ? 2 : peer.kind == Peer::Kind::kOtherProcess ? 1 : 0;
-}
-
 // Returns the description of the lock for which `waiter_pid` waits. In /proc/locks, the lines of the waiters
 // follow that of the lock, and have `->` after the number.
 std::string find_awaited_lock(pid_t waiter_pid) {
@@ -48,102 +40,99 @@ std::string find_awaited_lock(pid_t waiter_pid) {
   return "";
 }
 
-}  // namespace
-
-Wait DescriptorInspector::describe_descriptors(std::span<const int> descriptors) {
-  std::vector<Wait> waits;
-  for (const int descriptor : descriptors.first(std::min(descriptors.size(), kMaxDescriptorCount))) {
-    const std::vector<int> targets = list_epoll_targets(descriptor);
-    if (targets.empty()) waits.push_back(describe_descriptor(descriptor));
-    for (const int target : targets) waits.push_back(describe_descriptor(target));
-  }
-  if (waits.empty()) return {.kind = WaitKind::kSleep};
-  return std::ranges::max(waits, {}, get_relevance);
+// Returns S_IRUSR, S_IWUSR or both.
+mode_t read_access(const Descriptor& descriptor) {
+  struct stat status {};
+  lstat(descriptor.get_path("fd").c_str(), &status);
+  return status.st_mode & (S_IRUSR | S_IWUSR);
 }
 
-Wait DescriptorInspector::describe_file_lock(int descriptor) const {
-  const auto file = read_open_file(get_link_path(descriptor));
-  Wait wait{.kind = WaitKind::kFileLock, .object = file ? escape_control_characters(file->target) : ""};
-  const std::string lock = find_awaited_lock(process_.get_pid());
-  if (!file || lock.empty()) return wait;
-  // /proc/locks names the process that took the lock. The holders are those that have its descriptor now.
-  const auto table = channels_.get_recent_table();
-  for (auto [entry, end] = table->holders.equal_range(file->target); entry != end; ++entry) {
-    const auto& holder = entry->second;
-    const auto text = read_file(fmt::format("/proc/{}/fdinfo/{}", holder.pid, holder.descriptor));
-    if (text && text->find(lock) != std::string::npos)
-      wait.peer = std::ranges::max(wait.peer, resolve_peer_(holder.pid), {}, get_closeness);
-  }
-  return wait;
-}
-
-Wait DescriptorInspector::describe_descriptor(int descriptor) {
-  const std::string link_path = get_link_path(descriptor);
-  const auto file = read_open_file(link_path);
-  if (!file || file->target.starts_with("anon_inode:")) return {.kind = WaitKind::kEvent};
-  if (const auto inode = file->get_socket_inode()) return describe_socket(*inode);
-
-  Wait wait{.kind = WaitKind::kFile};
-  if (!file->target.starts_with("pipe:")) wait.object = escape_control_characters(file->target);
-  if (file->target.starts_with("/dev/pts/") || file->target.starts_with("/dev/tty")) {
-    return {.kind = WaitKind::kTerminal};
-  }
-  // The cached type suffices, so this does not wait for a file server.
-  struct statx status {};
-  if (statx(AT_FDCWD, link_path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) != 0)
-    return wait;
-  byte_count_ += status.stx_size;
-  if (S_ISFIFO(status.stx_mode)) {
-    wait.kind = WaitKind::kPipe;
-    // A holder of a FIFO that can both read and write is no evidence of a writer.
-    const mode_t other_access = file->access == S_IWUSR ? S_IRUSR : S_IWUSR;
-    wait.peer = find_holder(file->target, other_access);
-    if (descriptor <= STDERR_FILENO && wait.object.empty())
-      wait.object = std::array{"stdin", "stdout", "stderr"}[descriptor];
-  }
-  return wait;
-}
-
-Wait DescriptorInspector::describe_socket(uint64_t inode) {
-  const auto table = channels_.get_recent_table();
-  const auto socket = table->sockets.find(inode);
-  if (socket == table->sockets.end()) return {.kind = WaitKind::kSocket};
-  const SocketInfo& info = socket->second;
-  if (info.is_listening) return {.kind = WaitKind::kConnection, .object = info.peer_address};
-  byte_count_ += info.byte_count;
-  const Peer peer = info.is_peer_remote
-                        ? Peer{Peer::Kind::kOtherHost}
-                        : find_holder(fmt::format("socket:[{}]", info.peer_inode), S_IRUSR | S_IWUSR);
-  // The address of another rank would give each rank another text.
-  const bool is_numbered = info.peer_address.find(':') != std::string::npos;
-  const bool shows_address = !peer.is_rank() && (is_numbered || !info.is_peer_remote);
-  return {.kind = WaitKind::kSocket, .object = shows_address ? info.peer_address : "", .peer = peer};
-}
-
-Peer DescriptorInspector::find_holder(const std::string& target, mode_t access) const {
-  const auto table = channels_.get_recent_table();
+// Returns the closest relation among the selected holders of `target`. Children inherit both ends of a pipe,
+// and so do the processes that a launcher starts.
+Peer find_holder(pid_t own_pid, const std::string& target, const EvidenceSources& sources,
+                 absl::FunctionRef<bool(const Descriptor&)> is_selected) {
+  const auto table = sources.get_descriptors();
   Peer closest;
-  auto [entry, end] = table->holders.equal_range(target);
+  auto [entry, end] = table->equal_range(target);
   for (size_t count = 0; entry != end && count < kMaxHolderCount; ++entry) {
-    if (entry->second.access != access) continue;
+    if (!is_selected(entry->second)) continue;
     ++count;
-    closest = std::ranges::max(closest, resolve_peer_(entry->second.pid), {}, get_closeness);
+    closest = std::ranges::max(closest, sources.find_peer(own_pid, entry->second.pid), {}, &Peer::kind);
   }
   return closest;
 }
 
-std::vector<int> DescriptorInspector::list_epoll_targets(int descriptor) const {
-  const std::string text = process_.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
-  std::vector<int> targets;
-  for (std::string_view line : split_fields(text, '\n')) {
-    if (targets.size() < kMaxDescriptorCount && consume_prefix(line, "tfd:"))
-      targets.push_back(static_cast<int>(parse_leading_number(trim_text(line))));
-  }
-  return targets;
+MeasuredWait describe_socket(pid_t pid, const SocketInfo& info, const EvidenceSources& sources) {
+  if (info.is_listening) return {{.kind = WaitKind::kConnection, .object = info.peer_address}};
+  const Peer peer = info.is_peer_remote ? Peer{Peer::Kind::kOtherHost}
+                                        : find_holder(pid, format_socket_link(info.peer_inode), sources,
+                                                      [](auto&) { return true; });
+  // The address of another rank would give each rank another text.
+  const bool is_numbered = info.peer_address.find(':') != std::string::npos;
+  const bool shows_address = !peer.is_rank() && (is_numbered || !info.is_peer_remote);
+  return {{.kind = WaitKind::kSocket, .object = shows_address ? info.peer_address : "", .peer = peer},
+          info.byte_count};
 }
 
-std::string DescriptorInspector::get_link_path(int descriptor) const {
-  return process_.get_pinned_path(fmt::format("fd/{}", descriptor));
+MeasuredWait describe_descriptor(const Process& process, int number, const EvidenceSources& sources) {
+  const Descriptor descriptor{process.get_pid(), number};
+  const std::string target = process.read_link(fmt::format("fd/{}", number));
+  if (target.empty() || target.starts_with("anon_inode:")) return {{.kind = WaitKind::kEvent}};
+  if (target.starts_with("/dev/pts/") || target.starts_with("/dev/tty"))
+    return {{.kind = WaitKind::kTerminal}};
+  if (target.starts_with("socket:")) {
+    const auto sockets = sources.get_sockets();
+    if (!sockets->contains(target)) return {{.kind = WaitKind::kSocket}};
+    return describe_socket(descriptor.pid, sockets->at(target), sources);
+  }
+  // The cached type suffices, so this does not wait for a file server.
+  struct statx status {};
+  statx(AT_FDCWD, descriptor.get_path("fd").c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status);
+  Wait wait{.kind = S_ISFIFO(status.stx_mode) ? WaitKind::kPipe : WaitKind::kFile,
+            .object = target.starts_with("pipe:") ? "" : escape_control_characters(target)};
+  if (wait.kind == WaitKind::kFile) return {wait, status.stx_size};
+  // A holder of a FIFO that can both read and write is no evidence of a writer.
+  const mode_t other_access = read_access(descriptor) == S_IWUSR ? S_IRUSR : S_IWUSR;
+  wait.peer = find_holder(descriptor.pid, target, sources,
+                          [&](const Descriptor& holder) { return read_access(holder) == other_access; });
+  if (number <= STDERR_FILENO && wait.object.empty())
+    wait.object = std::array{"stdin", "stdout", "stderr"}[number];
+  return {wait};
+}
+
+}  // namespace
+
+MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbers,
+                                  const EvidenceSources& sources) {
+  Wait wait{.kind = numbers.empty() ? WaitKind::kSleep : WaitKind::kEvent};
+  uint64_t byte_count = 0;
+  std::optional<uint64_t> timeout_ms;
+  for (size_t index = 0; index < std::min(numbers.size(), kMaxDescriptorCount); ++index) {
+    const MeasuredWait part = describe_descriptor(process, numbers[index], sources);
+    byte_count += part.byte_count;
+    if (get_relevance(part) > get_relevance(wait)) wait = part;
+    if (part.kind != WaitKind::kEvent) continue;
+    // The targets of an epoll descriptor, or the remaining time of a timerfd.
+    const std::string text = process.read_file(fmt::format("fdinfo/{}", numbers[index])).value_or("");
+    for (std::string_view line : split_fields(text, '\n')) {
+      if (consume_prefix(line, "tfd:"))
+        numbers.push_back(static_cast<int>(parse_leading_number(trim_text(line))));
+      if (consume_prefix(line, "it_value: (") && line != "0, 0)")
+        timeout_ms = std::min(timeout_ms.value_or(UINT64_MAX), 1000 * (parse_leading_number(line) + 1));
+    }
+  }
+  wait.timeout_ms = timeout_ms;
+  return {wait, byte_count};
+}
+
+Wait describe_file_lock(const Process& process, int number, const EvidenceSources& sources) {
+  const std::string target = process.read_link(fmt::format("fd/{}", number));
+  const std::string lock = find_awaited_lock(process.get_pid());
+  // /proc/locks names the process that took the lock. The holders are those that have its descriptor now.
+  const Peer peer = find_holder(process.get_pid(), target, sources, [&](const Descriptor& holder) {
+    return !lock.empty() && read_file(holder.get_path("fdinfo")).value_or("").find(lock) != std::string::npos;
+  });
+  return {.kind = WaitKind::kFileLock, .object = escape_control_characters(target), .peer = peer};
 }
 
 }  // namespace tgfs::process

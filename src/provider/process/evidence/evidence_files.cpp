@@ -5,54 +5,7 @@
 namespace tgfs::process {
 namespace {
 
-using evidence::Peer;
-
 constexpr size_t kMaxChildCount = 64;
-constexpr size_t kMaxAncestorCount = 64;
-
-// A process, and its ancestors up to the nearest rank.
-struct Lineage {
-  std::vector<pid_t> pids;
-  std::optional<RankIdentity> rank;
-};
-
-Lineage trace_lineage(ProcessScanner& scanner, pid_t pid) {
-  Lineage lineage;
-  while (!lineage.rank && pid > 0 && lineage.pids.size() < kMaxAncestorCount) {
-    const auto process = scanner.open_process(pid);
-    if (!process) break;
-    lineage.pids.push_back(pid);
-    lineage.rank = scanner.find_rank(**process);
-    pid = (*process)->read_stat().value_or(ProcessStat()).parent_pid;
-  }
-  return lineage;
-}
-
-Peer relate_processes(const Lineage& own, const Lineage& other) {
-  if (own.pids.empty() || other.pids.empty()) return {};
-  if (own.pids.front() == other.pids.front()) return {Peer::Kind::kSelf};
-  if (std::ranges::count(other.pids, own.pids.front()) > 0) return {Peer::Kind::kChild};
-  if (!own.rank || !other.rank || own.rank->job_name != other.rank->job_name)
-    return {Peer::Kind::kOtherProcess};
-  if (own.rank->rank == other.rank->rank) return {Peer::Kind::kParent};
-  if (other.rank->rank == 0) return {Peer::Kind::kRank};
-  return {Peer::Kind::kRelativeRank, int64_t{other.rank->rank} - own.rank->rank};
-}
-
-PeerResolver make_peer_resolver(const Process& process, ProcessScanner& scanner) {
-  return [&scanner, own_pid = process.get_pid(), lineages = std::map<pid_t, Lineage>()](pid_t pid) mutable {
-    for (const pid_t key : {own_pid, pid}) {
-      if (!lineages.contains(key)) lineages[key] = trace_lineage(scanner, key);
-    }
-    return relate_processes(lineages[own_pid], lineages[pid]);
-  };
-}
-
-Status start_round(ProcessObserver& observer, const Process& process, const EvidenceSources& sources,
-                   QueryContext& queries, TimePoint read_time) {
-  return observer.start_round(process, sources.modules, sources.channels,
-                              make_peer_resolver(process, sources.scanner), queries, read_time);
-}
 
 // Calls `format_content` now, and again whenever names have arrived. The caller holds `mutex`, which protects
 // the observers: a continuation on the event loop can overlap with a later read on a worker thread.
@@ -90,12 +43,12 @@ std::string format_counters(const Process& process, const ProcessStat& stat) {
 Result<std::string> read_waits(const Process& process, const EvidenceSources& sources) {
   auto address_space = open_address_space(process, sources.modules);
   if (!address_space) return forward_error(address_space);
-  const PeerResolver resolve_peer = make_peer_resolver(process, sources.scanner);
+  PythonCapture python(*address_space);
+  const WaitInspector inspector(process, address_space->get_memory(), python, sources);
   std::string text;
-  for (const SampledThread& thread :
-       ThreadSampler(process, *address_space, sources.channels, resolve_peer).sample_waits()) {
-    text += fmt::format("thread {}\n", thread.index);
-    evidence::append_wait(text, thread.sample.wait);
+  for (size_t index = 0; const pid_t thread_id : inspector.get_thread_ids()) {
+    text += fmt::format("thread {}\n", index++);
+    evidence::append_wait(text, inspector.describe_wait(thread_id, read_blocked_context(process, thread_id)));
   }
   if (text.empty()) return make_exited_error();
   return text;
@@ -111,10 +64,10 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
   const auto baseline =
       std::make_shared<Baseline>(Baseline{previous ? previous->mutex : std::make_shared<std::mutex>()});
   const std::lock_guard lock(*baseline->mutex);
-  if (previous && !start_round(previous->observer, process, sources, queries, read_time)) previous = nullptr;
+  if (previous && !previous->observer.start_round(process, sources, queries, read_time)) previous = nullptr;
   baselines_.store_value(
       process.get_key(),
-      start_round(baseline->observer, process, sources, queries, read_time) ? baseline : nullptr);
+      baseline->observer.start_round(process, sources, queries, read_time) ? baseline : nullptr);
 
   return format_with_names(
       range, queries, baseline->mutex,
@@ -134,13 +87,15 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
       });
 }
 
-Result<Bytes> EvidenceReader::read_evidence(const Process& process, const EvidenceSources& sources,
+Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSources sources,
                                             const ByteRange& range, QueryContext& queries) {
   const TimePoint read_time = Clock::now();
+  sources.min_scan_time = std::min(read_time, queries.get_times().start_time);
   const std::lock_guard lock(*mutex_);
-  if (const Status status = start_round(observer_, process, sources, queries, read_time); !status)
+  if (const Status status = observer_.start_round(process, sources, queries, read_time); !status)
     return forward_error(status);
-  const auto descendants = sources.scanner.list_descendants(process);
+  const auto descendants = sources.get_processes().and_then(
+      [&](const SnapshotPointer& snapshot) { return snapshot->list_descendants(process); });
   if (!descendants) return forward_error(descendants);
   std::map<uint64_t, Child> children;
   for (uint32_t index = 0; index < std::min(descendants->size(), kMaxChildCount + 1); ++index) {
@@ -148,7 +103,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, const Eviden
     Child& child = children_[descendant.get_key()];
     const Status status = index == kMaxChildCount
                               ? Status(make_error(E2BIG, "more than {} descendants", kMaxChildCount))
-                              : start_round(child.observer, descendant, sources, queries, read_time);
+                              : child.observer.start_round(descendant, sources, queries, read_time);
     if (status || status.error().code != ESRCH)
       children[descendant.get_key()] = {index, status.has_value(), std::move(child.observer)};
   }

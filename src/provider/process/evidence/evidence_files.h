@@ -7,13 +7,6 @@
 
 namespace tgfs::process {
 
-// What the three files need of a provider. The members outlive it.
-struct EvidenceSources {
-  ProcessScanner& scanner;
-  ModuleCache& modules;
-  ChannelScanner& channels;
-};
-
 Result<std::string> read_waits(const Process& process, const EvidenceSources& sources);
 
 // Compares each read of a process's `progress` with the previous one. Thread-safe.
@@ -35,7 +28,7 @@ class ProgressTracker {
 // One open `evidence` file. It observes a process and its descendants from its first read on.
 class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
  public:
-  Result<Bytes> read_evidence(const Process& process, const EvidenceSources& sources, const ByteRange& range,
+  Result<Bytes> read_evidence(const Process& process, EvidenceSources sources, const ByteRange& range,
                               QueryContext& queries);
 
  private:

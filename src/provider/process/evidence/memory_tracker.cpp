@@ -14,6 +14,7 @@ using Owner = MemoryBlock::Owner;
 
 constexpr uint64_t kPageBytes = 4096;  // Divides every page size.
 constexpr uint64_t kChunkBytes = 128 << 10;
+constexpr uint64_t kUnusedStackBytes = 256 << 10;
 constexpr size_t kSampledPageCount = 1024;
 constexpr uint64_t kMaxLibraryBssBytes = 4 << 20;
 constexpr uint64_t kPartCount = 512;  // Into which a region, or a block that has changed, is split.
@@ -35,7 +36,7 @@ uint64_t digest_page(RemoteMemory& memory, const MemoryBlock& page) {
 
 }  // namespace
 
-std::vector<MemoryBlock> list_writable_memory(const Process& process, const RangeSet& excluded_addresses) {
+std::vector<MemoryBlock> list_writable_memory(const Process& process, const ThreadMemory& thread_memory) {
   const std::string executable_path = process.read_link("exe");
   std::vector<MemoryBlock> regions;
   Mapping previous;
@@ -51,10 +52,13 @@ std::vector<MemoryBlock> list_writable_memory(const Process& process, const Rang
         (path.starts_with("/dev/") && !RE2::PartialMatch(path, *kMemoryDevicePath))) {
       continue;
     }
-    Owner owner = path.find(".so") != std::string::npos ? Owner::kLibrary : Owner::kHeap;
-    if (path == executable_path) owner = Owner::kExecutable;
+    Owner owner =
+        path != executable_path && path.find(".so") != std::string::npos ? Owner::kLibrary : Owner::kProgram;
     if (mapping.is_shared) owner = Owner::kShared;
-    const RangeSet addresses = RangeSet::from_range(mapping.start, mapping.end) - excluded_addresses;
+    RangeSet addresses = RangeSet::from_range(mapping.start, mapping.end) - thread_memory.addresses;
+    const auto pointer = thread_memory.stack_pointers.lower_bound(mapping.start);
+    if (pointer != thread_memory.stack_pointers.end() && *pointer < mapping.end)
+      addresses -= RangeSet::from_range(*pointer - std::min(*pointer, kUnusedStackBytes), *pointer);
     for (const Range& range : addresses.get_ranges()) regions.push_back({range.begin, range.end, owner});
   }
   return regions;
@@ -102,18 +106,17 @@ PageSample::PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions) {
 }
 
 void PageSample::add_round(RemoteMemory& memory) {
-  std::array<size_t, std::tuple_size_v<decltype(changes_)>> counts{};
+  size_t private_count = 0;
+  size_t shared_count = 0;
   for (Page& page : pages_) {
     const uint64_t previous_digest = std::exchange(page.digest, digest_page(memory, page));
     if (page.digest == previous_digest) continue;
-    changes_[static_cast<size_t>(page.owner)].has_any = true;
+    has_shared_change |= page.owner == Owner::kShared;
     if (previous_digest != page.first_digest && page.digest != page.first_digest)
-      ++counts[static_cast<size_t>(page.owner)];
+      ++(page.owner == Owner::kShared ? shared_count : private_count);
   }
-  for (size_t index = 0; index < counts.size(); ++index) {
-    changes_[index].max_page_count = std::max(changes_[index].max_page_count, counts[index]);
-    if (counts[index] > 0) ++changes_[index].round_count;
-  }
+  computed_page_count = std::max(computed_page_count, private_count);
+  if (shared_count > 0) ++shared_round_count;
 }
 
 uint64_t MemoryVerifier::get_min_block_bytes() const {
@@ -188,7 +191,7 @@ std::vector<StateWord> MemoryVerifier::read_volatile_words(RemoteMemory& memory)
     }
     uint64_t address = block.start;
     for (const uint64_t value : values)
-      words.push_back({std::exchange(address, address + sizeof(value)), block.owner == Owner::kHeap, value});
+      words.push_back({std::exchange(address, address + sizeof(value)), true, value});
   }
   return words;
 }

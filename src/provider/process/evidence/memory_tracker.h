@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/sets/range_set.h"
@@ -13,19 +14,24 @@
 namespace tgfs::process {
 
 struct MemoryBlock {
-  enum class Owner : uint8_t { kExecutable, kLibrary, kHeap, kShared };
+  enum class Owner : uint8_t { kProgram, kLibrary, kShared };
 
   uint64_t start = 0;
   uint64_t end = 0;
-  Owner owner = Owner::kHeap;
+  Owner owner = Owner::kProgram;
   uint64_t digest = 0;
 
   bool operator==(const MemoryBlock&) const = default;
 };
 
-// Returns the writable memory without `excluded_addresses`, without devices, and without the variables of
+struct ThreadMemory {
+  RangeSet addresses;
+  std::set<uint64_t> stack_pointers;  // Below each are the frames of earlier calls.
+};
+
+// Returns the writable memory without `thread_memory`, without devices, and without the variables of
 // communication libraries and of the interpreter, which count their own polls.
-std::vector<MemoryBlock> list_writable_memory(const Process& process, const RangeSet& excluded_addresses);
+std::vector<MemoryBlock> list_writable_memory(const Process& process, const ThreadMemory& thread_memory);
 
 // A page that is not resident gives zeros.
 std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, uint64_t end);
@@ -33,17 +39,14 @@ std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, 
 // A sample of up to 1,024 pages. It can show progress cheaply, but not its absence.
 class PageSample {
  public:
-  struct Changes {
-    size_t max_page_count = 0;  // That got a new content in one round.
-    uint32_t round_count = 0;   // In which a page did.
-    bool has_any = false;       // Also a change back and forth.
-  };
-
   PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions);
 
   void add_round(RemoteMemory& memory);
-  const Changes& get_changes(MemoryBlock::Owner owner) const { return changes_[static_cast<size_t>(owner)]; }
   size_t count_bytes() const { return pages_.capacity() * sizeof(Page); }
+
+  size_t computed_page_count = 0;   // The most private pages that got a new content in one round.
+  uint32_t shared_round_count = 0;  // In which a shared page did.
+  bool has_shared_change = false;   // Also a change back and forth.
 
  private:
   struct Page : MemoryBlock {
@@ -51,7 +54,6 @@ class PageSample {
   };
 
   std::vector<Page> pages_;
-  std::array<Changes, 4> changes_;
 };
 
 // Compares all writable memory in successive passes. The few blocks that change become volatile: they are

@@ -13,16 +13,12 @@ using evidence::Activity;
 using evidence::MemoryChange;
 using evidence::Volume;
 using evidence::WaitKind;
-using Owner = MemoryBlock::Owner;
 
 constexpr size_t kLoopSampleCount = 32;
 constexpr size_t kCallSampleCount = 4;
-constexpr size_t kTimerSampleCount = 6;
-constexpr Duration kTimerSampleGap = std::chrono::milliseconds(5);
-constexpr uint32_t kTimerRoundCount = 16;
-constexpr uint64_t kMaxPollingSleepMs = 100;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
-// In one read. Both fit in the default interval between reads, but the first doubles for a large process.
+// In one read. Both fit in the default interval between reads, but the first doubles for a large process, and
+// the second does not limit the first quarter of the samples.
 constexpr Duration kMinVerificationTime = std::chrono::milliseconds(120);
 constexpr int kMaxDoublingCount = 4;
 constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
@@ -38,25 +34,65 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
     return parse_leading_number(find_field(io, name).value_or(""));
   };
   // Read first, so that a concurrent stop is never taken for a wake.
-  const uint64_t sleep_count = read_thread_status(process, thread_id).value_or(ThreadStatus()).sleep_count;
+  const ThreadStatus status = read_thread_status(process, thread_id).value_or(ThreadStatus());
   return {read_thread_cpu_time(process, thread_id),
-          static_cast<int64_t>(sleep_count - kSwitchesPerStop * count_interrupted_sleeps(thread_id)),
-          get_number("rchar"), get_number("wchar"), get_number("read_bytes") + get_number("write_bytes")};
+          static_cast<int64_t>(status.sleep_count - kSwitchesPerStop * count_interrupted_sleeps(thread_id)),
+          get_number("rchar"),
+          get_number("wchar"),
+          get_number("read_bytes") + get_number("write_bytes"),
+          (status.caught_signals & get_signal_bit(SIGALRM)) != 0};
 }
 
 }  // namespace
 
-Status ProcessObserver::start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
-                                    const PeerResolver& resolve_peer, QueryContext& queries,
-                                    TimePoint read_time) {
+Status ProcessObserver::start_round(const Process& process, const EvidenceSources& sources,
+                                    QueryContext& queries, TimePoint read_time) {
   commit_samples();
-  auto address_space = open_address_space(process, modules);
+  if (is_asleep(process)) {
+    for (auto& [thread_id, observed] : threads_) observed.tracker.add_idle_round();
+  } else if (Status status = sample_process(process, sources, queries, read_time); !status) {
+    return status;
+  }
+  if (round_count_++ == 0) first_round_time_ = read_time;
+  uint64_t socket_byte_count = 0;
+  for (const auto& [link, descriptor] : sockets_) {
+    if (const auto table = sources.get_sockets(); table->contains(link))
+      socket_byte_count += table->at(link).byte_count;
+  }
+  min_socket_byte_count_ = std::min(min_socket_byte_count_, socket_byte_count);
+  socket_traffic_ =
+      classify_volume(socket_byte_count - min_socket_byte_count_, read_time - first_round_time_);
+
+  if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
+  size_t byte_count = (pages_ ? pages_->count_bytes() : 0) + (verifier_ ? verifier_->count_bytes() : 0);
+  for (const auto& [thread_id, observed] : threads_)
+    byte_count += sizeof(observed) + observed.tracker.count_bytes();
+  Status status = reservation_->resize(byte_count);
+  if (!status) *this = {};
+  return status;
+}
+
+bool ProcessObserver::is_asleep(const Process& process) const {
+  return round_count_ > 0 && std::ranges::all_of(threads_, [&](const auto& entry) {
+           const auto& [thread_id, observed] = entry;
+           if (observed.tracker.has_run() || observed.tracker.awaits_transfer()) return false;
+           const SchedulerCounters schedule = read_scheduler_counters(process, thread_id);
+           return schedule.run_count > 0 && schedule == observed.first_schedule;
+         });
+}
+
+Status ProcessObserver::sample_process(const Process& process, const EvidenceSources& sources,
+                                       QueryContext& queries, TimePoint read_time) {
+  auto address_space = open_address_space(process, sources.modules);
   if (!address_space) return forward_error(address_space);
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
   RemoteMemory& memory = address_space->get_memory();
-  ThreadSampler sampler(process, *address_space, channels, resolve_peer);
-  sampler.set_deadline(queries.get_times().deadline);
+  ThreadSampler sampler(process, *address_space, sources);
+  // Each optional phase gets a third of the time that the read has left.
+  const auto get_phase_deadline = [&] {
+    return Clock::now() + (queries.get_times().deadline - Clock::now()) / 3;
+  };
 
   const python::Interpreter* interpreter = sampler.find_interpreter();
   has_interpreter_ = interpreter != nullptr;
@@ -65,9 +101,8 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
       verifier_ = std::make_unique<MemoryVerifier>(
           has_interpreter_ ? std::optional(python::HeapDigester(*interpreter, memory)) : std::nullopt);
     }
-    const TimePoint start_time = Clock::now();
-    const TimePoint pause_time = start_time + std::min(kMinVerificationTime * (1 << paused_pass_count_),
-                                                       (queries.get_times().deadline - start_time) / 3);
+    const TimePoint pause_time =
+        std::min(Clock::now() + kMinVerificationTime * (1 << paused_pass_count_), get_phase_deadline());
     verifier_->continue_pass(memory, list_writable_memory(process, thread_memory_), round_count_, pause_time);
     if (Clock::now() >= pause_time && paused_pass_count_ < kMaxDoublingCount) ++paused_pass_count_;
     for (auto& [thread_id, observed] : threads_)
@@ -75,63 +110,45 @@ Status ProcessObserver::start_round(const Process& process, ModuleCache& modules
   }
 
   // Before the samples, whose stops the threads take a while to return from.
-  for (const pid_t thread_id : sampler.get_thread_ids())
-    threads_[thread_id].pending_counters = read_thread_counters(process, thread_id);
-  auto sampled_threads = sampler.sample_threads(verifier_.get());
-  if (!sampled_threads) return forward_error(sampled_threads);
-  // On a slow host, the passes would leave a loop too few samples to recur.
-  const Duration min_sampling_time =
-      kMaxSamplingTime / 8 * (1 << std::min(2 * paused_pass_count_, kMaxDoublingCount + 1));
-  const TimePoint now = Clock::now();
-  const TimePoint deadline =
-      std::max(read_time + kMaxSamplingTime,
-               now + std::min(min_sampling_time, (queries.get_times().deadline - now) / 3));
-  sampler.set_deadline(deadline + kMaxSamplingTime / 2);
-  FrameNamer namer(queries);
-  std::map<pid_t, ObservedThread> live_threads;
-  for (SampledThread& thread : *sampled_threads) {
-    ObservedThread& observed = live_threads[thread.thread_id] = std::move(threads_[thread.thread_id]);
-    observed.index = thread.index;
-    namer.name_frames(thread.sample);
-    observed.pending_samples.push_back(std::move(thread.sample));
+  for (const pid_t thread_id : sampler.get_thread_ids()) {
+    ObservedThread& observed = threads_[thread_id];
+    if (!observed.first_schedule) observed.first_schedule = read_scheduler_counters(process, thread_id);
+    observed.pending_counters = read_thread_counters(process, thread_id);
+    observed.pending_counters.loop =
+        observed.probe.update_counts(*address_space, thread_id, observed.tracker.make_probe_request());
   }
-  threads_ = std::move(live_threads);
-  if (!verifier_) thread_memory_ |= sampler.list_thread_memory();
+  auto samples = sampler.sample_threads(verifier_.get(), queries.get_times().deadline);
+  if (!samples) {
+    std::erase_if(threads_, [](const auto& entry) { return entry.second.tracker.count_bytes() == 0; });
+    return forward_error(samples);
+  }
+  main_thread_id_ = samples->front().thread_id;
+  // The memory of a process that never runs does not change.
+  const bool has_run = round_count_ > 0 || samples->front().wait.kind == WaitKind::kNone;
+  for (ThreadSample& sample : *samples) {
+    name_frames(sample, queries);
+    threads_[sample.thread_id].pending_samples.push_back(std::move(sample));
+  }
+  std::erase_if(threads_, [](const auto& entry) { return entry.second.pending_samples.empty(); });
+  if (!verifier_) {
+    thread_memory_.addresses |= sampler.get_thread_memory().addresses;
+    thread_memory_.stack_pointers.merge(std::set(sampler.get_thread_memory().stack_pointers));
+  }
 
   // Once the main thread advances, more evidence would only slow it.
-  if (describe_thread(threads_[sampled_threads->front().thread_id]).activity != Activity::kAdvances) {
-    for (const SampledThread& thread : *sampled_threads)
-      take_more_samples(sampler, thread.thread_id, threads_[thread.thread_id], deadline);
-    if (pages_) pages_->add_round(memory);
-  }
-  sample_between_sleeps(sampler, sampled_threads->front().thread_id, deadline);
-  if (round_count_++ == 0) {
-    first_round_time_ = read_time;
-    pages_.emplace(memory, list_writable_memory(process, thread_memory_));
-  }
-  const auto table = channels.get_recent_table();
-  if (const auto count = table->byte_counts.find(process.get_pid()); count != table->byte_counts.end()) {
-    first_socket_byte_count_ = std::min(first_socket_byte_count_.value_or(UINT64_MAX), count->second);
-    socket_traffic_ =
-        classify_volume(count->second - *first_socket_byte_count_, read_time - first_round_time_);
-  }
-  return reserve_memory();
-}
-
-Status ProcessObserver::reserve_memory() {
-  if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
-  size_t byte_count = pages_->count_bytes() + (verifier_ ? verifier_->count_bytes() : 0);
-  for (const auto& [thread_id, observed] : threads_)
-    byte_count += sizeof(observed) + observed.tracker.count_bytes();
-  Status status = reservation_->resize(byte_count);
-  if (!status) *this = {};
-  return status;
+  if (describe_thread(threads_[main_thread_id_]).activity == Activity::kAdvances) return {};
+  const TimePoint deadline = get_phase_deadline();
+  for (auto& [thread_id, observed] : threads_) take_more_samples(sampler, observed, read_time, deadline);
+  if (pages_) pages_->add_round(memory);
+  if (!pages_ && has_run) pages_.emplace(memory, list_writable_memory(process, thread_memory_));
+  sockets_ = list_descriptors(process.get_pid());
+  std::erase_if(sockets_, [](const auto& entry) { return !entry.first.starts_with("socket:"); });
+  return {};
 }
 
 void ProcessObserver::finish_round(QueryContext& queries) {
-  FrameNamer namer(queries);
   for (auto& [thread_id, observed] : threads_) {
-    for (ThreadSample& sample : observed.pending_samples) namer.name_frames(sample);
+    for (ThreadSample& sample : observed.pending_samples) name_frames(sample, queries);
   }
   if (!queries.has_missing_answers() || queries.has_expired()) commit_samples();
 }
@@ -144,50 +161,30 @@ void ProcessObserver::commit_samples() {
   }
 }
 
-void ProcessObserver::take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
+void ProcessObserver::take_more_samples(ThreadSampler& sampler, ObservedThread& observed, TimePoint read_time,
                                         TimePoint deadline) {
   std::vector<ThreadSample>& samples = observed.pending_samples;
   const auto take_sample = [&] {
-    auto threads = sampler.sample_threads(verifier_.get(), thread_id);
-    if (!threads || threads->empty()) return false;
-    samples.push_back(std::move(threads->front().sample));
-    return true;
+    auto threads = sampler.sample_threads(verifier_.get(), deadline, samples.front().thread_id);
+    if (threads) samples.push_back(std::move(threads->front()));
+    return threads.has_value();
   };
-  const evidence::Thread thread = describe_thread(observed);
   // A counter of a sleeping loop may be in a register that only a stop reveals.
   if (samples.front().wait.kind != WaitKind::kNone && verifier_ &&
       observed.tracker.needs_memory_verification() && take_sample())
     samples.erase(samples.begin());
-  const bool is_waiting =
-      evidence::find_waiting_call(samples.front().lines) || (round_count_ > 0 && !thread.is_busy);
+  const bool is_waiting = evidence::find_waiting_call(samples.front().lines) ||
+                          (round_count_ > 0 && !describe_thread(observed).is_busy);
+  const size_t max_count = is_waiting ? kCallSampleCount : kLoopSampleCount;
+  // A proof needs a number of samples, however long they take on a slow or saturated host.
+  const bool is_decisive = samples.front().thread_id == main_thread_id_ || is_alone(observed);
+  const size_t min_count = is_decisive && round_count_ > 0 ? max_count / 4 : 0;
   // Further samples of one sleep would be equal.
-  const auto has_run = [](const evidence::Wait& wait) {
-    return wait.kind == WaitKind::kNone || wait.timeout_ms == 1;
-  };
-  while (samples.size() < (is_waiting ? kCallSampleCount : kLoopSampleCount) &&
-         has_run(samples.back().wait) && Clock::now() < deadline) {
+  while (samples.size() < max_count &&
+         (samples.back().wait.kind == WaitKind::kNone || samples.back().wait.timeout_ms == 1) &&
+         Clock::now() < (samples.size() < min_count ? deadline : read_time + kMaxSamplingTime)) {
     std::this_thread::sleep_for(kSampleGap);
     if (!take_sample()) return;
-  }
-}
-
-void ProcessObserver::sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id, TimePoint deadline) {
-  ObservedThread& observed = threads_[thread_id];
-  std::vector<ThreadSample>& samples = observed.pending_samples;
-  const evidence::Wait& wait = samples.back().wait;
-  if (round_count_ >= kTimerRoundCount || observed.tracker.has_polled()) {
-    poll_timer_.reset();
-  } else if (poll_timer_) {
-    for (size_t count = 0; count < kTimerSampleCount; std::this_thread::sleep_for(kTimerSampleGap)) {
-      if (auto sample = sampler.take_timer_sample(*poll_timer_)) {
-        samples.insert(samples.begin(), std::move(*sample));
-        ++count;
-      }
-      if (count == 0 || Clock::now() >= deadline) break;
-    }
-  } else if (wait.kind == WaitKind::kSleep && wait.timeout_ms <= kMaxPollingSleepMs) {
-    auto timer = UserModeTimer::create(thread_id);
-    if (timer && *timer && (*timer)->can_sample() && (*timer)->arm(0)) poll_timer_ = std::move(*timer);
   }
 }
 
@@ -203,43 +200,34 @@ bool ProcessObserver::needs_memory_verification() const {
   // A rank that advances, or that waits for other ranks, needs no proof of a loop.
   if (threads.empty() || threads.front().activity == Activity::kAdvances ||
       threads.front().moved_data == Volume::kBulk ||
-      (threads.front().activity == Activity::kIdle && evidence::find_waiting_call(threads.front().frames))) {
+      (threads.front().activity == Activity::kIdle && evidence::find_waiting_call(threads.front().frames) &&
+       !threads_.at(main_thread_id_).tracker.needs_memory_verification())) {
     return false;
   }
   return std::ranges::any_of(threads_, [&](const auto& entry) {
-    return std::ranges::count(threads, entry.second.index, &evidence::Thread::index) > 0 &&
-           entry.second.tracker.needs_memory_verification();
+    return entry.second.tracker.needs_memory_verification() &&
+           std::ranges::count(threads, describe_thread(entry.second)) > 0;
   });
 }
 
 evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed) const {
   const bool is_only_writer = is_alone(observed);
   evidence::Thread thread = observed.tracker.describe_thread(is_only_writer);
-  thread.index = observed.index;
-  if (thread.memory_change != MemoryChange::kUnknown && verifier_ && verifier_->has_overflowed())
+  if (verifier_ && verifier_->has_overflowed() && observed.tracker.needs_memory_verification())
     thread.memory_change = MemoryChange::kOther;
-  if (poll_timer_ && thread.index == 0 && thread.activity == Activity::kChanges &&
-      thread.wait.kind == WaitKind::kSleep)
-    thread.memory_change = MemoryChange::kPending;
-  if (!pages_) return thread;
-  const PageSample::Changes& variables = pages_->get_changes(Owner::kExecutable);
-  const size_t page_count = variables.max_page_count + pages_->get_changes(Owner::kHeap).max_page_count;
+  const size_t page_count = pages_ ? pages_->computed_page_count : 0;
   if (thread.is_busy && page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))
     thread.activity = Activity::kAdvances;
-  // Samples in one call do not show that the call computes, or that it returns and is made again.
-  if (observed.tracker.is_spinning_in_call() && is_only_writer) {
-    const bool counts_calls = variables.round_count > 1 && pages_->get_changes(Owner::kShared).has_any;
-    if (page_count >= kMinComputedPageCount || (variables.has_any && !observed.tracker.has_static_library()))
-      thread.moved_data =
-          std::max(thread.moved_data,
-                   page_count >= kMinRuntimePageCount || counts_calls ? Volume::kBulk : Volume::kLittle);
-  }
+  // Samples in one call do not show that the call computes.
+  if (observed.tracker.is_spinning_in_call() && is_only_writer && page_count >= kMinComputedPageCount)
+    thread.moved_data =
+        std::max(thread.moved_data, page_count >= kMinRuntimePageCount ? Volume::kBulk : Volume::kLittle);
   return thread;
 }
 
 evidence::Evidence ProcessObserver::describe_process() const {
   evidence::Evidence evidence;
-  if (!pages_) return evidence;
+  if (round_count_ == 0) return evidence;
   std::set<int64_t> awaited_indexes;
   for (const auto& [thread_id, observed] : threads_) {
     const evidence::Peer peer = evidence.threads.emplace_back(describe_thread(observed)).wait.peer;
@@ -263,11 +251,10 @@ evidence::Evidence ProcessObserver::describe_process() const {
   });
 
   // A few bytes on a socket are a heartbeat. Another thread's messages are no evidence about the main thread.
-  const ObservedThread& main_thread =
-      std::ranges::min_element(threads_, {}, [](const auto& entry) { return entry.second.index; })->second;
-  const PageSample::Changes& shared = pages_->get_changes(Owner::kShared);
-  if (shared.has_any && main_thread.tracker.has_run())
-    evidence.traffic = shared.round_count > 1 && is_alone(main_thread) ? Volume::kBulk : Volume::kLittle;
+  const ObservedThread& main_thread = threads_.at(main_thread_id_);
+  if (pages_ && pages_->has_shared_change && main_thread.tracker.has_run())
+    evidence.traffic =
+        pages_->shared_round_count > 1 && is_alone(main_thread) ? Volume::kBulk : Volume::kLittle;
   if (socket_traffic_ == Volume::kBulk) evidence.traffic = Volume::kBulk;
   return evidence;
 }

@@ -12,8 +12,8 @@ class ProcessObserver {
   // Takes the samples of a round. They count once finish_round has been called. `read_time` is when the read
   // began that covers this process. Returns ENOMEM, and starts afresh, if its history
   // exceeds the daemon's memory budget.
-  Status start_round(const Process& process, ModuleCache& modules, ChannelScanner& channels,
-                     const PeerResolver& resolve_peer, QueryContext& queries, TimePoint read_time);
+  Status start_round(const Process& process, const EvidenceSources& sources, QueryContext& queries,
+                     TimePoint read_time);
   // Does not block. Does nothing but ask while names are missing and `queries` has not expired.
   void finish_round(QueryContext& queries);
   // Of the last round, for all rounds so far. Omits the idle threads of libraries.
@@ -22,33 +22,36 @@ class ProcessObserver {
  private:
   struct ObservedThread {
     ThreadTracker tracker;
-    uint32_t index = 0;
+    LoopProbe probe;
+    std::optional<SchedulerCounters> first_schedule;  // From before its first sample.
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
   };
 
+  // Whether samples would equal those of the first round, because no thread has run since.
+  bool is_asleep(const Process& process) const;
+  Status sample_process(const Process& process, const EvidenceSources& sources, QueryContext& queries,
+                        TimePoint read_time);
   // Adds further samples if the one in `observed` would not show what the thread does.
-  void take_more_samples(ThreadSampler& sampler, pid_t thread_id, ObservedThread& observed,
+  void take_more_samples(ThreadSampler& sampler, ObservedThread& observed, TimePoint read_time,
                          TimePoint deadline);
-  void sample_between_sleeps(ThreadSampler& sampler, pid_t thread_id, TimePoint deadline);
   void commit_samples();
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.
   bool is_alone(const ObservedThread& observed) const;
   bool needs_memory_verification() const;
-  Status reserve_memory();
 
   std::map<pid_t, ObservedThread> threads_;
-  RangeSet thread_memory_;  // As ThreadSampler::list_thread_memory, from the rounds before `verifier_`.
+  pid_t main_thread_id_ = 0;
+  ThreadMemory thread_memory_;  // From the rounds before `verifier_`.
   std::optional<PageSample> pages_;
   std::unique_ptr<MemoryVerifier> verifier_;
-  // Catches the main thread between two sleeps, which it may spend in a few microseconds of MPI_Test.
-  std::unique_ptr<UserModeTimer> poll_timer_;
   std::unique_ptr<MemoryReservation> reservation_;
   int paused_pass_count_ = 0;
   uint32_t round_count_ = 0;
   TimePoint first_round_time_;
-  std::optional<uint64_t> first_socket_byte_count_;
+  DescriptorTable sockets_;
+  uint64_t min_socket_byte_count_ = UINT64_MAX;
   evidence::Volume socket_traffic_ = evidence::Volume::kNone;
   bool has_interpreter_ = false;
 };

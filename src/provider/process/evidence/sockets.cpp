@@ -25,8 +25,8 @@ constexpr uint32_t kListenState = 10;
 constexpr uint32_t kLiveStates = ~(1U << kTimeWaitState);
 constexpr uint16_t kFirstEphemeralPort = 32768;
 
-// Sends `request`, and calls `visit` with each reply and the bytes of the attribute `attribute_type`.
-template <typename Reply, typename Request, typename Visitor>
+// Sends `request`, and calls `visit` with each reply and its attribute `attribute_type`.
+template <typename Reply, typename Attribute, typename Request, typename Visitor>
 void dump_sockets(const Request& request, unsigned attribute_type, Visitor visit) {
   const FileDescriptor socket(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   const struct {
@@ -40,24 +40,16 @@ void dump_sockets(const Request& request, unsigned attribute_type, Visitor visit
     for (nlmsghdr* header = buffer.data(); NLMSG_OK(header, size); header = NLMSG_NEXT(header, size)) {
       if (header->nlmsg_type != SOCK_DIAG_BY_FAMILY) return;
       auto* reply = static_cast<Reply*>(NLMSG_DATA(header));
-      std::string_view value;
+      Attribute value{};  // That of an older or newer kernel can have another size.
       auto remaining_size = static_cast<int>(header->nlmsg_len - NLMSG_LENGTH(sizeof(Reply)));
       for (auto* attribute = reinterpret_cast<rtattr*>(reply + 1); RTA_OK(attribute, remaining_size);
            attribute = RTA_NEXT(attribute, remaining_size)) {
         if (attribute->rta_type == attribute_type)
-          value = {static_cast<const char*>(RTA_DATA(attribute)), RTA_PAYLOAD(attribute)};
+          std::memcpy(&value, RTA_DATA(attribute), std::min<size_t>(RTA_PAYLOAD(attribute), sizeof(value)));
       }
       visit(*reply, value);
     }
   }
-}
-
-// An older or newer kernel's attribute can have another size than `Value`.
-template <typename Value>
-Value decode_attribute(std::string_view bytes) {
-  Value value{};
-  if (!bytes.empty()) std::memcpy(&value, bytes.data(), std::min(bytes.size(), sizeof(value)));
-  return value;
 }
 
 using Endpoint = std::pair<std::string, uint16_t>;
@@ -75,21 +67,21 @@ void add_tcp_sockets(SocketTable& table) {
   std::map<std::pair<Endpoint, Endpoint>, uint64_t> inodes;  // By the local and the remote endpoint.
   for (const uint8_t family : {AF_INET, AF_INET6}) {
     const inet_diag_req_v2 request{family, IPPROTO_TCP, 1U << (INET_DIAG_INFO - 1), 0, kLiveStates};
-    dump_sockets<inet_diag_msg>(
-        request, INET_DIAG_INFO, [&](const inet_diag_msg& reply, std::string_view info) {
+    dump_sockets<inet_diag_msg, tcp_info>(
+        request, INET_DIAG_INFO, [&](const inet_diag_msg& reply, const tcp_info& counters) {
           const Endpoint local = make_endpoint(family, reply.id.idiag_src, reply.id.idiag_sport);
           const Endpoint remote = make_endpoint(family, reply.id.idiag_dst, reply.id.idiag_dport);
           inodes[{local, remote}] = reply.idiag_inode;
           const bool is_listening = reply.idiag_state == kListenState;
           const auto& [host, port] = is_listening ? local : remote;
-          const auto counters = decode_attribute<tcp_info>(info);
-          table[reply.idiag_inode] = {port < kFirstEphemeralPort ? fmt::format("{}:{}", host, port) : host, 0,
-                                      counters.tcpi_bytes_received + counters.tcpi_bytes_acked, is_listening};
+          table[format_socket_link(reply.idiag_inode)] = {
+              port < kFirstEphemeralPort ? fmt::format("{}:{}", host, port) : host, 0,
+              counters.tcpi_bytes_received + counters.tcpi_bytes_acked, is_listening};
         });
   }
   for (const auto& [endpoints, inode] : inodes) {
     const auto peer = inodes.find({endpoints.second, endpoints.first});
-    SocketInfo& info = table[inode];
+    SocketInfo& info = table[format_socket_link(inode)];
     info.is_peer_remote = peer == inodes.end() && !info.is_listening;
     if (peer != inodes.end()) info.peer_inode = peer->second;
   }
@@ -97,17 +89,17 @@ void add_tcp_sockets(SocketTable& table) {
 
 }  // namespace
 
+std::string format_socket_link(uint64_t inode) { return fmt::format("socket:[{}]", inode); }
+
 SocketTable read_socket_table() {
   SocketTable table;
   add_tcp_sockets(table);
   const unix_diag_req request{
       .sdiag_family = AF_UNIX, .udiag_states = kLiveStates, .udiag_show = UDIAG_SHOW_PEER};
-  dump_sockets<unix_diag_msg>(request, UNIX_DIAG_PEER,
-                              [&](const unix_diag_msg& reply, std::string_view peer) {
-                                table[reply.udiag_ino] = {.peer_inode = decode_attribute<uint32_t>(peer),
-                                                          .is_listening = reply.udiag_state == kListenState};
-                              });
-  table.erase(0);
+  dump_sockets<unix_diag_msg, uint32_t>(request, UNIX_DIAG_PEER, [&](const auto& reply, uint32_t peer) {
+    table[format_socket_link(reply.udiag_ino)] = {.peer_inode = peer,
+                                                  .is_listening = reply.udiag_state == kListenState};
+  });
   return table;
 }
 

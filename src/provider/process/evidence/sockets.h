@@ -15,7 +15,10 @@ struct SocketInfo {
   bool is_peer_remote = false;
 };
 
-using SocketTable = std::unordered_map<uint64_t, SocketInfo>;  // By inode.
+using SocketTable = std::unordered_map<std::string, SocketInfo>;  // By link.
+
+// Returns the target of the socket's links in /proc.
+std::string format_socket_link(uint64_t inode);
 
 // Returns the TCP and Unix sockets. Omits a protocol whose diagnostics module is not loaded.
 SocketTable read_socket_table();

@@ -29,30 +29,32 @@ int64_t subtract_counters(uint64_t later, uint64_t earlier) {
   return step > -(int64_t{1} << 40) && step < int64_t{1} << 40 ? step : 0;
 }
 
-// Whether the word has followed the time, in any usual unit.
-bool is_clock(uint64_t later, uint64_t earlier, double elapsed_seconds) {
-  const double real_step = std::bit_cast<double>(later) - std::bit_cast<double>(earlier);
-  const auto integer_step = static_cast<double>(static_cast<int64_t>(later - earlier));
-  return std::ranges::any_of(
-      std::array{real_step, integer_step / 1e3, integer_step / 1e6, integer_step / 1e9},
-      [&](double seconds) { return std::abs(std::abs(seconds) - elapsed_seconds) < elapsed_seconds / 3; });
+bool is_near_second(uint64_t value, uint64_t second) {
+  return value + kMaxClockLagSeconds - second <= 2 * kMaxClockLagSeconds;
 }
 
-// Whether the word is the first of a timespec or timeval with the time of day, the uptime, or their
-// difference.
-bool is_current_second(uint64_t value) {
+// Whether `words[index]` is the present time in seconds or nanoseconds, or the fraction of such a second.
+bool is_current_time(std::span<const StateWord> words, size_t index) {
   const auto now = static_cast<uint64_t>(std::time(nullptr));
   const auto uptime = static_cast<uint64_t>(Clock::now().time_since_epoch() / std::chrono::seconds(1));
-  return std::ranges::any_of(std::array{now, uptime, now - uptime}, [&](uint64_t time) {
-    return value + kMaxClockLagSeconds - time <= 2 * kMaxClockLagSeconds;
-  });
+  const auto is_clock_offset = [&](const StateWord& word) {
+    return is_near_second(word.value, now - uptime);
+  };
+  const auto is_second = [&](uint64_t value) {
+    return is_near_second(value, now) || is_near_second(value, uptime);
+  };
+  const uint64_t value = words[index].value;
+  if (is_second(value) || is_clock_offset(words[index])) return true;
+  if (value >= std::nano::den) return is_second(value / std::nano::den);
+  // libevent keeps microseconds without their second, shortly before the offset between the two clocks.
+  const std::span neighbors = words.subspan(std::max<size_t>(index, 1) - 1);
+  return is_second(neighbors.front().value) ||
+         std::ranges::any_of(neighbors.first(std::min<size_t>(neighbors.size(), 8)), is_clock_offset);
 }
 
 // A register that only one of the samples knows is skipped.
 Change compare_samples(const StateSample& earlier, const StateSample& later) {
-  const double elapsed_seconds = std::chrono::duration<double>(later.time - earlier.time).count();
   Change change = Change::kNone;
-  bool has_falling_counter = false;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
   auto next = earlier.words.begin();
   for (const StateWord& word : later.words) {
@@ -61,18 +63,14 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     if (next == earlier.words.end() || next->key != word.key) continue;
     const auto match = next++;
     if (match->value == word.value) continue;
-    const bool is_fraction = &word != later.words.data() && word.value < 1'000'000'000;
-    if (is_clock(word.value, match->value, elapsed_seconds) || is_current_second(word.value) ||
-        (is_fraction && is_current_second((&word - 1)->value))) {
+    if (is_current_time(later.words, &word - later.words.data())) {
       change = std::max(change, Change::kClocks);
       continue;
     }
-    const int64_t step = subtract_counters(word.value, match->value);
-    if (!word.is_on_heap && counter_step == 0) counter_step = std::abs(step);
-    // On the heap, any counter may grow and one may fall, as a library's flag or microseconds do.
-    const bool is_counter = word.is_on_heap ? step > 0 || !std::exchange(has_falling_counter, true)
-                                            : std::abs(step) == counter_step;
-    if (step == 0 || !is_counter) return Change::kOther;
+    const int64_t step = std::abs(subtract_counters(word.value, match->value));
+    const bool may_be_flag = word.is_global && step == 1;
+    if (!may_be_flag && counter_step == 0) counter_step = step;
+    if (step == 0 || (!may_be_flag && step != counter_step)) return Change::kOther;
     change = Change::kCounter;
   }
   return change;
@@ -96,8 +94,10 @@ void StateHistory::add_sample(uint32_t round, StateSample sample) {
   std::ranges::stable_sort(sample.words, {}, [](const StateWord& word) -> uint64_t { return word.key; });
 
   const uint64_t digest = digest_values(std::span(sample.words)) + sample.position;
-  if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end())
+  if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end()) {
     record_match(origin->second, Change::kNone);
+    if (origin->second == first_round_ && round != first_round_) last_change_ = Change::kNone;
+  }
   if (first_rounds_.size() < kMaxDigestCount) first_rounds_.emplace(digest, round);
 
   if (const auto entry = references_.find(sample.position); entry != references_.end()) {

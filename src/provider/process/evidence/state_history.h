@@ -15,14 +15,13 @@ namespace tgfs::process {
 
 // A register, a word of memory or a Python variable.
 struct StateWord {
-  uint64_t key : 63;        // Identifies it in every sample with the same position.
-  uint64_t is_on_heap : 1;  // There it may be a library's own counter.
+  uint64_t key : 63;       // Identifies it in every sample with the same position.
+  uint64_t is_global : 1;  // It is outside the frames, and so may be a library's own flag.
   uint64_t value;
 };
 
 struct StateSample {
   uint64_t position = 0;  // A digest of the instruction and of its callers.
-  TimePoint time;
   std::vector<StateWord> words;
 };
 

@@ -9,60 +9,34 @@
 
 namespace tgfs::process {
 
-struct SampledThread {
-  pid_t thread_id = 0;
-  size_t index = 0;
-  ThreadSample sample;
-};
-
 // Serves one read. The arguments outlive it.
 class ThreadSampler {
  public:
-  ThreadSampler(const Process& process, AddressSpace& address_space, ChannelScanner& channels,
-                const PeerResolver& resolve_peer);
+  ThreadSampler(const Process& process, AddressSpace& address_space, const EvidenceSources& sources)
+      : address_space_(address_space),
+        python_(address_space),
+        waits_(process, address_space.get_memory(), python_, sources) {}
 
-  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
-  // Neither stops a thread nor reads its stack. The samples have only a wait.
-  std::vector<SampledThread> sample_waits();
   // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
   // `verifier` may be null.
-  Result<std::vector<SampledThread>> sample_threads(const MemoryVerifier* verifier,
-                                                    std::optional<pid_t> thread_id = {});
-  // Returns the frames at which `timer` has fired, without any values, and arms it again.
-  std::optional<ThreadSample> take_timer_sample(UserModeTimer& timer);
-  // Returns the memory of the sampled threads that only a sample can compare, or that holds no state: the
-  // inner parts of their stacks, and the number of their CPU.
-  RangeSet list_thread_memory() const;
-  const std::vector<pid_t>& get_thread_ids() const { return thread_ids_; }
+  Result<std::vector<ThreadSample>> sample_threads(const MemoryVerifier* verifier, TimePoint deadline,
+                                                   std::optional<pid_t> thread_id = {});
+  // Of the threads that were sampled so far.
+  const ThreadMemory& get_thread_memory() const { return thread_memory_; }
+  const std::vector<pid_t>& get_thread_ids() const { return waits_.get_thread_ids(); }
   const python::Interpreter* find_interpreter() const { return python_.find_interpreter(); }
 
  private:
-  void describe_wait(const std::optional<BlockedContext>& context, SampledThread& thread);
   std::vector<FrameSample> convert_frames(const unwind::Stack& stack,
                                           std::vector<FrameSample> python_frames) const;
 
-  const Process& process_;
   AddressSpace& address_space_;
-  TimePoint deadline_ = kNever;
   PythonCapture python_;
-  std::vector<pid_t> thread_ids_;
-  std::vector<pid_t> namespace_thread_ids_;
-  InterpreterLock interpreter_lock_;
   WaitInspector waits_;
-  RangeSet stack_addresses_;  // That the samples so far have covered.
-  std::set<uint64_t> stack_pointers_;
+  ThreadMemory thread_memory_;
 };
 
-// Sets the lines of the frames of samples, from the answers that have arrived. Does not block.
-class FrameNamer {
- public:
-  explicit FrameNamer(QueryContext& queries) : queries_(queries) {}
-
-  void name_frames(ThreadSample& sample);
-
- private:
-  QueryContext& queries_;
-  std::map<std::pair<const unwind::CodeFile*, uint64_t>, std::vector<std::string>> lines_;
-};
+// Sets the lines of `sample` from the answers that have arrived. Does not block.
+void name_frames(ThreadSample& sample, QueryContext& queries);
 
 }  // namespace tgfs::process

@@ -19,6 +19,7 @@ constexpr size_t kMaxLoopLocationCount = 8;
 constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template that only forwards the call.
 constexpr uint64_t kMinBulkBytes = 16 << 10;
 constexpr uint64_t kMinBulkBytesPerSecond = 1 << 10;
+constexpr uint64_t kMaxPollingSleepMs = 1000;
 // The stops of one round cost a thread less.
 constexpr Duration kMinIterationCpuTime = std::chrono::milliseconds(5);
 
@@ -71,10 +72,18 @@ size_t find_locations(const ThreadSample& sample, size_t line_count, evidence::T
   return frame_count;
 }
 
+// A condition variable counts its own waits. Its futexes are in its last word.
+bool is_in_awaited_condition(const ThreadSample& sample, uint64_t address) {
+  return sample.registers[unwind::kFirstArgumentRegister] - address < sizeof(pthread_cond_t) &&
+         sample.wait.kind == WaitKind::kCondition && std::ranges::any_of(sample.lines, [](auto& line) {
+           return line.find("pthread_cond_") != line.npos;
+         });
+}
+
 // Returns the state of the first `frame_count` frames. The frames of a library that waits hold its own
 // counters and deadlines, and the native frames between interpreted ones hold only temporary objects.
 StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool has_registers) {
-  StateSample state{.time = sample.time};
+  StateSample state;
   std::vector<uint64_t> instructions;
   size_t first_native_index = 0;
   for (size_t index = 0; index < frame_count; ++index) {
@@ -101,7 +110,8 @@ StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool h
   }
   for (size_t index = 0; index < sample.stack_words.size(); ++index) {
     const uint64_t address = sample.stack_address + index * sizeof(uint64_t);
-    if (address >= start && address < end) state.words.push_back({address, false, sample.stack_words[index]});
+    if (address >= start && address < end && !is_in_awaited_condition(sample, address))
+      state.words.push_back({address, false, sample.stack_words[index]});
   }
   return state;
 }
@@ -110,10 +120,6 @@ bool knows_registers(const FrameSample& sample) {
   return sample.is_interpreted || std::ranges::all_of(unwind::kCalleeSavedRegisters, [&](size_t number) {
            return sample.frame.registers && (*sample.frame.registers)[number];
          });
-}
-
-TimePoint get_timer_expiry(const ThreadSample& sample) {
-  return sample.time + std::chrono::milliseconds(sample.wait.timeout_ms.value_or(0));
 }
 
 }  // namespace
@@ -135,38 +141,38 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
     full_history_ = {};
     unverified_changes_.clear();
     verified_change_ = Change::kUnknown;
-    epoch_timer_expiry_ = kNever;
-    epoch_cpu_time_ = counters.cpu_time + kMinIterationCpuTime;
+    epoch_counters_ = counters;
   }
   // The timeout of a brief sleep can be overwritten before it is read.
-  timer_expiry_ = std::min(timer_expiry_, get_timer_expiry(last_sample));
-  epoch_timer_expiry_ = std::min(epoch_timer_expiry_, get_timer_expiry(last_sample));
-  if (last_sample.wait.kind == WaitKind::kStopped) ++stopped_round_count_;
+  timer_expiry_ = std::min(
+      timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
+  if (!has_polled()) poll_frame_ = counters.loop.poll_function;
   record_transfer(last_sample, counters);
   counters_ = counters;
   last_time_ = last_sample.time;
   for (const ThreadSample& sample : samples) add_sample(round, sample);
-  const bool has_iterated =
-      last_time_ > epoch_timer_expiry_ && (!is_busy() || counters.cpu_time > epoch_cpu_time_);
-  // The epoch covers half of the observation, unless the timers of a polled library may have started it.
-  if (memory_epoch && has_iterated && (has_polled() || round + 2 >= 2 * *memory_epoch)) {
+  const bool has_iterated = mostly_sleeps()
+                                ? counters.wake_count > epoch_counters_.wake_count
+                                : counters.cpu_time > epoch_counters_.cpu_time + kMinIterationCpuTime;
+  // The epoch covers half of the observation, unless the timers of a communication library may have started
+  // it.
+  if (memory_epoch && has_iterated && (has_polled() || is_in_call() || round + 2 >= 2 * *memory_epoch)) {
     const Change change = get_change(full_history_);
     const bool may_still_recur =
         is_busy() && change != Change::kNone && full_history_.get_later_sample_count() < kMaxProofSampleCount;
-    if (!may_still_recur) unverified_changes_[round] = change;
+    if (!may_still_recur && change != Change::kUnknown) unverified_changes_[round] = change;
   }
 }
 
 void ThreadTracker::verify_memory(std::optional<uint32_t> memory_epoch, uint32_t round) {
   while (memory_epoch == memory_epoch_ && !unverified_changes_.empty() &&
          unverified_changes_.begin()->first < round) {
-    const Change change = unverified_changes_.extract(unverified_changes_.begin()).mapped();
-    if (change != Change::kUnknown) verified_change_ = change;
+    verified_change_ = unverified_changes_.extract(unverified_changes_.begin()).mapped();
   }
 }
 
 void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCounters& counters) {
-  evidence::Wait wait = sample.wait;
+  MeasuredWait wait = sample.wait;
   const bool has_timeout = std::exchange(wait.timeout_ms, std::nullopt).has_value();
   const bool is_transfer =
       wait.kind == WaitKind::kFile || wait.kind == WaitKind::kPipe || wait.kind == WaitKind::kSocket;
@@ -174,12 +180,11 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
   const bool has_woken_in_call = !has_timeout && counters.wake_count > counters_.wake_count &&
                                  counters.read_byte_count == counters_.read_byte_count &&
                                  counters.written_byte_count == counters_.written_byte_count &&
-                                 (wait.kind != WaitKind::kSocket || sample.awaited_byte_count == 0);
-  if (is_transfer && wait == last_wait_ &&
-      (has_woken_in_call || sample.awaited_byte_count > last_awaited_byte_count_))
+                                 (wait.kind != WaitKind::kSocket || wait.byte_count == 0);
+  if (is_transfer && evidence::Wait(wait) == last_wait_ &&
+      (has_woken_in_call || wait.byte_count > last_wait_.byte_count))
     ++transfer_round_count_;
   last_wait_ = std::move(wait);
-  last_awaited_byte_count_ = sample.awaited_byte_count;
 }
 
 void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
@@ -187,9 +192,9 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const bool is_poll = call && call->kind == CallKind::kPoll;
   if (is_poll) poll_frame_ = evidence::get_function_name(sample.lines[call->frame_index]);
   // Without its callers, the sample would seem to be in another call.
-  if (sample.stack_words.empty() || (call && !sample.is_complete && first_position_)) return;
+  if (call && !sample.is_complete && first_position_) return;
   const bool is_running = sample.wait.kind == WaitKind::kNone;
-  evidence::Thread thread{.wait = sample.wait, .frames = sample.lines};
+  evidence::Thread thread{.index = sample.thread_index, .wait = sample.wait, .frames = sample.lines};
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
   const bool is_waking = is_running && !call && !sample.lines.empty() &&
                          sample.frames.back().origin == CodeOrigin::kSystem &&
@@ -200,13 +205,17 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
 
   ++sample_count_;
   running_count_ += is_running ? 1 : 0;
-  computing_count_ += is_computing && (!reads_clock || poll_frame_.empty()) ? 1 : 0;
+  computing_count_ += is_computing && (!reads_clock || !has_polled()) ? 1 : 0;
+  stopped_count_ += sample.wait.kind == WaitKind::kStopped ? 1 : 0;
   has_read_clock_ |= reads_clock;
+  sample_address_ = sample.registers[unwind::kProgramCounter];
+  if (!sample.wait.system_call.empty()) wake_address_ = sample_address_;
   if (call) {
     blocking_call_count_ += is_poll ? 0 : 1;
     copying_count_ += is_running && evidence::is_transfer_frame(sample.lines.back()) ? 1 : 0;
-    has_static_library_ |=
-        sample.frames[sample.frame_indexes[call->frame_index]].origin == CodeOrigin::kProgram;
+    if (const size_t index = sample.frame_indexes[call->frame_index];
+        index > 0 && !sample.frames[index - 1].is_interpreted)
+      return_address_ = sample.frames[index - 1].instruction;
     thread.frames.resize(call->frame_index + 1);
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
     // How the library waits for other ranks differs from sample to sample.
@@ -234,7 +243,9 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (memory_epoch_ && !thread.location.empty() && (!is_computing || is_busy())) {
     const bool has_registers = is_computing || knows_registers(*own_frame);
     state = extract_state(sample, frame_count, is_computing);
-    state.words.insert(state.words.end(), sample.memory_words.begin(), sample.memory_words.end());
+    std::ranges::remove_copy_if(
+        sample.memory_words, std::back_inserter(state.words),
+        [&](const StateWord& word) { return is_in_awaited_condition(sample, word.key); });
     if (has_registers) full_history_.add_sample(round, std::move(state));
     has_unknown_registers_ =
         full_history_.count_bytes() == 0 && round > *memory_epoch_ + kMaxStopAttemptCount;
@@ -254,41 +265,74 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
 
 Change ThreadTracker::get_change(const StateHistory& history) const {
   const Change change = history.get_change(is_busy());
-  if (change > Change::kClocks || (change == Change::kNone && !has_read_clock_)) return change;
-  const WaitKind kind = shown_thread_.wait.kind;
-  return kind == WaitKind::kNone || kind == WaitKind::kSleep ? Change::kCounter : Change::kNone;
+  if (change != Change::kClocks) return change;
+  return has_polled() || is_in_call() || counters_.loop.clock_read_count > 0 ? Change::kNone
+                                                                             : Change::kCounter;
+}
+
+bool ThreadTracker::may_have_deadline() const {
+  const LoopCounts& loop = counters_.loop;
+  if (has_read_clock_ && is_busy()) return true;
+  if (loop.is_refused) return has_read_clock_ || mostly_sleeps();
+  // These waits read the clock themselves, and so does a polled library in some of its calls.
+  const auto is_timed_condition = [](const std::string& frame) {
+    return evidence::is_standard_library_frame(frame) && frame.find("::wait_for<") != std::string::npos;
+  };
+  double reads_per_iteration =
+      shown_thread_.wait.timeout_ms && evidence::is_python_frame(shown_thread_.location) ? 1.05 : 0;
+  if (std::ranges::any_of(shown_thread_.frames, is_timed_condition)) reads_per_iteration = 2.05;
+  if (has_polled()) reads_per_iteration += 0.75;
+  return static_cast<double>(loop.clock_read_count) >
+         reads_per_iteration * static_cast<double>(loop.iteration_count);
 }
 
 Activity ThreadTracker::classify_activity(bool is_alone) const {
   if (round_count_ < 2) return Activity::kUnknown;
-  if (stopped_round_count_ == round_count_ || (!has_run() && !has_other_position_)) return Activity::kIdle;
-  const Change change = get_change(frame_history_);
+  if (stopped_count_ == sample_count_ || (!has_run() && !has_other_position_)) return Activity::kIdle;
+  const Change change = frame_history_.get_change(is_busy());
   if (blocking_call_count_ > 0 && has_other_position_)
-    return change == Change::kNone ? Activity::kChanges : Activity::kAdvances;
+    return change <= Change::kClocks ? Activity::kChanges : Activity::kAdvances;
+  if (is_in_call() && counters_.loop.iteration_count > 0) return Activity::kAdvances;
   // Only an event ends such a wait, so a counter around it counts events and not retries.
-  const bool is_in_call = blocking_call_count_ == sample_count_;
-  const bool awaits_event =
-      is_in_call || (!is_busy() && !shown_thread_.wait.system_call.empty() && !shown_thread_.wait.timeout_ms);
+  const bool awaits_event = is_in_call() || (!is_busy() && !shown_thread_.wait.system_call.empty() &&
+                                             !shown_thread_.wait.timeout_ms);
   switch (change) {
     case Change::kUnknown:
       return Activity::kUnknown;
     case Change::kOther:
-      return is_in_call && !is_alone ? Activity::kChanges : Activity::kAdvances;
+      return is_in_call() && !is_alone ? Activity::kChanges : Activity::kAdvances;
     case Change::kCounter:
       return awaits_event && is_alone ? Activity::kAdvances : Activity::kChanges;
     default:
       // What a child did that has ended since is unknown.
-      if (stopped_round_count_ > 0 || shown_thread_.wait.kind == WaitKind::kChild) return Activity::kChanges;
-      return is_in_call || (is_in_library_wait_ && 2 * running_count_ < sample_count_) ? Activity::kIdle
-                                                                                       : Activity::kRepeats;
+      if (stopped_count_ > 0 || shown_thread_.wait.kind == WaitKind::kChild) return Activity::kChanges;
+      return is_in_call() || (is_in_library_wait_ && mostly_sleeps()) ? Activity::kIdle : Activity::kRepeats;
   }
 }
 
 bool ThreadTracker::needs_memory_verification() const {
   const Activity activity = classify_activity(true);
-  const bool is_polling = !poll_frame_.empty() && blocking_call_count_ == 0 && !is_busy();
+  const bool is_polling = has_polled() && blocking_call_count_ == 0 && !is_busy();
+  // Without a breakpoint, only the memory tells one call from a loop of equal calls.
+  const bool may_repeat_call = activity == Activity::kIdle && is_in_call() && counters_.loop.is_refused;
   return !shown_thread_.location.empty() &&
-         (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling));
+         (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling) ||
+          may_repeat_call);
+}
+
+std::optional<ProbeRequest> ThreadTracker::make_probe_request() const {
+  using Kind = ProbeRequest::Kind;
+  if (!has_run() || stopped_count_ > 0 || shown_thread_.location.empty()) return std::nullopt;
+  if (is_in_call()) return ProbeRequest{Kind::kCall, return_address_};
+  const bool may_poll = !has_polled() && shown_thread_.index == 0 &&
+                        shown_thread_.wait.kind == WaitKind::kSleep &&
+                        shown_thread_.wait.timeout_ms <= kMaxPollingSleepMs;
+  if (may_poll && classify_activity(true) != Activity::kAdvances)
+    return ProbeRequest{Kind::kPossiblePoller, wake_address_};
+  if (!needs_memory_verification()) return std::nullopt;
+  const uint64_t address = wake_address_ != 0 ? wake_address_ : return_address_;
+  if (address == 0 || (is_busy() && !has_polled())) return ProbeRequest{Kind::kBusyLoop, sample_address_};
+  return ProbeRequest{Kind::kWaitingLoop, address};
 }
 
 evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
@@ -306,30 +350,38 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
       counters_.written_byte_count - first_counters_.written_byte_count +
       (thread.activity == Activity::kRepeats ? std::min<uint64_t>(read_count, 1) : read_count);
   const uint64_t storage_count = counters_.storage_byte_count - first_counters_.storage_byte_count;
-  const bool is_copying = round_count_ > 1 && stopped_round_count_ == 0 && 2 * copying_count_ > sample_count_;
+  const bool is_copying = round_count_ > 1 && stopped_count_ == 0 && 2 * copying_count_ > sample_count_;
   thread.moved_data =
       transfer_round_count_ > 1 || is_copying
           ? Volume::kBulk
           : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count),
                             last_time_ - first_time_);
 
-  if (!poll_frame_.empty() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
+  if (has_polled() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
     thread.frames.erase(std::find(thread.frames.rbegin(), thread.frames.rend(), thread.location).base(),
                         thread.frames.end());
     thread.frames.push_back(poll_frame_);
     thread.wait = {};
   }
+  const auto request = make_probe_request();
+  const LoopCounts& loop = counters_.loop;
+  if (request && !loop.is_refused &&
+      (!loop.is_counting || (request->kind > ProbeRequest::Kind::kBusyLoop && loop.iteration_count == 0))) {
+    thread.memory_change = MemoryChange::kPending;
+    return thread;
+  }
+  // The expiry of `alarm` is not visible.
+  thread.may_have_deadline = counters_.catches_alarm && thread.wait.kind == WaitKind::kSignal;
   if (!needs_memory_verification()) return thread;
+  thread.may_have_deadline = !is_in_call() && (counters_.catches_alarm || may_have_deadline());
   // A change since the last verified round counts as well.
-  const Change last_change =
-      unverified_changes_.empty() ? Change::kUnknown : unverified_changes_.rbegin()->second;
-  const Change change =
-      std::max(verified_change_, last_change == Change::kUnknown ? Change::kNone : last_change);
+  const Change change = std::max(
+      verified_change_, unverified_changes_.empty() ? Change::kNone : unverified_changes_.rbegin()->second);
   constexpr std::array kMemoryChanges{MemoryChange::kNone, MemoryChange::kCounters, MemoryChange::kCounters,
                                       MemoryChange::kOther, MemoryChange::kPending};
   if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
   for (const std::string& location : locations_) {
-    if (poll_frame_.empty() && location != thread.location && !location.empty())
+    if (!has_polled() && location != thread.location && !location.empty())
       thread.loop_locations.push_back(location);
   }
   return thread;

@@ -5,9 +5,9 @@
 #include <span>
 
 #include "base/evidence/calls.h"
-#include "base/evidence/evidence.h"
+#include "provider/process/evidence/descriptor_waits.h"
+#include "provider/process/evidence/loop_probe.h"
 #include "provider/process/evidence/state_history.h"
-#include "provider/unwind/stack.h"
 
 namespace tgfs::process {
 
@@ -28,16 +28,17 @@ struct FrameSample {
 };
 
 struct ThreadSample {
+  pid_t thread_id = 0;
+  uint32_t thread_index = 0;
   TimePoint time;
   std::vector<FrameSample> frames;  // Outermost first.
   // The names of the frames and of their inlined calls, and the index in `frames` of each.
   std::vector<std::string> lines;
   std::vector<size_t> frame_indexes;
   bool is_complete = false;
-  evidence::Wait wait;
-  uint64_t awaited_byte_count = 0;  // As DescriptorInspector::take_byte_count.
+  MeasuredWait wait;
   uint64_t stack_address = 0;
-  std::vector<uint64_t> stack_words;    // Empty if the sample has only frames.
+  std::vector<uint64_t> stack_words;
   std::vector<uint64_t> registers;      // All of them, if the thread was running.
   std::vector<StateWord> memory_words;  // As MemoryVerifier::read_volatile_words.
 };
@@ -49,6 +50,8 @@ struct ThreadCounters {
   uint64_t read_byte_count = 0;
   uint64_t written_byte_count = 0;
   uint64_t storage_byte_count = 0;  // In whole pages, also of mapped files and asynchronous I/O.
+  bool catches_alarm = false;
+  LoopCounts loop;
 };
 
 // Returns kBulk for more bytes in `duration` than the messages of a retry loop or a heartbeat have.
@@ -59,6 +62,11 @@ class ThreadTracker {
   // `samples` is not empty. `memory_epoch` is that of the MemoryVerifier when they were taken.
   void add_round(uint32_t round, std::span<const ThreadSample> samples, const ThreadCounters& counters,
                  std::optional<uint32_t> memory_epoch);
+  // For a round without samples, if the thread has not run since its first round.
+  void add_idle_round() {
+    ++round_count_;
+    last_time_ = Clock::now();
+  }
   // Records that only volatile memory has changed from the start of `memory_epoch` to that of `round`.
   void verify_memory(std::optional<uint32_t> memory_epoch, uint32_t round);
 
@@ -66,12 +74,13 @@ class ThreadTracker {
   evidence::Thread describe_thread(bool is_alone) const;
   // Whether its frames repeat, or only count polls, so that the rest of the memory decides what it does.
   bool needs_memory_verification() const;
+  // Returns nothing if samples suffice.
+  std::optional<ProbeRequest> make_probe_request() const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
-  bool is_spinning_in_call() const { return blocking_call_count_ == sample_count_ && running_count_ > 0; }
-  bool has_polled() const { return !poll_frame_.empty(); }
+  bool is_spinning_in_call() const { return is_in_call() && running_count_ > 0; }
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
-  // Whether the communication library is linked into the executable, and so has its variables there.
-  bool has_static_library() const { return has_static_library_; }
+  // Whether the object of its wait can grow while it sleeps.
+  bool awaits_transfer() const { return last_wait_.byte_count > 0 && !is_library_thread(); }
   size_t count_bytes() const { return frame_history_.count_bytes() + full_history_.count_bytes(); }
 
  private:
@@ -79,19 +88,21 @@ class ThreadTracker {
   void record_transfer(const ThreadSample& sample, const ThreadCounters& counters);
   evidence::Activity classify_activity(bool is_alone) const;
   bool is_busy() const { return 2 * computing_count_ > sample_count_; }
-  // Returns kNone for clocks that are the deadline of a wait, and kCounter for other clocks.
+  bool is_in_call() const { return blocking_call_count_ == sample_count_; }
+  bool has_polled() const { return !poll_frame_.empty(); }
+  bool mostly_sleeps() const { return 2 * running_count_ < sample_count_; }
+  bool may_have_deadline() const;
+  // Returns kNone for clocks that a library or the thread has read, and kCounter for times that it computes.
   Change get_change(const StateHistory& history) const;
 
   uint32_t round_count_ = 0;
-  uint32_t stopped_round_count_ = 0;
   uint32_t transfer_round_count_ = 0;  // In which data moved within one call.
   TimePoint first_time_;
   TimePoint last_time_;
   TimePoint timer_expiry_ = kNever;  // Of the first wait that was seen.
   ThreadCounters first_counters_;
   ThreadCounters counters_;
-  evidence::Wait last_wait_;
-  uint64_t last_awaited_byte_count_ = 0;
+  MeasuredWait last_wait_;
   evidence::Thread shown_thread_;
   std::string poll_frame_;  // The call with which it was last seen to poll.
   std::set<std::string> locations_;
@@ -100,24 +111,28 @@ class ThreadTracker {
   // The same with all other state of the process, in one epoch of its memory.
   StateHistory full_history_;
   std::optional<uint32_t> memory_epoch_;
-  // The thread has completed an iteration in the epoch once both of these have passed.
-  TimePoint epoch_timer_expiry_;
-  Duration epoch_cpu_time_{};
+  ThreadCounters epoch_counters_;                  // At its start.
   std::map<uint32_t, Change> unverified_changes_;  // By round.
   Change verified_change_ = Change::kUnknown;
 
   // Counts of samples.
   uint64_t sample_count_ = 0;
   uint64_t running_count_ = 0;
+  uint64_t stopped_count_ = 0;
   uint64_t computing_count_ = 0;  // Running outside any wait.
   uint64_t blocking_call_count_ = 0;
   uint64_t copying_count_ = 0;  // In a call that moves data at that instant.
+
+  // The next instruction after its last call into a communication library, wait and sample. 0 if there was
+  // none.
+  uint64_t return_address_ = 0;
+  uint64_t wake_address_ = 0;
+  uint64_t sample_address_ = 0;
 
   std::optional<uint64_t> first_position_;
   bool has_other_position_ = false;
   bool has_read_clock_ = false;
   bool has_unknown_registers_ = false;
-  bool has_static_library_ = false;
   bool is_in_library_wait_ = true;  // In every sample, in a wait that a library renews after each timeout.
 };
 

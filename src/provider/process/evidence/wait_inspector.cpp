@@ -10,11 +10,12 @@
 #include <cstring>
 
 #include "base/common/text.h"
-#include "provider/process/evidence/call_types.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 namespace {
 
+using Arguments = std::array<uint64_t, 6>;
 using evidence::Peer;
 using evidence::Wait;
 using evidence::WaitKind;
@@ -28,78 +29,103 @@ struct MutexHeader {
   uint32_t kind;
 };
 
-}  // namespace
-
-Wait WaitInspector::describe_wait(char state, const std::optional<SystemCall>& call) {
-  if (state == 'T') return {.kind = WaitKind::kStopped, .object = read_stop_signal()};
-  if (state == 't') return {.kind = WaitKind::kStopped, .object = "a debugger"};
-  if (call) return describe_system_call(*call);
-  // Outside a system call, a thread sleeps only in a page fault.
-  return {.kind = state == 'R' ? WaitKind::kNone : WaitKind::kFile};
+std::vector<int> read_awaited_descriptors(unwind::Memory& memory, Shape shape, const Arguments& arguments) {
+  if (shape == Shape::kDescriptor) return {static_cast<int>(arguments[0])};
+  std::vector<int> numbers;
+  if (shape == Shape::kPoll) {
+    std::vector<pollfd> entries(std::min<uint64_t>(arguments[1], FD_SETSIZE), {.fd = -1});
+    memory.read_bytes(arguments[0], std::as_writable_bytes(std::span(entries)));
+    for (const pollfd& entry : entries) {
+      if (entry.fd >= 0) numbers.push_back(entry.fd);
+    }
+    return numbers;
+  }
+  for (const uint64_t address : {arguments[1], arguments[2]}) {
+    const fd_set set = memory.read_value<fd_set>(address).value_or(fd_set{});
+    for (int number = 0; number < std::min(static_cast<int>(arguments[0]), FD_SETSIZE); ++number) {
+      if (FD_ISSET(number, &set)) numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
-Wait WaitInspector::describe_system_call(const SystemCall& call) {
-  const auto& arguments = call.arguments;
-  const CallType* type = find_call_type(call.number, arguments);
-  if (type == nullptr) return {.kind = WaitKind::kOther, .system_call = std::to_string(call.number)};
+std::string read_path(unwind::Memory& memory, uint64_t address) {
+  std::array<char, PATH_MAX> path{};
+  const size_t size = memory.read_bytes(address, std::as_writable_bytes(std::span(path)));
+  return escape_control_characters({path.data(), strnlen(path.data(), size)});
+}
 
-  Wait wait;
-  switch (type->shape) {
-    case Shape::kDescriptor:
-      wait = descriptors_.describe_descriptors(std::array{static_cast<int>(arguments[0])});
-      break;
-    case Shape::kPath:
-    case Shape::kPathAt:
-      wait = {.kind = WaitKind::kFile, .object = read_path(arguments[type->shape == Shape::kPath ? 0 : 1])};
-      break;
-    case Shape::kPoll:
-      wait = descriptors_.describe_descriptors(read_poll_descriptors(call));
-      break;
-    case Shape::kSelect:
-      wait = descriptors_.describe_descriptors(read_select_descriptors(call));
-      break;
-    case Shape::kFutex:
-      wait = describe_futex(call);
-      break;
-    case Shape::kFileLock:
-      wait = descriptors_.describe_file_lock(static_cast<int>(arguments[0]));
-      break;
-    case Shape::kSleep:
-      wait.kind = WaitKind::kSleep;
-      break;
-    case Shape::kSignal:
-      wait.kind = WaitKind::kSignal;
-      break;
-    case Shape::kChild:
-      wait = {.kind = WaitKind::kChild, .peer = {Peer::Kind::kChild}};
-      break;
-    case Shape::kCondition:
-      wait.kind = WaitKind::kCondition;
-      break;
-  }
+// The signal is known until the parent has collected it.
+std::string read_stop_signal(const Process& process) {
+  const ProcessStat stat = process.read_stat().value_or(ProcessStat());
+  constexpr std::array kNames{"SIGSTOP", "SIGTSTP", "SIGTTIN", "SIGTTOU"};
+  return stat.has_stop_signal() ? kNames[stat.exit_code - SIGSTOP] : "";
+}
+
+}  // namespace
+
+MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
+                                          const std::optional<BlockedContext>& context) const {
+  if (!context) return {};
+  const char state = read_untraced_status(process_, thread_id).value_or(ThreadStatus{'R'}).state;
+  if (state == 'T') return {{.kind = WaitKind::kStopped, .object = read_stop_signal(process_)}};
+  if (state == 't') return {{.kind = WaitKind::kStopped, .object = "a debugger"}};
+  // Outside a system call, a thread sleeps only in a page fault. It may have woken since `context` was read.
+  if (!context->system_call) return {{.kind = state == 'R' ? WaitKind::kNone : WaitKind::kFile}};
+
+  Arguments arguments{};
+  for (size_t index = 0; index < arguments.size(); ++index)
+    arguments[index] = context->registers[arch::kArgumentRegisters[index]].value_or(0);
+  const CallType* type = find_call_type(*context->system_call, arguments);
+  if (type == nullptr)
+    return {{.kind = WaitKind::kOther, .system_call = std::to_string(*context->system_call)}};
+  MeasuredWait wait = describe_arguments(type->shape, arguments);
   wait.system_call = type->name;
-
-  if (!wait.timeout_ms) wait.timeout_ms = read_call_timeout_ms(memory_, *type, arguments);
+  if (const auto timeout_ms = read_call_timeout_ms(memory_, *type, arguments)) wait.timeout_ms = timeout_ms;
   if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
     wait.kind = WaitKind::kSignal;
   return wait;
 }
 
-Wait WaitInspector::describe_futex(const SystemCall& call) {
-  const uint64_t address = call.arguments[0];
-  const uint64_t command = call.arguments[1] & FUTEX_CMD_MASK;
-  const auto expected_value = static_cast<uint32_t>(call.arguments[2]);
-  if (address >= interpreter_lock_.start_address && address < interpreter_lock_.end_address) {
-    const auto holder = interpreter_lock_.holder_index;
+MeasuredWait WaitInspector::describe_arguments(Shape shape, const Arguments& arguments) const {
+  switch (shape) {
+    case Shape::kPath:
+    case Shape::kPathAt:
+      return {
+          {.kind = WaitKind::kFile, .object = read_path(memory_, arguments[shape == Shape::kPath ? 0 : 1])}};
+    case Shape::kFutex:
+      return {describe_futex(arguments)};
+    case Shape::kFileLock:
+      return {describe_file_lock(process_, static_cast<int>(arguments[0]), sources_)};
+    case Shape::kSleep:
+      return {{WaitKind::kSleep}};
+    case Shape::kSignal:
+      return {{WaitKind::kSignal}};
+    case Shape::kChild:
+      return {{.kind = WaitKind::kChild, .peer = {Peer::Kind::kChild}}};
+    case Shape::kCondition:
+      return {{WaitKind::kCondition}};
+    default:
+      return describe_descriptors(process_, read_awaited_descriptors(memory_, shape, arguments), sources_);
+  }
+}
+
+Wait WaitInspector::describe_futex(const Arguments& arguments) const {
+  const uint64_t address = arguments[0];
+  const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
+  const auto expected_value = static_cast<uint32_t>(arguments[2]);
+  if (gil_ && address >= gil_->start_address && address < gil_->end_address) {
+    const auto holder = std::ranges::find(thread_ids_, gil_->holder_id);
     return {.kind = WaitKind::kGil,
-            .peer = holder ? Peer{Peer::Kind::kThread, static_cast<int64_t>(*holder)} : Peer()};
+            .peer = holder == thread_ids_.end() ? Peer()
+                                                : Peer{Peer::Kind::kThread, holder - thread_ids_.begin()}};
   }
 
-  const bool is_realtime = (call.arguments[1] & FUTEX_CLOCK_REALTIME) != 0 || command == FUTEX_LOCK_PI;
+  const bool is_realtime = (arguments[1] & FUTEX_CLOCK_REALTIME) != 0 || command == FUTEX_LOCK_PI;
   const std::optional<clockid_t> clock = is_realtime ? CLOCK_REALTIME : CLOCK_MONOTONIC;
-  Wait wait{.kind = WaitKind::kCondition,
-            .timeout_ms =
-                read_timeout_ms(memory_, call.arguments[3], command == FUTEX_WAIT ? std::nullopt : clock)};
+  Wait wait{
+      .kind = WaitKind::kCondition,
+      .timeout_ms = read_timeout_ms(memory_, arguments[3], command == FUTEX_WAIT ? std::nullopt : clock)};
   const auto mutex = memory_.read_value<MutexHeader>(address);
   if (!mutex) return wait;
 
@@ -108,13 +134,13 @@ Wait WaitInspector::describe_futex(const SystemCall& call) {
                                  static_cast<pid_t>(mutex->lock & FUTEX_TID_MASK) == mutex->owner_id;
   const bool is_plain_mutex = command == FUTEX_WAIT && expected_value == 2 && mutex->user_count > 0 &&
                               mutex->user_count < 4096 && mutex->kind < 1024;
-  const bool is_shared = (call.arguments[1] & FUTEX_PRIVATE_FLAG) == 0;
+  const bool is_shared = (arguments[1] & FUTEX_PRIVATE_FLAG) == 0;
   if ((has_owner_in_word || is_plain_mutex) && mutex->owner_id > 0 && mutex->owner_id < (1 << kPidBitCount)) {
     wait.kind = WaitKind::kMutex;
     // A wait with a timeout is no part of a deadlock.
     if (!wait.timeout_ms) wait.peer = find_lock_owner(mutex->owner_id);
     if (is_shared && wait.peer.kind == Peer::Kind::kExitedThread && kill(mutex->owner_id, 0) == 0)
-      wait.peer = resolve_peer_(mutex->owner_id);
+      wait.peer = sources_.find_peer(process_.get_pid(), mutex->owner_id);
   } else if (is_shared && !wait.timeout_ms && expected_value > 2) {
     // pthread_join waits on the word that holds the ID of the thread, which the kernel clears at its exit.
     const Peer joined = find_lock_owner(static_cast<pid_t>(expected_value));
@@ -123,55 +149,11 @@ Wait WaitInspector::describe_futex(const SystemCall& call) {
   return wait;
 }
 
-Peer WaitInspector::find_lock_owner(pid_t owner_id) const {
-  const auto owner = std::ranges::find(thread_ids_, owner_id);
+Peer WaitInspector::find_lock_owner(pid_t namespace_id) const {
+  const auto owner = std::ranges::find(thread_ids_, namespace_id,
+                                       [&](pid_t id) { return python_.get_namespace_thread_id(id); });
   if (owner == thread_ids_.end()) return {Peer::Kind::kExitedThread};
   return {Peer::Kind::kThread, owner - thread_ids_.begin()};
-}
-
-std::vector<int> WaitInspector::read_poll_descriptors(const SystemCall& call) {
-  std::vector<pollfd> entries(std::min<uint64_t>(call.arguments[1], FD_SETSIZE));
-  entries.resize(memory_.read_bytes(call.arguments[0], std::as_writable_bytes(std::span(entries))) /
-                 sizeof(pollfd));
-  std::vector<int> descriptors;
-  for (const pollfd& entry : entries) {
-    if (entry.fd >= 0) descriptors.push_back(entry.fd);
-  }
-  return descriptors;
-}
-
-std::vector<int> WaitInspector::read_select_descriptors(const SystemCall& call) {
-  std::vector<int> descriptors;
-  for (const uint64_t address : {call.arguments[1], call.arguments[2]}) {
-    const fd_set set = memory_.read_value<fd_set>(address).value_or(fd_set{});
-    for (int descriptor = 0; descriptor < std::min(static_cast<int>(call.arguments[0]), FD_SETSIZE);
-         ++descriptor) {
-      if (FD_ISSET(descriptor, &set)) descriptors.push_back(descriptor);
-    }
-  }
-  return descriptors;
-}
-
-std::string WaitInspector::read_path(uint64_t address) {
-  std::array<char, PATH_MAX> path{};
-  const size_t size = memory_.read_bytes(address, std::as_writable_bytes(std::span(path)));
-  return escape_control_characters({path.data(), strnlen(path.data(), size)});
-}
-
-// The signal is known until the parent has collected it.
-std::string WaitInspector::read_stop_signal() const {
-  switch (process_.read_stat().value_or(ProcessStat()).exit_code) {
-    case SIGSTOP:
-      return "SIGSTOP";
-    case SIGTSTP:
-      return "SIGTSTP";
-    case SIGTTIN:
-      return "SIGTTIN";
-    case SIGTTOU:
-      return "SIGTTOU";
-    default:
-      return "";
-  }
 }
 
 }  // namespace tgfs::process

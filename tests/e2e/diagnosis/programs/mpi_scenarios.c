@@ -11,6 +11,8 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/timerfd.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -251,6 +253,76 @@ static void run_spin_until_deadline(void) {
   while (time(NULL) < deadline) continue;
 }
 
+static void run_sleep_until_deadline(void) {
+  const time_t deadline = time(NULL) + (enter_if_rank(2) ? 3000 : 0);
+  while (time(NULL) < deadline) usleep(200000);
+}
+
+static void run_file_test_with_deadline(void) {
+  const double deadline = MPI_Wtime() + (enter_if_rank(1) ? 3000 : 0);
+  while (access("absent", F_OK) != 0 && MPI_Wtime() < deadline) usleep(20000);
+}
+
+// Leaves no time in the frames of its caller.
+__attribute__((noinline)) static int has_expired(time_t deadline) {
+  struct timeval now;
+  gettimeofday(&now, NULL);
+  return now.tv_sec >= deadline;
+}
+
+static void run_tests_until_deadline(void) {
+  const time_t deadline = time(NULL) + (rank == 1 ? -1 : 3000);
+  MPI_Request request;
+  int is_done = 0;
+  MPI_Irecv(&is_done, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+  for (signal_if(1); !is_done && !has_expired(deadline); usleep(5000))
+    MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
+  MPI_Cancel(&request);
+}
+
+static void run_timer_descriptor(void) {
+  const int descriptor = timerfd_create(CLOCK_MONOTONIC, 0);
+  long expiry_count = 0;
+  timerfd_settime(descriptor, 0, &(struct itimerspec){.it_value = {3000}}, NULL);
+  if (enter_if_rank(1)) sink = (double)read(descriptor, &expiry_count, sizeof expiry_count);
+}
+
+static void record_alarm(int number) { sink = number; }
+
+static void run_pending_alarm(void) {
+  signal(SIGALRM, record_alarm);
+  alarm(3000);
+  if (enter_if_rank(1)) pause();
+}
+
+static void run_histogram_between_probes(void) {
+  volatile long* bins = calloc(3, sizeof *bins);
+  int has_message = 0;
+  for (signal_if(1); rank != 1 && bins[0] < (1L << 60); ++bins[1 + (++bins[0] % 3 == 0)])
+    MPI_Iprobe(1, 0, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE);
+}
+
+static void count_items_until_message(int source, int is_worker) {
+  MPI_Request request;
+  int is_done = 0;
+  if (is_worker) MPI_Irecv(&is_done, 1, MPI_INT, source, 0, MPI_COMM_WORLD, &request);
+  signal_if(1);
+  for (long item = 0; is_worker && !is_done && item < 1000000000; ++item, usleep(1000))
+    MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
+}
+
+static void run_one_counting_worker(void) { count_items_until_message(1, rank == 2); }
+static void run_counting_workers(void) { count_items_until_message(0, rank != 0); }
+static void run_counting_ring(void) { count_items_until_message((rank + 1) % rank_count, 1); }
+
+static void run_polling_ring(void) {
+  MPI_Request request;
+  int is_done = 0;
+  MPI_Irecv(&is_done, 1, MPI_INT, (rank + 1) % rank_count, 0, MPI_COMM_WORLD, &request);
+  for (signal_if(1); !is_done; rank % 2 == 0 && usleep(200000))
+    MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
+}
+
 static void run_brief_subcommands(void) {
   for (signal_if(1); rank == 0 && system("echo >> results") == 0;) continue;
 }
@@ -300,6 +372,16 @@ static const struct {
                  SCENARIO(sleeping_heap_state),
                  SCENARIO(work_between_probes),
                  SCENARIO(spin_until_deadline),
+                 SCENARIO(sleep_until_deadline),
+                 SCENARIO(file_test_with_deadline),
+                 SCENARIO(tests_until_deadline),
+                 SCENARIO(timer_descriptor),
+                 SCENARIO(pending_alarm),
+                 SCENARIO(histogram_between_probes),
+                 SCENARIO(one_counting_worker),
+                 SCENARIO(counting_workers),
+                 SCENARIO(counting_ring),
+                 SCENARIO(polling_ring),
                  SCENARIO(brief_subcommands),
                  SCENARIO(slow_reduction_function)};
 

@@ -5,6 +5,7 @@ show. Each rank signals when it enters the wait or the loop in which it stays.
 """
 
 import asyncio
+import datetime
 import fcntl
 import itertools
 import multiprocessing
@@ -78,6 +79,18 @@ def run_counted_polls():
     while RANK == 2 and not Path("absent").exists():
         count += 1
         time.sleep(0.1)
+
+
+def run_sleep_until_deadline():
+    deadline = time.monotonic_ns() + 3000 * 10**9 * signal_if(RANK == 2)
+    while time.monotonic_ns() < deadline:
+        time.sleep(0.1)
+
+
+def run_sleep_until_date():
+    year = datetime.date.today().year + 2 * signal_if(RANK == 1)
+    while datetime.date.today().year < year:
+        time.sleep(0.5)
 
 
 def run_slow_items():

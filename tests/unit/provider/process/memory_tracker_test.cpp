@@ -52,12 +52,10 @@ TEST_F(MemoryVerifierTest, ChangeOfManyPagesOverflows) {
   EXPECT_TRUE(verifier_.has_overflowed());
 }
 
-// The samples are one second apart.
 Change compare_words(std::array<uint64_t, 2> earlier, std::array<uint64_t, 2> later) {
   StateHistory history;
-  history.add_sample(0, {1, {}, {{1, false, earlier[0]}, {2, false, earlier[1]}}});
-  history.add_sample(1,
-                     {1, TimePoint(std::chrono::seconds(1)), {{1, false, later[0]}, {2, false, later[1]}}});
+  history.add_sample(0, {1, {{1, false, earlier[0]}, {2, false, earlier[1]}}});
+  history.add_sample(1, {1, {{1, false, later[0]}, {2, false, later[1]}}});
   return history.get_change(/*is_busy=*/false);
 }
 
@@ -65,7 +63,9 @@ TEST(StateHistoryTest, TellsCountersAndClocksFromResults) {
   const auto get_bits = [](double value) { return std::bit_cast<uint64_t>(value); };
   constexpr uint64_t kCount = uint64_t{1} << 35;
   EXPECT_EQ(compare_words({kCount, 8}, {kCount, 8}), Change::kNone);
-  EXPECT_EQ(compare_words({kCount, get_bits(0.25)}, {kCount, get_bits(1.26)}), Change::kClocks);
+  const uint64_t now = std::time(nullptr);
+  EXPECT_EQ(compare_words({now - 1, 900}, {now, 70}), Change::kClocks);
+  EXPECT_EQ(compare_words({kCount, 8}, {kCount + 1000, 8}), Change::kCounter);
   EXPECT_EQ(compare_words({kCount, get_bits(7)}, {kCount + 20, get_bits(27)}), Change::kCounter);
   EXPECT_EQ(compare_words({kCount, kCount}, {kCount + 20, kCount + 3}), Change::kOther);
   EXPECT_EQ(compare_words({kCount, get_bits(0.9)}, {kCount, get_bits(0.8)}), Change::kOther);
@@ -74,7 +74,7 @@ TEST(StateHistoryTest, TellsCountersAndClocksFromResults) {
 TEST(StateHistoryTest, WordsWithOneKeyArePairedInOrder) {
   StateHistory history;
   for (const uint32_t round : {0, 1})
-    history.add_sample(round, {1, {}, {{7, false, 2}, {7, false, 9}, {7, false, 8}}});
+    history.add_sample(round, {1, {{7, false, 2}, {7, false, 9}, {7, false, 8}}});
   EXPECT_EQ(history.get_change(/*is_busy=*/false), Change::kNone);
 }
 

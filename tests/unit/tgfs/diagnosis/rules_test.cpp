@@ -158,7 +158,13 @@ TEST(Rules, EachRowOfTheDecisionTable) {
       {"repeats", "busy: true;memory_change: none", Verdict::kHung},
       {"repeats", "waits_for: sleep;memory_change: none", Verdict::kHung},
       {"changes", "waits_for: sleep", Verdict::kUndetermined},
-      {"changes", "frame: PMPI_Test;memory_change: counters", Verdict::kHung},
+      {"repeats", "waits_for: sleep;memory_change: none;possible_deadline: true", Verdict::kUndetermined},
+      {"idle", "waits_for: signal;possible_deadline: true", Verdict::kUndetermined},
+      {"idle", "frame: PMPI_Recv;memory_change: pending", Verdict::kUndetermined},
+      {"idle", "frame: PMPI_Recv;memory_change: counters", Verdict::kUndetermined},
+      {"idle", "frame: PMPI_Recv;memory_change: none", Verdict::kHung},
+      {"repeats", "frame: PMPI_Test;memory_change: none", Verdict::kHung},
+      {"changes", "frame: PMPI_Test;memory_change: counters", Verdict::kUndetermined},
       {"changes", "frame: PMPI_Test;memory_change: counters;busy: true", Verdict::kUndetermined},
       {"changes", "frame: PMPI_Test;memory_change: other", Verdict::kUndetermined},
       {"advances", "frame: PMPI_Test", Verdict::kUndetermined},
@@ -171,6 +177,23 @@ TEST(Rules, EachRowOfTheDecisionTable) {
               verdict)
         << activity << ' ' << facts;
   }
+}
+
+TEST(Rules, PollersThatMayGiveUpWaitForABlockedRank) {
+  const std::string poller =
+      make_thread("thread 0", "changes", "f at a.c:1",
+                  "  frame: PMPI_Test\n  memory_change: counters\n  possible_deadline: true\n");
+  const Diagnosis diagnosis = diagnose_classes(
+      {{"0-2", poller}, {"3", make_thread("thread 0", "idle", "g at a.c:2", "  waits_for: file\n")}});
+  EXPECT_EQ(diagnosis.verdict, Verdict::kHung);
+  EXPECT_THAT(list_suspects(diagnosis), ElementsAre("3"));
+  EXPECT_EQ(diagnose_classes({{"0-3", poller}}).verdict, Verdict::kUndetermined);
+}
+
+TEST(Rules, ExitedRankThatNobodyAwaitsComesLast) {
+  const std::string waiter = make_thread("thread 0", "idle", "f at a.c:1", "  waits_for: condition\n");
+  EXPECT_THAT(list_suspects(diagnose_classes({{"0-1", waiter}}, {.exited_ranks = parse_ranks("2")})),
+              ElementsAre("0-1", "2"));
 }
 
 TEST(Rules, TrafficInsideOneCallIsNoHang) {
@@ -402,6 +425,7 @@ TEST(Evidence, TextRoundTrips) {
                                       .is_busy = true,
                                       .is_library_thread = true,
                                       .has_pending_timer = true,
+                                      .may_have_deadline = true,
                                       .library_location = "h",
                                       .loop_locations = {"g"}}}};
   EXPECT_EQ(evidence::parse_evidence(format_evidence(original)).value(), original);

@@ -1,0 +1,42 @@
+// Observes what samples miss: the return of a call, and the clock reads and polls between two sleeps. It
+// counts them with hardware breakpoints, which neither stop the thread nor change its memory.
+#pragma once
+
+#include "provider/process/capture/address_space.h"
+
+namespace tgfs::process {
+
+struct LoopCounts {
+  bool is_refused = false;  // The kernel gives no breakpoints, so the other members say nothing.
+  bool is_counting = false;
+  uint64_t iteration_count = 0;
+  uint64_t clock_read_count = 0;
+  std::string_view poll_function;  // An MPI function that the loop has called to test for a message.
+};
+
+struct ProbeRequest {
+  enum class Kind : uint8_t { kCall, kBusyLoop, kWaitingLoop, kPossiblePoller };
+
+  Kind kind = Kind::kCall;
+  uint64_t address =
+      0;  // Of an instruction that runs once in each iteration, such as a call's return address.
+};
+
+class LoopProbe {
+ public:
+  // Reads the breakpoints, and sets those that `request` needs next.
+  LoopCounts update_counts(AddressSpace& address_space, pid_t thread_id,
+                           const std::optional<ProbeRequest>& request);
+
+ private:
+  using Functions = std::vector<std::pair<std::string_view, uint64_t>>;  // With run-time addresses.
+
+  void set_breakpoints(pid_t thread_id, const Functions& functions);
+
+  ProbeRequest request_;
+  std::vector<FileDescriptor> events_;  // At `request_.address`, and then at up to three functions.
+  Functions poll_functions_;            // Not yet excluded. The clocks follow when none is left.
+  LoopCounts counts_;
+};
+
+}  // namespace tgfs::process
