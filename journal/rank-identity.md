@@ -32,8 +32,8 @@ exempt from the comparison with its peers.
 - **Pinning alone is wrong.** A wrapper that is scanned before it forks would stay the rank, and a second job with
   the same variables would be hidden. A pin only breaks ties against other programs.
 - **"Waits for a child" alone is wrong too.** A rank that blocked in `system()` on a hung file system was replaced by
-  its half-started shell. A waiting process now stays the rank if its peers run the same program without waiting, if
-  it was pinned, if it has used CPU time, or if nothing but a shell is below it.
+  its half-started shell. A waiting process now stays the rank if its peers run the same program without waiting, or
+  if nothing but a shell is below it.
 - **Waiting is not only `wait4`.** `script` and `subprocess.run(capture_output=True)` poll a pipe or terminal. A
   child whose standard output differs from its polling parent's covers them.
 - **torchrun's attempt is not part of the name.** Each agent counts its own restarts, so hosts of one job can
@@ -58,12 +58,26 @@ wrapper with its own sleep loop was a rank. Both results said `complete`.
 | Ambiguous only if the parent would notice the exit | Chosen: it is in `wait4`, runs, sleeps at most 60 s, handles SIGCHLD, holds a pidfd, or has a thread that waits. |
 
 A child that runs its parent's code (a fork without `exec`, or a worker of `multiprocessing`) is never a reason to
-doubt the parent. One case has no evidence: a wrapper that was listed as the rank, and starts a program without a
-communication library more than 0.2 s after its own start, equals a rank that starts a subcommand, and stays the rank.
+doubt the parent.
+
+Three rules on time remained at first, and each had a counterexample. All three cases are now ambiguous.
+
+| rule | counterexample |
+| --- | --- |
+| A process that was the rank stays it if its child starts more than 0.2 s after it | A wrapper that stages data first |
+| A parent with 2 s of CPU time, and more than its child, is the rank | A wrapper that preprocesses or polls without sleeping, above a hung program |
+| A child with 2 s of CPU time below an idle parent is the rank | A rank whose first statement runs a mesh generator |
+
+The cost: a job without a communication library is ambiguous while more than half of a node's ranks run an unknown subcommand.
+With half or fewer, the parents are the ranks. They could also be wrappers of which most have no program yet, but the
+ranks are then at least one program, and the child is in `children/`.
 
 Two single-host jobs at `127.0.0.1:29500` without `LOCAL_WORLD_SIZE` had one name. Adding the node's name only while the
 node has all ranks was considered: the name would then change when a rank exits, and two halves could form one
 `complete` job. It is added unless the sizes prove several nodes.
+
+The name without the suffix still joined such halves, as did a Slurm job's ID, because each node resolved an alias by itself.
+Each node now reports the listed name with its part of the open, and the front end refuses an alias of several.
 
 ## Cost
 
@@ -100,5 +114,19 @@ host gave 4 partial results in 2,046 first scans; 0965db2 gave some too. Two cau
 - From reading the code: a shell that exits during its probe has no `exe` link, and so passed for an unknown program. It now
   counts as exiting.
 
-A test with a sibling that calls `exec` in a loop passed on 0965db2 too, so it was not kept. A third cause is unknown: about
-1 scan in 2,000 names a live rank in `missing_members` without an error.
+After that, about 1 scan in 2,000 still named a live rank in `missing_members` without an error. Probes run in parallel, so
+`sleep` could be read while its shell lived, and the shell after its exit. Without a parent, `sleep` was a second task, and
+won against a rank whose parent was PID 1. It had exited by the time it was opened, and that error was dropped. A process
+that is being reaped shows the parent 0, with the same effect.
+
+The fix has three parts, each with a test that forces the order through the probe's callback:
+
+- A probe reads `stat` again at its end, and starts over after an exec or the start of an exit.
+- A process whose parent has exited is read again, even within one scan.
+- A rank that cannot be opened is absent with that cause.
+
+## Unrelated processes
+
+Any new PID, and any CPU time of another user's ancestor such as `slurmstepd`, sent an open to a worker thread and rebuilt
+the jobs. Both are now checked on the calling thread, with calls that cannot block. A new process of the same user still
+needs the worker: it may claim a rank, and reading its variables can block.

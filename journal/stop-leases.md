@@ -28,6 +28,8 @@ The record of stopped processes was named by the front end's address and the nod
 so the record was lost, and only a node server read it. It is now named by the session's tag, and `down` and its
 agents read it after they have ended the daemons.
 
+The record is a log. Rewriting it, and checking every other stop, for each rank made `stop` quadratic in a node's ranks.
+
 A missing record proves nothing: an ssh login may have another `/tmp` or PID namespace than the node server had. So a
 node that did not confirm still gives status 3, and `tgfs remove` now records the nodes that it takes off the roster.
 The cost is status 3 after the removal of a dead node that had stopped nothing.
@@ -59,9 +61,12 @@ and after the detach nothing in `/proc/PID/status` tells it from a running one u
 | Confirm every `R` by growing CPU time | Needs no hook, but costs each `status` of a running rank a scheduler tick or more. |
 | The tracer reports seizures and stops; only a suspicious `R` is confirmed | Chosen (`stop_state.h`). It costs a read no system call. |
 
-An `R` is suspicious if the thread was last seen stopped, or if `stat` still shows a stop signal. The second test also covers
-another session's reads, from Linux 5.17 on. Before that, the first look at a stopped thread that another session has just
-woken can say `running`.
+An `R` is suspicious if the thread was last seen stopped, or if `stat` still shows a stop signal. The second test needs
+Linux 5.17, and fails once the parent has waited for the stop, as an interactive shell does. The first look at a thread that
+another session had just woken then said `running`. So a tracer now locks a byte of `/proc/PID` before it detaches from a
+stopped or sleeping thread, and other sessions test for that lock. The first version locked at every seizure. That made
+running ranks suspicious too, and a `where=state=stopped` beside another session's reads took 30 ms instead of 4.
+Sessions with different mounts of `/proc` do not see each other's locks, and have only the stop signal.
 
 The tool selected the running ranks and later sent them `resume`, which also ended a `stop` that a user had sent in between,
 and another tool's snapshot. It now leases all ranks, and `release` ends only one lease.

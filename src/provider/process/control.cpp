@@ -127,35 +127,25 @@ Status ProcessController::wait_until_stopped(const Process& process) {
 
 Status ProcessController::send_stop_signal(const ProcessPointer& process, int signal_number,
                                            TimePoint lease_expiry) {
-  Stop stop{process};
-  if (lease_expiry != kNever) {
-    auto lease = StopLease::create(*process, lease_expiry);
-    if (!lease) return forward_error(lease);
-    stop.lease.emplace(std::move(*lease));
-  }
+  const auto lease = lease_expiry == kNever ? StopLease() : create_stop_lease(*process);
+  if (!lease) return forward_error(lease);
   const std::lock_guard lock(mutex_);
   if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
-  if (stop.lease && !lease_thread_.joinable()) {
+  if (*lease && !lease_thread_.joinable()) {
     try {
       lease_thread_ = std::jthread([this](const std::stop_token& stop_token) { expire_leases(stop_token); });
     } catch (const std::system_error& error) {
       return make_error(EAGAIN, "cannot start the thread that ends stop leases: {}", error.what());
     }
   }
-  // Releases the descriptors of processes that were killed while stopped.
-  std::erase_if(stops_, [](const auto& entry) { return !entry.second.process->send_signal(0); });
-  const bool was_recorded = stops_.erase(process->get_key()) != 0;
-  stops_.emplace(process->get_key(), std::move(stop));
-  // Before the signal, so that a crash leaves no stop unrecorded.
-  if (was_recorded || lease_expiry == kNever) save_stop_record();
-  Status status =
-      send_and_log_signal(*process, signal_number, lease_expiry == kNever ? "on request" : "with a lease");
-  if (!status && !was_recorded) {
-    stops_.erase(process->get_key());
-    save_stop_record();
-  }
-  has_new_lease_ = true;
-  lease_added_.notify_one();
+  // Before the signal, so that a crash leaves no stop unrecorded. A lease ends with this process.
+  if (const auto previous = stops_.find(process->get_key()); previous != stops_.end()) remove_stop(previous);
+  const auto stop = stops_.emplace(process->get_key(), Stop{process, *lease, lease_expiry}).first;
+  if (stop_record_ && !*lease) stop_record_->save_key(stop->first, /*is_stopped=*/true);
+  if (lease_expiry < std::exchange(next_expiry_, std::min(next_expiry_, lease_expiry)))
+    lease_added_.notify_one();
+  Status status = send_and_log_signal(*process, signal_number, *lease ? "with a lease" : "on request");
+  if (!status) remove_stop(stop);
   return status;
 }
 
@@ -163,96 +153,93 @@ Status ProcessController::send_other_signal(const Process& process, int signal_n
   const std::lock_guard lock(mutex_);
   Status status = send_and_log_signal(process, signal_number, "on request");
   if (!status || (signal_number != SIGCONT && signal_number != SIGKILL)) return status;
-  if (const auto stop = stops_.extract(process.get_key()); stop && !stop.mapped().lease) save_stop_record();
+  if (const auto stop = stops_.find(process.get_key()); stop != stops_.end()) remove_stop(stop);
   return {};
 }
 
 bool ProcessController::extend_stop(const Process& process, TimePoint expiry, bool is_new_holder) {
   const std::lock_guard lock(mutex_);
-  remove_ended_stops();
-  const auto position = stops_.find(process.get_key());
+  const auto position = find_stop(process);
   if (position == stops_.end()) return false;
-  std::optional<StopLease>& lease = position->second.lease;
-  if (lease && expiry == kNever) {
-    lease.reset();
-    save_stop_record();
-  }
-  if (lease) lease->extend_to(expiry);
-  if (lease && is_new_holder) lease->add_holder();
+  auto& [key, stop] = *position;
+  stop.expiry = std::max(stop.expiry, expiry);
+  if (is_new_holder) ++stop.holder_count;
+  if (expiry != kNever || !stop.lease) return true;
+  if (stop_record_) stop_record_->save_key(key, /*is_stopped=*/true);
+  stop.lease.reset();
   return true;
 }
 
 bool ProcessController::release_lease(const Process& process) {
   const std::lock_guard lock(mutex_);
-  remove_ended_stops();
-  const auto position = stops_.find(process.get_key());
-  if (position == stops_.end()) return false;
-  if (std::optional<StopLease>& lease = position->second.lease; lease && !lease->remove_holder()) {
-    std::ignore = send_and_log_signal(process, SIGCONT, "at the release of its lease");
-    stops_.erase(position);
-  }
+  const auto stop = find_stop(process);
+  if (stop == stops_.end()) return false;
+  if (stop->second.lease && --stop->second.holder_count == 0)
+    resume_process(stop, "at the release of its lease");
   return true;
 }
 
-void ProcessController::remove_ended_stops() {
-  const auto has_ended = [](const auto& entry) {
-    return was_resumed_since(*entry.second.process, entry.second.confirmation_time);
-  };
-  if (std::erase_if(stops_, has_ended) != 0) save_stop_record();
+ProcessController::Stops::iterator ProcessController::find_stop(const Process& process) {
+  const auto stop = stops_.find(process.get_key());
+  if (stop == stops_.end() || !was_resumed_since(process, stop->second.confirmation_time)) return stop;
+  remove_stop(stop);
+  return stops_.end();
+}
+
+void ProcessController::resume_process(Stops::iterator stop, std::string_view cause) {
+  if (!was_resumed_since(*stop->second.process, stop->second.confirmation_time))
+    std::ignore = send_and_log_signal(*stop->second.process, SIGCONT, cause);
+  remove_stop(stop);
+}
+
+void ProcessController::remove_stop(Stops::iterator stop) {
+  if (stop_record_ && !stop->second.lease) stop_record_->save_key(stop->first, /*is_stopped=*/false);
+  stops_.erase(stop);
+  if (stop_record_ && stops_.empty()) stop_record_->discard(/*should_resume=*/false);
 }
 
 void ProcessController::expire_leases(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
-    remove_ended_stops();
-    TimePoint next_expiry = kNever;
-    std::erase_if(stops_, [&](const auto& entry) {
-      const auto& [process, lease, confirmation_time] = entry.second;
-      if (!lease) return false;
-      if (lease->get_expiry() > Clock::now()) {
-        next_expiry = std::min(next_expiry, lease->get_expiry());
-        return false;
+    TimePoint expiry = kNever;
+    for (auto stop = stops_.begin(); stop != stops_.end();) {
+      if (stop->second.expiry <= Clock::now()) {
+        resume_process(stop++, "at the end of its lease");
+      } else {
+        expiry = std::min(expiry, stop++->second.expiry);
       }
-      std::ignore = send_and_log_signal(*process, SIGCONT, "at the end of its lease");
-      return true;
-    });
-    lease_added_.wait_until(lock, stop_token, next_expiry,
-                            [this] { return std::exchange(has_new_lease_, false); });
+    }
+    next_expiry_ = expiry;
+    lease_added_.wait_until(lock, stop_token, expiry, [&] { return next_expiry_ < expiry; });
+  }
+}
+
+void ProcessController::remove_exited_processes() {
+  const std::lock_guard lock(mutex_);
+  for (auto next = stops_.begin(); next != stops_.end();) {
+    if (const auto stop = next++; stop->second.process->has_exited()) remove_stop(stop);
   }
 }
 
 void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
-  remove_ended_stops();
-  for (const auto& [key, stop] : stops_)
-    std::ignore = send_and_log_signal(*stop.process, SIGCONT, "at shutdown");
-  stops_.clear();
-  save_stop_record();
-  stop_record_.reset();
+  while (!stops_.empty()) resume_process(stops_.begin(), "at shutdown");
   is_shut_down_ = true;
 }
 
 void ProcessController::attach_stop_record(StopRecord record) {
   const std::lock_guard lock(mutex_);
-  for (const ProcessPointer& process : record.open_processes())
-    stops_.emplace(process->get_key(), Stop{process});
+  for (const uint64_t key : record.load_keys()) {
+    if (const auto process = Process::reopen(key)) stops_.emplace(key, Stop{*process});
+  }
+  if (stops_.empty()) record.discard(/*should_resume=*/false);
   stop_record_ = std::move(record);
 }
 
 void ProcessController::leave_processes_stopped() {
   const std::lock_guard lock(mutex_);
-  stops_.clear();
-  save_stop_record();
+  while (!stops_.empty()) remove_stop(stops_.begin());
   stop_record_.reset();
-}
-
-void ProcessController::save_stop_record() {
-  if (!stop_record_) return;
-  std::vector<uint64_t> keys;
-  for (const auto& [key, stop] : stops_) {
-    if (!stop.lease) keys.push_back(key);  // A lease ends with this process.
-  }
-  std::ignore = stop_record_->save_keys(keys);  // A full or read-only /tmp must not prevent a stop.
 }
 
 }  // namespace tgfs::process

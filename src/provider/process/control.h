@@ -17,6 +17,8 @@ class ProcessController {
   // Returns EINPROGRESS if SIGSTOP was sent but the process has not stopped yet. Any other error means that
   // the command had no effect.
   Status apply_command(const ProcessPointer& process, std::string_view text);
+  // Releases the descriptors of the processes that were killed while stopped.
+  void remove_exited_processes();
   // Later stops fail: a worker thread may still be applying one, and nothing would resume it.
   void resume_stopped_processes();
   // Adopts the processes in `record`, and saves later changes to it.
@@ -27,9 +29,13 @@ class ProcessController {
  private:
   struct Stop {
     ProcessPointer process;
-    std::optional<StopLease> lease;
+    StopLease lease;  // Null if `expiry` is kNever.
+    TimePoint expiry = kNever;
+    // Each `stop_for` is a holder, so that one tool's `release` does not end another's snapshot.
+    uint64_t holder_count = 1;
     TimePoint confirmation_time = kNever;  // When every thread had stopped.
   };
+  using Stops = std::map<uint64_t, Stop>;  // By process key.
 
   // `lease_expiry` is kNever for a stop without a lease.
   Status stop_process(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
@@ -42,17 +48,19 @@ class ProcessController {
   bool extend_stop(const Process& process, TimePoint expiry, bool is_new_holder);
   // Returns whether this controller held a stop of `process`.
   bool release_lease(const Process& process);
-  // Forgets the stops that another program has ended, since a later stop is that program's. Requires
-  // `mutex_`.
-  void remove_ended_stops();
   void expire_leases(const std::stop_token& stop_token);
-  void save_stop_record();  // Requires `mutex_`.
+
+  // These require `mutex_`.
+  // Forgets a stop that another program has ended, since a later stop is that program's.
+  Stops::iterator find_stop(const Process& process);
+  void resume_process(Stops::iterator stop, std::string_view cause);
+  void remove_stop(Stops::iterator stop);
 
   std::mutex mutex_;
   bool is_shut_down_ = false;
-  std::map<uint64_t, Stop> stops_;  // By process key.
+  Stops stops_;
   std::optional<StopRecord> stop_record_;
-  bool has_new_lease_ = false;
+  TimePoint next_expiry_ = kNever;
   std::condition_variable_any lease_added_;
   std::jthread lease_thread_;  // Started by the first lease.
 };

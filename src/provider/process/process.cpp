@@ -15,6 +15,14 @@ Error translate_error(const Error& error) {
   return error.code == ENOENT || error.code == ESRCH ? make_exited_error().value() : error;
 }
 
+// A wake-up mark is a lock on /proc/PID, which needs no file and ends with a crash. Each pair of a thread and
+// a node server has one byte.
+struct flock make_mark_range(int type, pid_t thread_id, pid_t first_server_pid, pid_t end_server_pid) {
+  return {.l_type = static_cast<int16_t>(type),
+          .l_start = (off_t{thread_id} << 32U) + first_server_pid,
+          .l_len = end_server_pid - first_server_pid};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Process>> Process::open_directory(pid_t pid) {
@@ -41,9 +49,8 @@ Result<ProcessPointer> Process::reopen(uint64_t key, uint64_t inode) {
   if (!process) return forward_error(process);
   // The kernel also renumbers the directory of a live process, after evicting it from its cache.
   if (struct stat status{}; fstat((*process)->directory_.get(), &status) != 0 || status.st_ino != inode) {
-    const auto stat = (*process)->read_stat();
-    if (!stat) return forward_error(stat);
-    if (make_process_key((*process)->pid_, *stat) != key) return make_exited_error();
+    const auto current = open(extract_pid(key));
+    return current && (*current)->key_ != key ? make_exited_error() : current;
   }
   (*process)->key_ = key;
   return *process;
@@ -82,11 +89,10 @@ std::string Process::read_link(const std::string& name) const {
   return {target.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
 
-Result<ProcessStat> Process::read_stat() const { return read_file("stat").and_then(parse_process_stat); }
-
-uint64_t Process::read_page_fault_count() const {
-  const auto stat = stat_file_.read_content("stat", directory_.get()).and_then(parse_process_stat);
-  return stat ? stat->page_fault_count : 0;
+Result<ProcessStat> Process::read_stat() const {
+  return stat_file_.read_content("stat", directory_.get())
+      .map_error(translate_error)
+      .and_then(parse_process_stat);
 }
 
 Result<std::vector<pid_t>> Process::list_threads() const {
@@ -117,6 +123,21 @@ bool Process::is_in_other_pid_namespace() const {
   static const std::string own_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
   if (!is_in_own_pid_namespace_) is_in_own_pid_namespace_ = read_link("ns/pid") == own_namespace;
   return !is_in_own_pid_namespace_;
+}
+
+void Process::set_wakeup_mark(pid_t thread_id, bool is_marked) const {
+  const pid_t own_pid = getpid();
+  auto mark = make_mark_range(is_marked ? F_RDLCK : F_UNLCK, thread_id, own_pid, own_pid + 1);
+  fcntl(directory_.get(), F_OFD_SETLK, &mark);
+}
+
+bool Process::has_wakeup_mark(pid_t thread_id) const {
+  const auto has_mark = [&](pid_t first_server_pid, pid_t end_server_pid) {
+    auto range = make_mark_range(F_WRLCK, thread_id, first_server_pid, end_server_pid);
+    return fcntl(directory_.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+  };
+  const pid_t own_pid = getpid();
+  return has_mark(0, own_pid) || has_mark(own_pid + 1, INT32_MAX);
 }
 
 bool Process::is_tgfs_daemon() const {

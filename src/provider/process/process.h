@@ -27,7 +27,7 @@ class Process : public std::enable_shared_from_this<Process> {
   static Result<ProcessPointer> open(pid_t pid);
   // Returns ESRCH unless the PID still belongs to the process with `key`. While /proc/PID has the number
   // `inode`, reads no file of the process, and so cannot block.
-  static Result<ProcessPointer> reopen(uint64_t key, uint64_t inode);
+  static Result<ProcessPointer> reopen(uint64_t key, uint64_t inode = 0);
 
   pid_t get_pid() const { return pid_; }
   uint64_t get_key() const { return key_; }
@@ -41,9 +41,10 @@ class Process : public std::enable_shared_from_this<Process> {
   Result<std::string> read_thread_file(pid_t thread_id, ThreadFile file) const;
   // Returns the target of the symbolic link `name`, or an empty string.
   std::string read_link(const std::string& name) const;
+  // Keeps the file open.
   Result<ProcessStat> read_stat() const;
-  // Of all threads. Keeps `stat` open. Returns 0 after the exit.
-  uint64_t read_page_fault_count() const;
+  // Of all threads. Returns 0 after the exit.
+  uint64_t read_page_fault_count() const { return read_stat().value_or(ProcessStat()).page_fault_count; }
   // The main thread comes first.
   Result<std::vector<pid_t>> list_threads() const;
   bool has_thread(pid_t thread_id) const;
@@ -54,6 +55,10 @@ class Process : public std::enable_shared_from_this<Process> {
   bool is_tgfs_daemon() const;
   // Whether the process may see other thread IDs than the calling process does.
   bool is_in_other_pid_namespace() const;
+  // A mark tells the node servers of other sessions that reads wake the thread. It ends with this object.
+  void set_wakeup_mark(pid_t thread_id, bool is_marked) const;
+  // Ignores the caller's own marks.
+  bool has_wakeup_mark(pid_t thread_id) const;
 
  private:
   static Result<std::shared_ptr<Process>> open_directory(pid_t pid);

@@ -13,7 +13,8 @@ namespace tgfs::process {
 // The state that all entries of a provider share.
 struct ProviderState : std::enable_shared_from_this<ProviderState> {
   ProviderState(std::string name, std::string slurm_job)
-      : node_name(std::move(name)), scanner(node_name, std::move(slurm_job)) {}
+      : node_name(std::move(name)),
+        scanner({std::bind_front(probe_process, node_name)}, std::move(slurm_job)) {}
 
   std::string node_name;
   ProcessScanner scanner;

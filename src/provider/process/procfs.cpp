@@ -31,7 +31,6 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .is_kernel_thread = (get_number(9) & kKernelThreadFlag) != 0,
                      .is_forked = (get_number(9) & kForkedFlag) != 0,
                      .is_exiting = (get_number(9) & kExitingFlag) != 0,
-                     .has_reaped_child = get_number(11) != 0,  // The page faults of such children.
                      .page_fault_count = get_number(10) + get_number(12),
                      .cpu_ticks = get_number(14) + get_number(15),
                      .user_ticks = get_number(14),

@@ -22,7 +22,6 @@ struct ProcessStat {
   bool is_kernel_thread = false;
   bool is_forked = false;   // It has not called exec since it was forked.
   bool is_exiting = false;  // Also true of a zombie.
-  bool has_reaped_child = false;
   uint64_t page_fault_count = 0;
   uint64_t cpu_ticks = 0;
   uint64_t user_ticks = 0;  // The part in user mode.
@@ -33,12 +32,15 @@ struct ProcessStat {
   uint64_t environment_address = 0;
   uint64_t exit_code = 0;  // During a group stop, its signal.
 
+  bool operator==(const ProcessStat&) const = default;
   // A process whose main thread has exited also has the state Z, but keeps its other threads.
   bool is_zombie() const { return state == 'Z' && thread_count <= 1; }
   bool has_stop_signal() const { return !is_exiting && exit_code >= SIGSTOP && exit_code <= SIGTTOU; }
 };
 
 Result<ProcessStat> parse_process_stat(std::string_view text);
+
+inline std::string_view get_file_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 double convert_to_seconds(uint64_t ticks);
 // On the clock of `start_ticks`.

@@ -10,7 +10,6 @@ namespace {
 
 // CPU time has a resolution of 10 ms, so a shorter interval repeats the previous percentage.
 constexpr double kMinIntervalSeconds = 0.2;
-constexpr double kMaxSampleAgeSeconds = 600;
 
 Result<std::string_view> read_state_name(const Process& process, const ThreadStatus& main_thread) {
   if (!main_thread.has_exited())
@@ -23,20 +22,13 @@ Result<std::string_view> read_state_name(const Process& process, const ThreadSta
 }  // namespace
 
 double CpuUsageTracker::measure_percent(uint64_t process_key, const ProcessStat& stat) {
-  const std::lock_guard lock(mutex_);
-  const double now = get_uptime_seconds();
-  if (now > next_cleanup_seconds_) {
-    std::erase_if(samples_, [&](const auto& entry) {
-      return now - entry.second.uptime_seconds > kMaxSampleAgeSeconds;
-    });
-    next_cleanup_seconds_ = now + kMaxSampleAgeSeconds;
-  }
-  Sample& sample =
-      samples_.try_emplace(process_key, Sample{convert_to_seconds(stat.start_ticks)}).first->second;
-  if (const double interval = now - sample.uptime_seconds; interval >= kMinIntervalSeconds) {
-    const double cpu_seconds = convert_to_seconds(stat.cpu_ticks);
-    sample = {now, cpu_seconds, 100 * (cpu_seconds - sample.cpu_seconds) / interval};
-  }
+  const auto stored = samples_.find_value(process_key);
+  const Sample previous = stored ? *stored : Sample{convert_to_seconds(stat.start_ticks)};
+  Sample sample{get_uptime_seconds(), convert_to_seconds(stat.cpu_ticks)};
+  const double interval = sample.uptime_seconds - previous.uptime_seconds;
+  if (interval < kMinIntervalSeconds) return previous.percent;
+  sample.percent = 100 * (sample.cpu_seconds - previous.cpu_seconds) / interval;
+  samples_.store_value(process_key, std::make_shared<const Sample>(sample));
   return sample.percent;
 }
 

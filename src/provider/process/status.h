@@ -1,8 +1,7 @@
 // The contents of `status` and `cmdline`.
 #pragma once
 
-#include <unordered_map>
-
+#include "base/common/lru_cache.h"
 #include "provider/process/identity/scanner.h"
 
 namespace tgfs::process {
@@ -21,9 +20,7 @@ class CpuUsageTracker {
     double percent = 0;
   };
 
-  std::mutex mutex_;
-  std::unordered_map<uint64_t, Sample> samples_;
-  double next_cleanup_seconds_ = 0;
+  LruCache<uint64_t, const Sample> samples_{4096};  // By process key.
 };
 
 Result<std::string> read_status(const Process& process, std::string_view node_name, ProcessScanner& scanner,

@@ -2,8 +2,7 @@
 // after a crash.
 #pragma once
 
-#include <span>
-#include <vector>
+#include <set>
 
 #include "provider/process/process.h"
 
@@ -13,7 +12,7 @@ namespace tgfs::process {
 // the node server that has it.
 inline constexpr const char* kSessionTagVariable = "TGFS_SESSION_TAG";
 
-// Holds process keys. The file exists only while it lists a process. A file that another user could have
+// A log of process keys, so that a change takes one write. A file that another user could have
 // written is neither read nor changed.
 class StopRecord {
  public:
@@ -21,15 +20,14 @@ class StopRecord {
   explicit StopRecord(std::string_view server_id);
 
   const std::string& get_path() const { return path_; }
-  std::vector<uint64_t> load_keys() const;
-  Status save_keys(std::span<const uint64_t> keys) const;
-  // Returns the listed processes that still exist.
-  std::vector<ProcessPointer> open_processes() const;
-  // Removes the file, after resuming its processes if `should_resume`. No node server may be using it.
+  std::set<uint64_t> load_keys() const;
+  // Ignores errors: a full or read-only /tmp must not prevent a stop.
+  void save_key(uint64_t key, bool is_stopped) const;
+  // Removes the file, after resuming its processes if `should_resume`.
   void discard(bool should_resume) const;
 
  private:
-  Result<FileDescriptor> open_file(int flags) const;
+  FileDescriptor open_file(int flags) const;
 
   std::string path_;
 };

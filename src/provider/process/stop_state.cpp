@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "provider/process/capture/tracer.h"
 #include "provider/process/polling.h"
 
 namespace tgfs::process {
@@ -17,11 +18,15 @@ namespace {
 using namespace std::chrono_literals;
 
 // How long a thread that a read has woken may wait for a CPU.
-constexpr Duration kSettlingTimeout = 1s;
+constexpr Duration kWakeupTimeout = 1s;
 // Such a thread is back in its stop or sleep after about 10 us of CPU time.
-constexpr Duration kMaxSettlingCpuTime = 4ms;
+constexpr Duration kMaxWakeupCpuTime = 4ms;
+// Added for each further wake-up, since another session may read without a pause.
+constexpr Duration kCpuTimePerWakeup = 50us;
 // A virtual machine charges a thread for the time in which its CPU was descheduled, but in one update.
-constexpr int kMaxSettlingUpdateCount = 3;
+constexpr int kMaxWakeupUpdateCount = 3;
+// During a detach, the kernel reports the thread's parent as its tracer for a few instructions.
+constexpr int kMinDebuggerObservationCount = 3;
 constexpr Duration kRecordLifetime = 10min;
 
 struct ThreadRecord {
@@ -35,10 +40,11 @@ struct ThreadRecord {
   pid_t tracer_id = 0;
   // `T` or `S` if the thread returns to that state after a read has woken it, else `R`.
   char resting_state = 'R';
-  char seized_state = 'R';  // What the tracer of `seizure_number` expects.
-  char traced_state = 'R';  // The resting state at the stop with `stop_number`.
-  TimePoint update_time;    // Of `resting_state`.
-  TimePoint running_time;   // The thread was outside a group stop after this time.
+  char seized_state = 'R';                      // What the tracer of `seizure_number` expects.
+  char traced_state = 'R';                      // The resting state at the stop with `stop_number`.
+  TimePoint update_time;                        // Of `resting_state`.
+  TimePoint running_time;                       // The thread was outside a group stop after this time.
+  std::optional<uint64_t> running_sleep_count;  // While it has this `sleep_count`, it is known to run.
 };
 
 class ThreadRecords {
@@ -89,12 +95,6 @@ int call_abortable_seize(pid_t thread_id) {
   return error_code;
 }
 
-// The tracer may belong to another session. One that has just detached or exited has no name.
-bool is_debugger(pid_t tracer_id) {
-  const auto name = read_file(fmt::format("/proc/{}/comm", tracer_id));
-  return name && !name->starts_with("tgfs");
-}
-
 bool has_pending_stop(const Process& process) {
   const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
   return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & (1U << (SIGSTOP - 1))) != 0;
@@ -106,9 +106,10 @@ class StateObserver {
   StateObserver(const Process& process, pid_t thread_id) : process_(process), thread_id_(thread_id) {}
 
   Result<ThreadStatus> read_status() && {
-    if (!wait_until(kSettlingTimeout, [this] { return observe_state(); }) && may_be_stopped_) {
-      return make_error(EBUSY, "thread {} was stopped, and got no CPU within {} to show whether it still is",
-                        thread_id_, format_duration(kSettlingTimeout));
+    if (!wait_until(kWakeupTimeout, [this] { return observe_state(); }) && may_be_stopped_) {
+      return make_error(
+          EBUSY, "reads of thread {} hide whether it is stopped, and it got too little CPU time within {}",
+          thread_id_, format_duration(kWakeupTimeout));
     }
     return std::move(status_);
   }
@@ -136,25 +137,44 @@ class StateObserver {
                                          : record_.stop_number == record_.seizure_number;
       return is_known && record_.resting_state != 'T' && replace_state(record_.resting_state);
     }
-    // During a detach, the kernel briefly reports the thread's parent as its tracer.
-    if (state == 't')
-      return observation_time_ >= record_.update_time + kSettlingTimeout && is_debugger(status_->tracer_id);
-    return is_running();
+    if (state == 'R') return is_running();
+    may_be_stopped_ = !is_debugger(status_->tracer_id);
+    return !may_be_stopped_ && observation_time_ >= record_.update_time + kWakeupTimeout &&
+           ++debugger_observation_count_ >= kMinDebuggerObservationCount;
   }
 
   bool is_running() {
-    // The stop signal also reveals a thread that another session has woken, from Linux 5.17 on, unless the
-    // parent has waited for the stop.
-    may_be_stopped_ =
-        record_.resting_state == 'T' || process_.read_stat().value_or(ProcessStat()).has_stop_signal();
+    const uint64_t sleep_count = status_->sleep_count;
+    if (record_.running_sleep_count == sleep_count) return true;
+    // Another session that wakes a thread is first its tracer, and leaves a mark before it detaches. Through
+    // another mount of /proc, only the stop signal is visible: from Linux 5.17 on, until the parent has
+    // waited for the stop.
+    may_be_stopped_ = record_.resting_state == 'T' ||
+                      (status_->tracer_id != 0 && !is_debugger(status_->tracer_id)) ||
+                      process_.has_wakeup_mark(thread_id_) ||
+                      process_.read_stat().value_or(ProcessStat()).has_stop_signal();
     const bool may_be_sleeping =
-        record_.resting_state == 'S' && observation_time_ < record_.update_time + kSettlingTimeout;
-    if (!may_be_stopped_ && !may_be_sleeping) return true;
+        record_.resting_state == 'S' && observation_time_ < record_.update_time + kWakeupTimeout;
+    if (!may_be_stopped_ && !may_be_sleeping) {
+      // These checks count only if the thread has run throughout them.
+      const ThreadStatus later = read_thread_status(process_, thread_id_).value_or(ThreadStatus());
+      return later.state == 'R' && later.sleep_count == sleep_count && later.tracer_id == status_->tracer_id;
+    }
     const Duration cpu_time = read_thread_cpu_time(process_, thread_id_);
-    if (!initial_cpu_time_) initial_cpu_time_ = last_cpu_time_ = cpu_time;
+    if (!initial_cpu_time_) {
+      initial_cpu_time_ = last_cpu_time_ = cpu_time;
+      initial_sleep_count_ = sleep_count;
+    }
     if (std::exchange(last_cpu_time_, cpu_time) != cpu_time) ++cpu_time_update_count_;
-    if (cpu_time_update_count_ <= kMaxSettlingUpdateCount) return false;
-    return cpu_time - *initial_cpu_time_ > kMaxSettlingCpuTime && accept_state();
+    const auto wakeup_count = static_cast<int64_t>(sleep_count - initial_sleep_count_);
+    if (cpu_time_update_count_ <= kMaxWakeupUpdateCount ||
+        cpu_time - *initial_cpu_time_ <= kMaxWakeupCpuTime + wakeup_count * kCpuTimePerWakeup) {
+      return false;
+    }
+    if (wakeup_count == 0)
+      get_records().update_record(thread_id_,
+                                  [&](auto& record) { record.running_sleep_count = sleep_count; });
+    return accept_state();
   }
 
   bool replace_state(char state) {
@@ -183,7 +203,9 @@ class StateObserver {
   const uint64_t initial_call_count_ = get_records().get_record(thread_id_).started_call_count;
   std::optional<Duration> initial_cpu_time_;
   Duration last_cpu_time_{};
+  uint64_t initial_sleep_count_ = 0;
   int cpu_time_update_count_ = 0;
+  int debugger_observation_count_ = 0;
   // Of the last observation.
   TimePoint observation_time_;
   Result<ThreadStatus> status_;
@@ -192,6 +214,12 @@ class StateObserver {
 };
 
 }  // namespace
+
+bool is_debugger(pid_t tracer_id) {
+  // A tracer that has just exited has no name.
+  const auto name = read_file(fmt::format("/proc/{}/comm", tracer_id));
+  return name && trim_text(*name) != kTracerThreadName;
+}
 
 int seize_thread(pid_t thread_id, bool is_sleeping) {
   thread_local const pid_t tracer_id = gettid();
@@ -223,10 +251,13 @@ void abort_seizure(pid_t tracer_id) {
   tgkill(getpid(), tracer_id, SIGURG);
 }
 
-void record_trace_stop(pid_t thread_id, bool is_group_stop) {
+void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop) {
   get_records().update_record(thread_id, [&](ThreadRecord& record) {
     if (!is_group_stop) record.running_time = record.update_time;
+    const bool was_woken = record.traced_state != 'R';
     record.traced_state = record.resting_state = is_group_stop ? 'T' : record.seized_state;
+    if (was_woken || record.traced_state != 'R')
+      process.set_wakeup_mark(thread_id, record.traced_state != 'R');
     if (record.traced_state == 'S') ++record.interrupted_sleep_count;
     record.stop_number = record.seizure_number;
     record.update_time = Clock::now();

@@ -1,4 +1,4 @@
-// Whether a process is stopped, apart from the ptrace stops of tgfs's own reads. Thread-safe.
+// Whether a process is stopped, apart from the ptrace stops of any session's reads. Thread-safe.
 //
 // A read shows a running thread in the state `t`. It also wakes a stopped or sleeping thread twice, which is
 // then in the state `R` until it gets a CPU. So tracers report here, and whatever reports a state or depends
@@ -9,6 +9,9 @@
 
 namespace tgfs::process {
 
+// Whether the thread `tracer_id` exists and is not the tracer of any session.
+bool is_debugger(pid_t tracer_id);
+
 // Calls PTRACE_SEIZE, and returns 0 or its errno. `is_sleeping`: the caller will interrupt a sleep of the
 // thread.
 int seize_thread(pid_t thread_id, bool is_sleeping);
@@ -16,7 +19,7 @@ int seize_thread(pid_t thread_id, bool is_sleeping);
 // the thread `tracer_id` return EINTR, after which it may or may not have seized.
 void abort_seizure(pid_t tracer_id);
 // The tracer calls this for each stop of a thread that it has seized, before it detaches.
-void record_trace_stop(pid_t thread_id, bool is_group_stop);
+void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop);
 // How often reads have stopped the thread during a sleep. Restarts at 0 after 10 minutes without a read.
 uint64_t count_interrupted_sleeps(pid_t thread_id);
 

@@ -89,12 +89,8 @@ class Anchor {
   }
 
   bool has_ranks() {
-    while (!rank_keys_.empty()) {
-      const auto rank = Process::open(extract_pid(rank_keys_.back()));
-      if (rank && (*rank)->get_key() == rank_keys_.back()) return true;
-      rank_keys_.pop_back();
-    }
-    return false;
+    while (!rank_keys_.empty() && !Process::reopen(rank_keys_.back())) rank_keys_.pop_back();
+    return !rank_keys_.empty();
   }
 
   const std::string daemon_path_;

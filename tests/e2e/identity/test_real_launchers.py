@@ -1,6 +1,9 @@
 """Jobs of real launchers give exactly their classes. tests/e2e/hosts has those of Slurm."""
 
+import os
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -151,3 +154,47 @@ def test_workers_of_multiprocessing_spawn_are_the_ranks(session, find_rank, star
         expected = (f"torch-localhost-{parent.pid}.{session.get_daemons('node')[0].name}", rank)
         wait_until(lambda pid=pid, expected=expected: find_rank(pid) == expected)
     assert find_rank(parent.pid) is None
+
+
+# It starts its program at SIGUSR1.
+LATE_WRAPPERS = {
+    "wrapper.sh": "trap 'go=1' USR1; echo $$; until [ $go ]; do sleep 0.05; done; python3 solver.py; true",
+    "wrapper.py": """
+import os, signal, subprocess, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.write(1, b"%d\\n" % os.getpid())
+signal.sigwait([signal.SIGUSR1])
+subprocess.run([sys.executable, "solver.py"])
+""",
+}
+
+
+@pytest.mark.parametrize("wrapper", ["sh wrapper.sh", "python3 wrapper.py solver.py", "python3 wrapper.py"])
+@pytest.mark.parametrize("launcher_name", ["openmpi4", "mpich4", "torchrun"])
+def test_wrapper_that_starts_late_does_not_stay_the_rank(
+    launcher_name, wrapper, session, find_rank, start_process, tmp_path
+):
+    solver = "import os, signal; os.write(1, b'%d\\n' % os.getpid()); signal.pause()"
+    for name, text in (LATE_WRAPPERS | {"solver.py": solver}).items():
+        (tmp_path / name).write_text(text)
+    if launcher_name == "torchrun":
+        command = [
+            get_conda_prefix(*PYTORCH_SPECS) / "bin/torchrun",
+            "--standalone",
+            "--local-addr=127.0.0.1",
+        ]
+        command += ["--nproc-per-node=2", "--no-python"]
+    else:
+        command = [*MPI_IMPLEMENTATIONS[launcher_name][1], "-n", 2]
+    launcher = start_process(*command, *wrapper.split(), PATH="/usr/bin:/bin")
+    wrapper_pids = [pid for [pid] in read_rank_pids(launcher, 2)]
+    time.sleep(0.5)  # The wrapper's age must not matter.
+    session.run("ls", "jobs")
+    for pid in wrapper_pids:
+        os.kill(pid, signal.SIGUSR1)
+    identities = [find_rank(pid) for [pid] in read_rank_pids(launcher, 2)]
+    assert [find_rank(pid) for pid in wrapper_pids] == [None, None]
+    if wrapper == "python3 wrapper.py":
+        assert identities == [None, None]
+    else:
+        assert sorted(rank for _, rank in identities) == [0, 1]

@@ -107,7 +107,7 @@ class Tracee {
     stop_time_ = now;
     thread.registers = *registers;
     if (request_.needs_vector_registers) thread.vector_registers = arch::read_vector_registers(thread_id);
-    record_trace_stop(thread_id, is_group_stop);
+    record_trace_stop(*request_.process, thread_id, is_group_stop);
     intercepted_signal_ = event == 0 ? signal_number : 0;
     // The timer's signal is suppressed, because the thread may have installed a handler since it was chosen.
     if (request_.timer && intercepted_signal_ == request_.signal_number &&

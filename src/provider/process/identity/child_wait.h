@@ -6,10 +6,9 @@
 
 namespace tgfs::process {
 
-// Uses only the system call of `thread_id`, the process's first live thread.
-ChildWait read_child_wait(const Process& process, pid_t thread_id);
-
-// Finds the waits that read_child_wait misses: polling, SIGCHLD, a pidfd, or a wait in another thread.
-ChildWait find_indirect_child_wait(const Process& process, pid_t thread_id, unwind::Memory& memory);
+// `thread_id` is the process's first live thread. `info` has its `stat` and `library`. `memory` is null if
+// Yama denies it.
+ChildWait read_child_wait(const Process& process, pid_t thread_id, const ProcessInfo& info,
+                          unwind::Memory* memory);
 
 }  // namespace tgfs::process

@@ -11,6 +11,9 @@ using Processes = ProcessTree::Processes;
 // The ranks of a job made by hand start within this many clock ticks of each other.
 constexpr uint64_t kMaxStartSpreadTicks = 500;
 
+// Bounds the work that false variables can cause.
+constexpr uint64_t kMaxLocalRankCount = 4096;
+
 // A process that can be a rank.
 struct Candidate {
   const Task* task = nullptr;
@@ -51,6 +54,7 @@ class RankIdentifier {
     job_.is_listed = !candidates_.empty();
     add_exited_ranks(candidates_by_rank);
     add_unreadable_siblings();
+    add_unseen_ranks();
     remember_processes();
     return std::move(job_);
   }
@@ -85,8 +89,8 @@ class RankIdentifier {
     bool has_working_task = false;
     for (const Task* task : tasks_) {
       const RankMemory* memory = find_memory(task->claim.rank);
-      Processes processes = find_rank_candidates(
-          tree_, *task, {memory != nullptr ? memory->process_key : 0, &working_programs});
+      Processes processes =
+          find_rank_candidates(tree_, *task, memory != nullptr ? memory->process_key : 0, working_programs);
       const bool is_launcher = processes.front()->launcher.has_value();
       if (is_launcher && task->is_adopted() && processes.front()->launcher->launcher == Launcher::kTgfs)
         continue;
@@ -177,7 +181,9 @@ class RankIdentifier {
         !is_pinned(candidate) && !is_alive(memory->process_key)) {
       const bool is_newer = process.get_key() > memory->process_key;
       if (process.kind == ProgramKind::kWrapper || (!is_program && !is_newer)) return true;
-      if (has_peer(candidate,
+      // A script may run utilities before its program.
+      if ((!is_program || memory->kind == ProgramKind::kOther) &&
+          has_peer(candidate,
                    [&](const Candidate& peer) { return peer.process->signature == memory->signature; }))
         return true;
     }
@@ -191,8 +197,8 @@ class RankIdentifier {
   }
 
   bool is_alive(uint64_t process_key) const {
-    const ProcessInfo* process = tree_.find_process(extract_pid(process_key));
-    return process != nullptr && process->get_key() == process_key && !process->stat.is_zombie();
+    const ProcessInfo* process = tree_.find_by_key(process_key);
+    return process != nullptr && !process->stat.is_zombie();
   }
 
   void decide_rank(uint32_t rank, Candidates& candidates) {
@@ -213,21 +219,40 @@ class RankIdentifier {
       narrow_candidates(candidates, [&](const Candidate& other) {
         if (other.process->signature == winner.process->signature) return true;
         // The choice of roles has weighed the pin against the descendants.
-        if (std::ranges::count(tree_.list_descendants(winner.process->pid), other.process) != 0) return true;
+        if (tree_.is_ancestor(*winner.process, *other.process)) return true;
         return other.task != winner.task && !other.task->is_adopted();
       });
     }
     if (candidates.size() > 1) narrow_by_decided_peers(candidates);
+    if (const Task* task = candidates.front().task; may_be_child_of_unreadable_rank(candidates.front()))
+      candidates.insert(candidates.begin(), {task, tree_.find_parent(*task->root)});
     for (const Candidate& candidate : candidates)
       job_.description.size = std::max(job_.description.size, candidate.task->claim.job_size);
     if (candidates.size() > 1) {
-      add_absent_rank(rank, ENOTUNIQ, "is ambiguous: it can be {}", describe_candidates(candidates));
+      job_.add_absent_rank(rank, ENOTUNIQ, "is ambiguous: it can be " + describe_candidates(candidates));
       if (const RankMemory* memory = find_memory(rank)) job_.memory[rank] = *memory;
       return;
     }
     const auto& [task, process] = candidates.front();
     job_.rank_pids[rank] = process->pid;
-    job_.memory[rank] = {process->get_key(), task->root->get_key(), process->signature};
+    job_.memory[rank] = {process->get_key(), task->root->get_key(), process->signature, process->kind};
+  }
+
+  // The parent of a task's root may have the same variables, if they could not be read.
+  bool may_be_child_of_unreadable_rank(const Candidate& candidate) const {
+    const ProcessInfo* parent = tree_.find_parent(*candidate.task->root);
+    if (parent == nullptr || parent->has_claims() || parent->launcher ||
+        parent->kind == ProgramKind::kWrapper)
+      return false;
+    if (candidate.process->library == CommunicationLibrary::kMpi && !candidate.process->stat.is_forked)
+      return false;
+    // sshd is not dumpable either, but no launcher starts it.
+    const bool is_unreadable =
+        parent->access == Access::kBlocked ||
+        (parent->access == Access::kNotDumpable && candidate.task->parentage == Parentage::kLauncher);
+    return is_unreadable && !has_peer(candidate, [&](const Candidate& peer) {
+             return peer.task->root->stat.parent_pid == parent->pid;
+           });
   }
 
   // Prefers the program that another rank is known to run.
@@ -237,19 +262,20 @@ class RankIdentifier {
         })) {
       return;
     }
+    // A peer that runs only the parent's program may be a wrapper before or after its own child.
+    std::set<const ProcessInfo*> parents;
+    for (const Candidate& candidate : candidates) {
+      const auto is_below = [&](const Candidate& other) {
+        return tree_.is_ancestor(*candidate.process, *other.process);
+      };
+      if (std::ranges::any_of(candidates, is_below)) parents.insert(candidate.process);
+    }
     narrow_candidates(candidates, [&](const Candidate& candidate) {
-      return has_peer(candidate, [&](const Candidate& peer) {
+      return !parents.contains(candidate.process) && has_peer(candidate, [&](const Candidate& peer) {
         return peer.process->signature == candidate.process->signature &&
                std::ranges::count(candidates_, peer.get_rank(), &Candidate::get_rank) == 1;
       });
     });
-  }
-
-  template <typename... Arguments>
-  void add_absent_rank(uint32_t rank, int code, fmt::format_string<Arguments...> format,
-                       Arguments&&... arguments) {
-    const std::string cause = fmt::format(format, std::forward<Arguments>(arguments)...);
-    job_.description.absent_ranks.push_back({rank, {code, fmt::format("rank {} {}", rank, cause)}});
   }
 
   void add_exited_ranks(const std::map<uint32_t, Candidates>& present_ranks) {
@@ -265,12 +291,14 @@ class RankIdentifier {
       if (!is_same_run || !is_absent(rank)) continue;
       job_.memory[rank] = memory;
       if (!rejected_.contains(rank))
-        add_absent_rank(rank, ESRCH, "has exited: it was PID {}", extract_pid(memory.process_key));
+        job_.add_absent_rank(rank, ESRCH,
+                             fmt::format("has exited: it was PID {}", extract_pid(memory.process_key)));
     }
     for (const auto& [rank, candidates] : rejected_) {
       if (!is_absent(rank)) continue;
-      add_absent_rank(rank, ESRCH, "has exited or has not started; its variables remain only in {}",
-                      describe_candidates(candidates));
+      job_.add_absent_rank(
+          rank, ESRCH,
+          "has exited or has not started; its variables remain only in " + describe_candidates(candidates));
     }
   }
 
@@ -290,6 +318,21 @@ class RankIdentifier {
           job_.description.absent_ranks.push_back({std::nullopt, std::move(*cause)});
       }
     }
+  }
+
+  // A rank can exit before the first scan. The variables of another may show that it belonged to this node.
+  void add_unseen_ranks() {
+    if (candidates_.empty() || candidates_.front().task->parentage != Parentage::kLauncher) return;
+    const Task& task = *candidates_.front().task;
+    const auto local_ranks = task.root->local_ranks.find(task.claim.launcher);
+    if (local_ranks == task.root->local_ranks.end() || local_ranks->second.size() > kMaxLocalRankCount)
+      return;
+    local_ranks->second.for_each([&](uint64_t rank) {
+      const auto may_explain = [&](const AbsentRank& absent) { return !absent.rank || absent.rank == rank; };
+      if (rank < task.claim.job_size && !job_.rank_pids.contains(rank) &&
+          std::ranges::none_of(job_.description.absent_ranks, may_explain))
+        job_.add_absent_rank(rank, ESRCH, "has exited or has not started");
+    });
   }
 
   void remember_processes() {

@@ -11,6 +11,7 @@ struct RankMemory {
   uint64_t process_key = 0;
   uint64_t root_key = 0;  // Of its task.
   uint64_t signature = 0;
+  ProgramKind kind = ProgramKind::kOther;
 };
 
 struct Job {
@@ -26,6 +27,12 @@ struct Job {
   // By process key, the parent that each descendant of a rank had. With another parent, it is an orphan.
   std::map<uint64_t, pid_t> worker_parents;
   std::set<uint64_t> root_keys;  // Of all tasks.
+
+  // `cause` continues the words "rank N".
+  void add_absent_rank(uint32_t rank, int code, std::string_view cause) {
+    rank_pids.erase(rank);
+    description.absent_ranks.push_back({rank, {code, fmt::format("rank {} {}", rank, cause)}});
+  }
 };
 
 // `tasks` claim ranks of one job. `previous` is the last result for that job. Returns nothing if the tasks

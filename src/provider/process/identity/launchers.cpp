@@ -182,6 +182,20 @@ std::optional<RankClaim> parse_claim(const LauncherRow& row, const Variables& va
   return claim;
 }
 
+RangeSet find_local_ranks(const RankClaim& claim, const Variables& variables) {
+  if (claim.launcher == Launcher::kSlurm)
+    return parse_range_list(variables.get_value("SLURM_GTIDS")).value_or(RangeSet());
+  if (const auto index = variables.get_number("LOCAL_RANK"); claim.launcher == Launcher::kTorchrun && index) {
+    const uint64_t first_rank = claim.rank - std::min(*index, claim.rank);
+    return RangeSet::from_range(first_rank,
+                                first_rank + variables.get_number("LOCAL_WORLD_SIZE").value_or(0));
+  }
+  // An MPI launcher can place any ranks on a node, so only a job on one node has known ones.
+  const auto local_size = variables.get_number(
+      claim.launcher == Launcher::kOpenMpi ? "OMPI_COMM_WORLD_LOCAL_SIZE" : "MPI_LOCALNRANKS");
+  return RangeSet::from_range(0, local_size == claim.job_size ? claim.job_size : 0);
+}
+
 std::string_view find_option(std::span<const std::string> arguments, std::string_view name) {
   const auto found = std::ranges::find(arguments, name);
   return arguments.end() - found >= 2 ? found[1] : std::string_view();
@@ -203,6 +217,8 @@ EnvironmentClaims parse_rank_claims(std::string_view environment, std::string_vi
   for (const LauncherRow& row : kLaunchers) {
     if (auto claim = parse_claim(row, variables)) result.claims.push_back(std::move(*claim));
   }
+  for (const RankClaim& claim : result.claims)
+    result.local_ranks[claim.launcher] = find_local_ranks(claim, variables);
   return result;
 }
 

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
+
+#include "base/sets/name_set.h"
 
 namespace tgfs::process {
 
@@ -40,8 +43,9 @@ struct RankClaim {
 };
 
 struct EnvironmentClaims {
-  std::vector<RankClaim> claims;  // In the order of Launcher.
-  std::string slurm_job;          // Of a heterogeneous job, the ID of its first component.
+  std::vector<RankClaim> claims;             // In the order of Launcher.
+  std::string slurm_job;                     // Of a heterogeneous job, the ID of its first component.
+  std::map<Launcher, RangeSet> local_ranks;  // Of each claim's job, the ranks that this node is known to run.
 };
 
 // `environment` has the format of /proc/PID/environ. `node_name` distinguishes jobs that are confined to one

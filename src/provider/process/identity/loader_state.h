@@ -2,26 +2,33 @@
 // take a few small reads, where /proc/PID/maps of a PyTorch process takes most of a millisecond.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
-#include "provider/process/identity/process_tree.h"
-#include "provider/unwind/machine_state.h"
+#include "provider/unwind/dynamic_symbols.h"
 
 namespace tgfs::process {
 
-// `auxiliary_vector` is the content of /proc/PID/auxv. A static program has no loader, so neither function
-// finds anything in it.
+// A static program has no loader, so it shows neither libraries nor `environ`.
+class LoaderState {
+ public:
+  // `auxiliary_vector` is the content of /proc/PID/auxv.
+  LoaderState(unwind::Memory& memory, std::string_view auxiliary_vector);
 
-// Returns the address of libc's `environ`, or 0.
-uint64_t find_environ_address(unwind::Memory& memory, std::string_view auxiliary_vector);
-// Returns the kind of the first communication library that the process has loaded.
-CommunicationLibrary find_communication_library(unwind::Memory& memory, std::string_view auxiliary_vector);
-// The same from the content of /proc/PID/maps.
-CommunicationLibrary find_mapped_communication_library(std::string_view maps);
+  // Returns the load bias of the first library whose path satisfies `is_selected`.
+  std::optional<uint64_t> find_library(absl::FunctionRef<bool(std::string_view path)> is_selected) const;
+  // Returns the address of libc's `environ`, or 0.
+  uint64_t find_environ_address() const;
 
-// Returns the array that `environ` points to, or nothing if it is unreadable or changed during the read.
-std::optional<std::vector<uint64_t>> read_variable_addresses(unwind::Memory& memory,
-                                                             uint64_t environ_address);
+ private:
+  unwind::Memory& memory_;
+  std::optional<unwind::ElfImage> executable_;
+  uint64_t load_bias_ = 0;
+};
+
+// Returns the array that `environ` points to. It is empty if it is unreadable or changed during the read.
+std::vector<uint64_t> read_variable_addresses(unwind::Memory& memory, uint64_t environ_address);
 // Returns the variables at `addresses` in the format of /proc/PID/environ. `initial_environment` is the
 // content of that file, which starts at `initial_address`.
 std::string read_variables(unwind::Memory& memory, std::span<const uint64_t> addresses,

@@ -24,58 +24,61 @@ constexpr auto kUtilityPrograms = std::to_array<std::string_view>(
      "sync",  "true",   "date",       "hostname", "uname", "touch", "ln",   "chmod", "df",     "du",
      "find",  "ps",     "free",       "git",      "scp",   "curl",  "wget", "xz",    "zstd",   "bzip2"});
 
-// Uses the executable, because a script's command is the script's name.
-ProgramKind classify_program(std::string_view path) {
-  const std::string_view name = path.substr(path.rfind('/') + 1);
+ProgramKind classify_program(std::string_view name) {
   if (std::ranges::count(kWrapperPrograms, name) != 0) return ProgramKind::kWrapper;
   return std::ranges::count(kUtilityPrograms, name) != 0 ? ProgramKind::kUtility : ProgramKind::kOther;
 }
 
+CommunicationLibrary classify_library(std::string_view name) {
+  if (name.starts_with("libmpi")) return CommunicationLibrary::kMpi;
+  for (const char* prefix : {"libtorch", "libnccl", "librccl", "libgloo"}) {
+    if (name.starts_with(prefix)) return CommunicationLibrary::kOther;
+  }
+  return CommunicationLibrary::kNone;
+}
+
 bool is_denied(const Error& error) { return error.code == EACCES || error.code == EPERM; }
+
+bool has_same_program(const ProcessStat& earlier, const ProcessStat& later) {
+  return earlier.environment_address == later.environment_address && earlier.is_forked == later.is_forked &&
+         !later.is_exiting;
+}
 
 class ProcessProbe {
  public:
-  ProcessProbe(const Process& process, std::string_view node_name,
-               const std::function<void(const ProcessInfo&)>& publish)
-      : process_(process), node_name_(node_name), publish_(publish), thread_id_(process.get_pid()) {}
+  ProcessProbe(const Process& process, std::string_view node_name, const InfoPublisher& publish)
+      : process_(process), node_name_(node_name), publish_(publish) {}
 
+  // Returns EAGAIN if an exec or the start of the exit overlaps with the call.
   Status collect_info(const ProcessInfoPointer& previous) {
-    // This comes first, so that it shows an exec during the probe.
+    // This comes first, so that it shows every later exec.
     auto address_space = process_.open_file("pagemap");
     const auto stat = read_stat();
     if (!stat) return forward_error(stat);
     if (previous && previous->get_key() == process_.get_key()) info_ = *previous;
     const bool is_new_program = info_.access != Access::kReadable || info_.is_address_space_released() ||
-                                info_.stat.environment_address != stat->environment_address ||
-                                info_.stat.is_forked != stat->is_forked ||
-                                info_.stat.command != stat->command;
-    info_.pid = process_.get_pid();
+                                !has_same_program(info_.stat, *stat) || info_.stat.command != stat->command;
     info_.stat = *stat;
     info_.address_space = nullptr;
     if (is_new_program) {
-      info_.access = Access::kBlocked;
+      info_.access = stat->is_exiting ? Access::kExiting : Access::kBlocked;
       info_.launcher = find_launcher_program(stat->command, info_.arguments);
     }
-    if (stat->is_exiting) info_.access = Access::kExiting;
     publish_(info_);
     if (stat->is_exiting || (info_.launcher && !is_new_program)) return {};
 
     const Status status = read_memory(is_new_program);
+    const auto final_stat = read_stat();
+    if (!final_stat) return forward_error(final_stat);
+    if (!has_same_program(*stat, *final_stat) || (!status && status.error().code == ESRCH))
+      return make_error(EAGAIN, "the process changed its program");
     if (!status && !is_denied(status.error())) return status;
     if (!status) info_.access = Access::kNotDumpable;
-    // An exit during the probe hides the executable, so a shell or a utility would pass for another program.
-    if (lacks_executable_ && read_stat().map(&ProcessStat::is_exiting).value_or(true)) {
-      info_.access = Access::kExiting;
-      info_.arguments.clear();
-    }
-    if (address_space && info_.access == Access::kReadable && (info_.has_claims() || info_.launcher) &&
-        thread_id_ == info_.pid)
+    if (status && address_space && (info_.has_claims() || info_.launcher) && thread_id_ == info_.pid)
       info_.address_space = std::make_shared<const FileDescriptor>(std::move(*address_space));
     publish_(info_);
     return {};
   }
-
-  bool is_in_exec() const { return info_.access == Access::kBlocked; }
 
  private:
   Result<std::string> read_file(std::string_view name) const {
@@ -85,10 +88,12 @@ class ProcessProbe {
     return process_.read_link(fmt::format("task/{}/{}", thread_id_, name));
   }
 
-  // A main thread that has exited has no memory, so another thread stands in for it.
   Result<ProcessStat> read_stat() {
     auto stat = process_.read_stat();
-    if (!stat || !stat->is_exiting || stat->thread_count <= 1) return stat;
+    // A process that is being reaped shows neither threads nor a parent.
+    if (stat && stat->thread_count == 0) return make_exited_error();
+    if (!stat || !stat->is_exiting || stat->thread_count == 1) return stat;
+    // A main thread that has exited has no memory, so another thread stands in for it.
     for (const pid_t thread_id : process_.list_threads().value_or(std::vector<pid_t>())) {
       const auto thread_stat = process_.read_thread_file(thread_id, "stat").and_then(parse_process_stat);
       if (!thread_stat || thread_stat->is_exiting) continue;
@@ -102,53 +107,49 @@ class ProcessProbe {
 
   Status read_memory(bool is_new_program) {
     if (Status status = is_new_program ? read_program() : Status(); !status) return status;
-    // Between the start of exec and its end, the new address space has no variables yet.
-    if (info_.stat.environment_address == 0) return {};
+    if (info_.stat.environment_address == 0)
+      return make_error(EAGAIN, "exec has not copied the variables yet");
     info_.access = Access::kReadable;
     if (info_.launcher) return {};
-    if (info_.has_claims()) read_wait_state();
     // A shell points `environ` at the variables of its last command.
-    if (info_.kind != ProgramKind::kOther) return {};
-    publish_(info_);
-    return read_loader_state();
-  }
-
-  bool can_be_indirect_wrapper() const {
-    // A kernel without CONFIG_PROC_CHILDREN has no file `children`.
-    return info_.has_claims() && info_.child_wait != ChildWait::kExit &&
-           info_.library == CommunicationLibrary::kNone &&
-           (info_.stat.thread_count > 1 || read_file("children") != "");
-  }
-
-  // Loading a library changes the size of the address space.
-  bool is_library_search_due() {
-    return info_.has_claims() && info_.library == CommunicationLibrary::kNone &&
-           std::exchange(info_.searched_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes;
+    if (info_.kind != ProgramKind::kOther) {
+      info_.child_wait = ChildWait::kExit;
+    } else {
+      publish_(info_);
+      if (Status status = read_loader_state(); !status) return status;
+    }
+    info_.output_channels.clear();
+    for (const char* name : {"fd/1", "fd/2"}) {
+      const std::string output = info_.has_claims() ? read_link(name) : "";
+      if (output.starts_with("pipe:") || output.starts_with("/dev/pts/"))
+        info_.output_channels.insert(output);
+    }
+    return {};
   }
 
   Status read_program() {
-    const auto command_line = read_file("cmdline");
+    auto command_line = read_file("cmdline");
     if (!command_line) return forward_error(command_line);
     const auto arguments = split_fields(*command_line, '\0');
     info_.arguments.assign(arguments.begin(), arguments.end());
-    std::string text = *command_line;
-    std::erase_if(text, [](char character) { return is_digit(character) || character == '\0'; });
-    info_.signature = compute_digest(text).low;
+    std::erase_if(*command_line, [](char character) { return is_digit(character) || character == '\0'; });
+    info_.signature = compute_digest(*command_line).low;
+    // A script's command is the script's name, but a process that is not dumpable hides its executable.
     const std::string executable = read_link("exe");
-    lacks_executable_ = executable.empty();
-    info_.kind = classify_program(executable);
+    info_.kind = classify_program(get_file_name(executable.empty() ? info_.stat.command : executable));
     info_.launcher = find_launcher_program(info_.stat.command, info_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
     if (info_.kind == ProgramKind::kWrapper) info_.launcher.reset();
-    info_.environ_address = info_.environment_digest = info_.searched_virtual_bytes = 0;
+    info_.environ_address = info_.searched_virtual_bytes = 0;
+    info_.variable_addresses.clear();
     info_.library = CommunicationLibrary::kNone;
     if (const std::string link = read_link("ns/net"); !link.empty())
       info_.network_namespace = parse_leading_number(link.substr(link.find('[') + 1));
-    return read_initial_environment().map([this] { set_initial_claims(*initial_environment_); });
+    return read_initial_environment().map([this] { set_initial_claims(initial_environment_); });
   }
 
   Status read_initial_environment() {
-    if (initial_environment_) return {};
+    if (!initial_environment_.empty()) return {};
     return read_file("environ").map([this](std::string text) { initial_environment_ = std::move(text); });
   }
 
@@ -158,49 +159,57 @@ class ProcessProbe {
     if (parsed.claims.empty() && info_.has_claims()) return;
     info_.initial_claims = std::move(parsed.claims);
     info_.added_claims.clear();
+    info_.local_ranks = std::move(parsed.local_ranks);
     info_.slurm_job = std::move(parsed.slurm_job);
   }
 
   Status read_loader_state() {
     auto file = RemoteMemory::open(process_, thread_id_);
     if (!file && !is_denied(file.error())) return forward_error(file);
-    // Yama can deny `mem` where it allows `environ` and `maps`.
-    if (!file) {
-      if (is_library_search_due())
-        info_.library = find_mapped_communication_library(read_file("maps").value_or(""));
-      return {};
-    }
-    RemoteMemory& memory = *file;
-    const auto read_auxiliary_vector = [this] { return read_file("auxv").value_or(""); };
-    if (info_.environ_address == 0)
-      info_.environ_address = find_environ_address(memory, read_auxiliary_vector());
-    if (Status status = read_added_claims(memory); !status) return status;
-    if (is_library_search_due()) info_.library = find_communication_library(memory, read_auxiliary_vector());
-    if (can_be_indirect_wrapper())
-      info_.child_wait = std::max(info_.child_wait, find_indirect_child_wait(process_, thread_id_, memory));
+    if (file) memory_.emplace(std::move(*file));
+    if (Status status = memory_ ? read_added_claims(*memory_) : Status(); !status || !info_.has_claims())
+      return status;
+    // Loading a library changes the size of the address space.
+    if (info_.library == CommunicationLibrary::kNone &&
+        std::exchange(info_.searched_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes)
+      find_communication_library();
+    info_.child_wait = read_child_wait(process_, thread_id_, info_, memory_ ? &*memory_ : nullptr);
     return {};
   }
 
+  const LoaderState& get_loader_state(unwind::Memory& memory) {
+    return loader_state_ ? *loader_state_ : loader_state_.emplace(memory, read_file("auxv").value_or(""));
+  }
+
+  void find_communication_library() {
+    const auto set_library = [this](std::string_view path) {
+      info_.library = classify_library(get_file_name(path));
+      return info_.library != CommunicationLibrary::kNone;
+    };
+    if (memory_) {
+      get_loader_state(*memory_).find_library(set_library);
+    } else if (const auto maps = read_file("maps")) {  // Yama can deny `mem` where it allows this.
+      std::ranges::any_of(split_fields(*maps, '\n'), set_library);
+    }
+  }
+
   Status read_added_claims(unwind::Memory& memory) {
-    const auto addresses = read_variable_addresses(memory, info_.environ_address);
-    if (!addresses) return {};
+    if (info_.environ_address == 0) info_.environ_address = get_loader_state(memory).find_environ_address();
     // setenv stores each new value at a new address.
-    const uint64_t digest = compute_digest({reinterpret_cast<const char*>(addresses->data()),
-                                            addresses->size() * sizeof(uint64_t)})
-                                .low;
-    if (digest == info_.environment_digest) return {};
+    const std::vector<uint64_t> addresses = read_variable_addresses(memory, info_.environ_address);
+    if (addresses.empty() || addresses == info_.variable_addresses) return {};
+    info_.variable_addresses = addresses;
     return read_initial_environment().map([&] {
-      info_.environment_digest = digest;
-      const std::string environment =
-          read_variables(memory, *addresses, *initial_environment_, info_.stat.environment_address);
-      if (environment != *initial_environment_) add_live_claims(environment, *initial_environment_);
+      add_live_claims(
+          read_variables(memory, addresses, initial_environment_, info_.stat.environment_address));
     });
   }
 
-  void add_live_claims(std::string_view environment, std::string_view initial_environment) {
+  void add_live_claims(std::string_view environment) {
+    if (environment == initial_environment_) return;
     // setproctitle copies the variables, and overwrites the originals with the title and padding.
     const bool is_overwritten =
-        initial_environment.find('=') == std::string_view::npos && !initial_environment.empty();
+        initial_environment_.find('=') == std::string::npos && !initial_environment_.empty();
     if (is_overwritten && !info_.has_claims()) return set_initial_claims(environment);
     EnvironmentClaims parsed = parse_rank_claims(environment, node_name_);
     std::erase_if(parsed.claims, [&](const RankClaim& claim) {
@@ -210,26 +219,21 @@ class ProcessProbe {
     if (info_.slurm_job.empty()) info_.slurm_job = std::move(parsed.slurm_job);
   }
 
-  void read_wait_state() {
-    info_.child_wait = read_child_wait(process_, thread_id_);
-    const std::string output = read_link("fd/1");
-    info_.output_channel = output.starts_with("pipe:") || output.starts_with("/dev/pts/") ? output : "";
-  }
-
   const Process& process_;
   std::string_view node_name_;
-  const std::function<void(const ProcessInfo&)>& publish_;
-  pid_t thread_id_;
-  bool lacks_executable_ = false;
-  ProcessInfo info_;
-  std::optional<std::string> initial_environment_;
+  const InfoPublisher& publish_;
+  pid_t thread_id_ = process_.get_pid();
+  ProcessInfo info_{.pid = process_.get_pid()};
+  std::string initial_environment_;
+  std::optional<RemoteMemory> memory_;
+  std::optional<LoaderState> loader_state_;
 };
 
 }  // namespace
 
-ProcessInfoPointer read_basic_info(pid_t pid, Access access) {
+std::optional<ProcessInfo> read_basic_info(pid_t pid, Access access) {
   const auto status = read_file(fmt::format("/proc/{}/status", pid));
-  if (!status) return nullptr;
+  if (!status) return std::nullopt;
   const auto get_pid = [&](std::string_view name) {
     return static_cast<pid_t>(parse_leading_number(find_field(*status, name).value_or("")));
   };
@@ -238,19 +242,19 @@ ProcessInfoPointer read_basic_info(pid_t pid, Access access) {
   info.stat.parent_pid = get_pid("PPid");
   info.stat.session_id = get_pid("NSsid");
   info.launcher = find_launcher_program(info.stat.command, {});
-  return std::make_shared<const ProcessInfo>(std::move(info));
+  return info;
 }
 
-Status probe_process(pid_t pid, const ProcessInfoPointer& previous, std::string_view node_name,
-                     const std::function<void(const ProcessInfo&)>& publish) {
+Status probe_process(std::string_view node_name, pid_t pid, const ProcessInfoPointer& previous,
+                     const InfoPublisher& publish) {
   return Process::open(pid).and_then([&](const ProcessPointer& process) {
     Status status;
-    wait_until(kExecTimeout, [&] {
-      ProcessProbe probe(*process, node_name, publish);
-      status = probe.collect_info(previous);
-      return !status || !probe.is_in_exec();
-    });
-    return status;
+    const auto try_probe = [&] {
+      status = ProcessProbe(*process, node_name, publish).collect_info(previous);
+      return status || status.error().code != EAGAIN;
+    };
+    // The first attempt may have waited for a CPU, so the timeout starts after it.
+    return try_probe() || wait_until(kExecTimeout, try_probe) ? status : Status();
   });
 }
 

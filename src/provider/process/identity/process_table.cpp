@@ -1,11 +1,10 @@
 #include "provider/process/identity/process_table.h"
 
-#include <sys/syscall.h>
-
 #include <algorithm>
+#include <condition_variable>
 #include <ctime>
 
-#include "provider/process/identity/probe.h"
+#include "base/common/thread_pool.h"
 
 namespace tgfs::process {
 namespace {
@@ -30,6 +29,33 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
 
 }  // namespace
 
+// What a probe's thread shares with the table.
+struct ProcessTable::PendingProbe {
+  const TimePoint start_time = Clock::now();
+  std::atomic<pid_t> thread_id = 0;
+  std::mutex mutex;
+  std::condition_variable finished;
+  std::optional<ProcessInfo> info;
+  std::optional<Status> status;
+
+  // On a node whose cores are all busy, a probe can be late without being blocked. Abandoning it would report
+  // a healthy rank as absent.
+  void wait_for_status(std::unique_lock<std::mutex>& lock) {
+    bool is_runnable = true;
+    for (Duration timeout = kBlockedProbeTimeout; timeout <= kRunnableProbeTimeout;
+         timeout += kProbePollInterval) {
+      if (finished.wait_until(lock, start_time + timeout, [this] { return status.has_value(); }) ||
+          !is_runnable)
+        return;
+      lock.unlock();  // The probe must not sleep for this lock.
+      const auto stat =
+          read_file(fmt::format("/proc/self/task/{}/stat", thread_id.load())).and_then(parse_process_stat);
+      is_runnable = !stat || stat->state == 'R';
+      lock.lock();
+    }
+  }
+};
+
 Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
   now_ = Clock::now();
   const auto needs_worker = [this] {
@@ -44,12 +70,13 @@ Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
   }
   if (!needs_worker()) return false;
   if (blocking == Blocking::kForbidden) return make_would_block_error();
-  // The second round reads the parents, children and competitors of the processes that the first has read.
-  for (int round = 0; round < 2; ++round) {
-    if (has_job_changed_) mark_active_processes();
-    start_probes();
+  // Later rounds read the parents, children and competitors of the processes that have changed. Only the exit
+  // of its parent makes a process due twice, so the rounds end.
+  start_probes();
+  do {
     if (const Status probed = finish_probes(); !probed) return forward_error(probed);
-  }
+    if (has_job_changed_) mark_active_processes();
+  } while (start_probes());
   has_job_changed_ = false;
   return std::exchange(has_changed_, false);
 }
@@ -67,13 +94,15 @@ Status ProcessTable::refresh_listing() {
 
   for (const auto& [pid, inode] : *listing) {
     // The number also changes when the kernel evicts the inode, so `info` stays for the probe to check.
-    if (CacheEntry& entry = entries_[pid]; entry.inode != inode)
+    if (CacheEntry& entry = entries_[pid]; entry.inode != inode) {
       entry = {.inode = inode, .change_time = now_, .info = std::move(entry.info)};
+      start_read(pid, entry);
+    }
   }
   std::erase_if(entries_, [&](const auto& entry) {
     if (std::ranges::binary_search(*listing, entry.first, {}, &std::pair<pid_t, uint64_t>::first))
       return false;
-    set_info(entry.first, entries_.at(entry.first), nullptr);
+    if (entry.second.info) set_info(entry.first, entries_.at(entry.first), std::nullopt);
     return true;
   });
   return {};
@@ -87,20 +116,17 @@ void ProcessTable::mark_changed(pid_t pid, TimePoint change_time) {
   found->second.change_time = std::max(found->second.change_time, change_time);
 }
 
-void ProcessTable::set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer info) {
-  const ProcessInfoPointer old = std::exchange(entry.info, std::move(info));
-  if (old == entry.info) return;
+void ProcessTable::set_info(pid_t pid, CacheEntry& entry, std::optional<ProcessInfo> info) {
+  if (info) info->inode = entry.inode;
+  const ProcessInfoPointer old =
+      std::exchange(entry.info, info ? std::make_shared<const ProcessInfo>(std::move(*info)) : nullptr);
   has_changed_ = true;
   has_job_changed_ |= (old && old->has_claims()) || (entry.info && entry.info->has_claims());
-  const bool has_exited =
-      old && (!entry.info || old->get_key() != entry.info->get_key() || entry.info->stat.is_zombie());
-  if (has_exited) {
-    for (const auto& [other_pid, other] : entries_) {
-      if (other_pid == old->stat.parent_pid || (other.info && other.info->stat.parent_pid == pid))
-        mark_changed(other_pid, now_);
-    }
+  if (!entry.info || entry.info->stat.is_zombie() || (old && old->get_key() != entry.info->get_key())) {
+    exited_pids_.insert(pid);
+    if (old) mark_changed(old->stat.parent_pid, now_);
   }
-  if (old || !entry.is_own) return;
+  if (old || !entry.info) return;
   const ProcessStat& stat = entry.info->stat;
   if (stat.start_ticks != 0) {
     const std::chrono::duration<double> age(get_uptime_seconds() - convert_to_seconds(stat.start_ticks));
@@ -155,68 +181,68 @@ void ProcessTable::start_read(pid_t pid, CacheEntry& entry) {
   entry.cpu_time = read_cpu_time(pid);
   entry.read_time = now_;
   // A launcher's child changes its user between fork and exec.
-  entry.is_due = entry.is_own = is_owned_by_current_user(pid);
-  if (!entry.is_own) set_info(pid, entry, nullptr);
+  entry.is_due = entry.is_own = reader_.is_own(pid);
+  if (entry.is_own || !entry.info) return;
+  // An ancestor such as slurmstepd runs all the time, which changes no job.
+  const auto current =
+      entry.info->access == Access::kOtherUser ? read_basic_info(pid, Access::kOtherUser) : std::nullopt;
+  if (!current || current->stat != entry.info->stat) set_info(pid, entry, std::nullopt);
 }
 
-void ProcessTable::start_probes() {
+bool ProcessTable::start_probes() {
+  const std::set<pid_t> exited_pids = std::exchange(exited_pids_, {});
+  bool has_started = false;
   for (auto& [pid, entry] : entries_) {
-    if (!entry.is_due || entry.probe) continue;
-    start_read(pid, entry);
-    if (!std::exchange(entry.is_due, false)) continue;
-    if (!entry.output) entry.output = std::make_shared<ProbeOutput>();
-    auto run_probe = [pid = pid, previous = entry.info, output = entry.output, node_name = node_name_] {
-      output->thread_id = static_cast<pid_t>(syscall(SYS_gettid));
-      return probe_process(pid, previous, node_name, [&](const ProcessInfo& info) {
-        const std::lock_guard lock(output->mutex);
-        output->info = std::make_shared<const ProcessInfo>(info);
-      });
-    };
-    entry.output->thread_id = 0;
-    entry.probe = probes_.start_call({pid, entry.inode}, std::move(run_probe));
-  }
-}
-
-// On a node whose cores are all busy, a probe can be late without being blocked. Abandoning it would report a
-// healthy rank as absent.
-std::optional<Status> ProcessTable::wait_for_probe(const CacheEntry& entry) {
-  for (Duration timeout = kBlockedProbeTimeout;; timeout += kProbePollInterval) {
-    auto status = entry.probe->wait_for_result(timeout);
-    if (status || timeout >= kRunnableProbeTimeout) return status;
-    if (const pid_t thread_id = entry.output->thread_id; thread_id != 0) {
-      const auto stat =
-          read_file(fmt::format("/proc/self/task/{}/stat", thread_id)).and_then(parse_process_stat);
-      if (stat && stat->state != 'R') return entry.probe->wait_for_result(timeout + kProbePollInterval);
+    // Even if this refresh has read it already: without a parent, a subcommand would pass for a rank.
+    if (entry.info && exited_pids.contains(entry.info->stat.parent_pid)) {
+      entry.is_due = true;
+      entry.change_time = now_;
     }
+    if (!entry.is_due || entry.probe) continue;
+    if (entry.read_time != now_) start_read(pid, entry);
+    entry.is_due = false;
+    if (!entry.is_own) continue;
+    has_started = true;
+    entry.probe = std::make_shared<PendingProbe>();
+    get_background_threads().submit_job(
+        [pid = pid, previous = entry.info, probe = entry.probe, reader = reader_] {
+          probe->thread_id = gettid();
+          const Status status = reader.probe(pid, previous, [&](const ProcessInfo& info) {
+            const std::lock_guard lock(probe->mutex);
+            probe->info = info;
+          });
+          const std::lock_guard lock(probe->mutex);
+          probe->status = status;
+          probe->finished.notify_one();
+        });
   }
+  return has_started;
 }
 
 Status ProcessTable::finish_probes() {
   Status result;
   for (auto& [pid, entry] : entries_) {
-    if (!entry.probe) continue;
+    const std::shared_ptr<PendingProbe> probe = entry.probe;
+    if (!probe) continue;
+    std::unique_lock lock(probe->mutex);
     // A probe from an earlier refresh has had its time.
-    const auto status = entry.read_time == now_ ? wait_for_probe(entry) : entry.probe->wait_for_result({});
-    std::unique_lock lock(entry.output->mutex);
-    ProcessInfoPointer info = entry.output->info;
-    lock.unlock();
-    if (status) {
-      entry.probe.reset();
-      entry.is_due |= entry.read_time != now_;
-      // Any error but an exit, such as EMFILE, must not hide a rank.
-      if (!*status && status->error().code != ESRCH) {
-        entry.is_due = true;
-        result = *status;
-        continue;
-      }
-      entry.is_ignored = !*status;
-      if (!*status) info = nullptr;
-    } else if (!info) {
-      info = read_basic_info(pid, Access::kBlocked);
-      lock.lock();
-      if (!entry.output->info) entry.output->info = info;
+    if (entry.read_time == now_) probe->wait_for_status(lock);
+    if (!probe->status) {
+      auto current = read_basic_info(pid, Access::kBlocked);
+      if (current && probe->info) probe->info->stat.parent_pid = current->stat.parent_pid;
+      set_info(pid, entry, current && probe->info ? probe->info : current);
+      continue;
     }
-    set_info(pid, entry, std::move(info));
+    const Status& status = *probe->status;
+    entry.probe.reset();
+    entry.is_due |= entry.read_time != now_;
+    entry.is_ignored = !status && status.error().code == ESRCH;
+    if (status || entry.is_ignored) {
+      set_info(pid, entry, status ? std::move(probe->info) : std::nullopt);
+    } else {  // Any error but an exit, such as EMFILE, must not hide a rank.
+      entry.is_due = true;
+      result = status;
+    }
   }
   return result;
 }
@@ -231,7 +257,8 @@ ProcessTree ProcessTable::build_tree() {
     const auto parent = entries_.find(processes[index]->stat.parent_pid);
     if (parent == entries_.end() || parent->second.is_own) continue;
     ProcessInfoPointer& info = parent->second.info;
-    if (!info) info = read_basic_info(parent->first, Access::kOtherUser);
+    if (auto basic = info ? std::nullopt : read_basic_info(parent->first, Access::kOtherUser))
+      info = std::make_shared<const ProcessInfo>(std::move(*basic));
     if (info && std::ranges::count(processes, info) == 0) processes.push_back(info);
   }
   return ProcessTree(std::move(processes));

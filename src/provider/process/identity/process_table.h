@@ -1,36 +1,32 @@
 // The information about all processes, kept current with as few reads as possible.
 #pragma once
 
-#include <atomic>
-
-#include "base/common/blocking_calls.h"
-#include "provider/process/identity/process_tree.h"
+#include "provider/process/identity/probe.h"
 
 namespace tgfs::process {
+
+// How a table examines a process.
+struct ProcessReader {
+  std::function<Status(pid_t, const ProcessInfoPointer&, const InfoPublisher&)> probe;  // As probe_process.
+  std::function<bool(pid_t)> is_own = is_owned_by_current_user;
+};
 
 // The next refresh notices every start, and the exec or exit of a process with claims. Any other change takes
 // CPU time, so a process is read again only if its CPU clock has advanced, and the longer it has been
 // unchanged, the more rarely. Not thread-safe.
 class ProcessTable {
  public:
-  explicit ProcessTable(std::string node_name) : node_name_(std::move(node_name)) {}
+  explicit ProcessTable(ProcessReader reader) : reader_(std::move(reader)) {}
 
   // Returns whether the information may have changed. A process whose read blocks keeps what was read so far.
-  // With kForbidden, returns EWOULDBLOCK unless nothing has changed.
+  // With kForbidden, returns EWOULDBLOCK unless the current user's processes are unchanged.
   Result<bool> refresh_entries(Blocking blocking);
   ProcessTree build_tree();
   // Names the processes that were identified as ranks in `tree`. They are polled less, or not at all.
   void set_ranks(const ProcessTree& tree, const std::map<pid_t, ProcessPointer>& ranks);
-  // Returns the inode number of /proc/PID, which a later process with that PID does not have.
-  uint64_t get_inode(pid_t pid) const { return entries_.at(pid).inode; }
 
  private:
-  // What a probe's thread shares with the cache.
-  struct ProbeOutput {
-    std::mutex mutex;
-    ProcessInfoPointer info;
-    std::atomic<pid_t> thread_id = 0;
-  };
+  struct PendingProbe;
 
   enum class Polling : uint8_t {
     kRegular,
@@ -48,28 +44,26 @@ class ProcessTable {
     TimePoint read_time;
     TimePoint change_time;  // When it started, or last gained or lost a parent or child.
     ProcessInfoPointer info;
-    std::shared_ptr<ProbeOutput> output;
-    std::optional<PendingCall<Status>> probe;
+    std::shared_ptr<PendingProbe> probe;
   };
 
   Status refresh_listing();
   void mark_changed(pid_t pid, TimePoint change_time);
   void mark_active_processes();
   void start_read(pid_t pid, CacheEntry& entry);  // Afterward, only a process of the current user is due.
-  void start_probes();
+  bool start_probes();                            // Returns whether it started one.
   Status finish_probes();
-  void set_info(pid_t pid, CacheEntry& entry, ProcessInfoPointer info);
-  static std::optional<Status> wait_for_probe(const CacheEntry& entry);
+  void set_info(pid_t pid, CacheEntry& entry, std::optional<ProcessInfo> info);
 
-  const std::string node_name_;
+  const ProcessReader reader_;
   std::map<pid_t, CacheEntry> entries_;
+  std::set<pid_t> exited_pids_;  // Since the last start of probes.
   bool has_changed_ = true;
   bool has_job_changed_ = false;  // A process with claims was read again.
   TimePoint now_;
   PolledFile load_average_file_;
   uint64_t last_allocated_pid_ = 0;
   TimePoint listing_expiry_time_;
-  BlockingCalls<std::pair<pid_t, uint64_t>, Status> probes_;  // By PID and inode number.
 };
 
 }  // namespace tgfs::process

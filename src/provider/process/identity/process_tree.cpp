@@ -16,9 +16,7 @@ ProcessTree::ProcessTree(std::vector<ProcessInfoPointer> processes) : processes_
   for (const ProcessInfoPointer& process : processes_) {
     const ProcessInfo* parent = find_process(process->stat.parent_pid);
     // Invariant: the links form a forest. PID reuse between two reads could otherwise close a cycle.
-    const ProcessInfo* ancestor = parent;
-    while (ancestor != nullptr && ancestor != process.get()) ancestor = find_parent(*ancestor);
-    if (parent == nullptr || ancestor != nullptr) continue;
+    if (parent == nullptr || is_ancestor(*process, *parent)) continue;
     nodes_[process->pid].parent = parent;
     nodes_[parent->pid].children.push_back(process.get());
   }
@@ -29,8 +27,15 @@ const ProcessInfo* ProcessTree::find_process(pid_t pid) const {
   return node == nodes_.end() ? nullptr : node->second.process;
 }
 
-const ProcessInfo* ProcessTree::find_parent(const ProcessInfo& process) const {
-  return nodes_.at(process.pid).parent;
+const ProcessInfo* ProcessTree::find_by_key(uint64_t process_key) const {
+  const ProcessInfo* process = find_process(extract_pid(process_key));
+  return process != nullptr && process->get_key() == process_key ? process : nullptr;
+}
+
+bool ProcessTree::is_ancestor(const ProcessInfo& ancestor, const ProcessInfo& process) const {
+  const ProcessInfo* parent = find_parent(process);
+  while (parent != nullptr && parent != &ancestor) parent = find_parent(*parent);
+  return parent != nullptr;
 }
 
 const ProcessTree::Processes& ProcessTree::get_children(pid_t pid) const {

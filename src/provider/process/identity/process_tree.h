@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "provider/process/identity/launchers.h"
 #include "provider/process/process.h"
@@ -20,7 +21,7 @@ enum class ProgramKind : uint8_t {
 
 enum class CommunicationLibrary : uint8_t { kNone, kMpi, kOther };
 
-// In ascending order of likelihood that a process waits for a child.
+// Whether a process waits for a child.
 enum class ChildWait : uint8_t {
   kNone,
   kInput,     // It waits for a descriptor, which may be a child's output.
@@ -30,6 +31,7 @@ enum class ChildWait : uint8_t {
 
 struct ProcessInfo {
   pid_t pid = 0;
+  uint64_t inode = 0;  // Of /proc/PID. A later process with this PID has another.
   ProcessStat stat;
   Access access = Access::kBlocked;
   std::vector<std::string> arguments;
@@ -40,16 +42,17 @@ struct ProcessInfo {
   std::vector<RankClaim> initial_claims;  // From the variables that the program started with.
   std::vector<RankClaim> added_claims;    // From those that it has set since.
   std::string slurm_job;
+  std::map<Launcher, RangeSet> local_ranks;  // See EnvironmentClaims.
   CommunicationLibrary library = CommunicationLibrary::kNone;
   ChildWait child_wait = ChildWait::kNone;
-  std::string output_channel;  // The pipe or terminal that is its standard output, if any.
+  std::set<std::string> output_channels;  // The pipes and terminals that are its standard output and error.
   uint64_t network_namespace = 0;
   // /proc/PID/pagemap of a launcher or a process with claims, if readable. It stays bound to one address
   // space.
   std::shared_ptr<const FileDescriptor> address_space;
-  uint64_t environ_address = 0;         // Of libc's `environ`; 0 if unknown.
-  uint64_t environment_digest = 0;      // Of the array that `environ` pointed to.
-  uint64_t searched_virtual_bytes = 0;  // `stat.virtual_bytes` at the last search for `library`.
+  uint64_t environ_address = 0;              // Of libc's `environ`; 0 if unknown.
+  std::vector<uint64_t> variable_addresses;  // The array that `environ` pointed to.
+  uint64_t searched_virtual_bytes = 0;       // `stat.virtual_bytes` at the last search for `library`.
 
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
@@ -70,7 +73,9 @@ class ProcessTree {
   const std::vector<ProcessInfoPointer>& get_processes() const { return processes_; }
   // Each returns null if the tree has no such process.
   const ProcessInfo* find_process(pid_t pid) const;
-  const ProcessInfo* find_parent(const ProcessInfo& process) const;
+  const ProcessInfo* find_by_key(uint64_t process_key) const;
+  const ProcessInfo* find_parent(const ProcessInfo& process) const { return nodes_.at(process.pid).parent; }
+  bool is_ancestor(const ProcessInfo& ancestor, const ProcessInfo& process) const;
   const Processes& get_children(pid_t pid) const;
   Processes list_descendants(pid_t pid) const;
 

@@ -7,11 +7,8 @@ namespace {
 
 using Processes = ProcessTree::Processes;
 
-// In clock ticks, of which Linux has 100 a second.
+// More CPU time casts doubt on a wrapper, but never selects a process. Linux has 100 clock ticks a second.
 constexpr uint64_t kMaxWrapperCpuTicks = 200;
-constexpr uint64_t kMaxWrapperStartupTicks = 20;
-
-std::string_view get_file_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 // Whether the command line of `parent` ends with that of `child`, as in `bwrap --bind / / ./solver -n 4`, or
 // with the arguments of an interpreter, as in `uv run train.py`.
@@ -61,13 +58,13 @@ uint64_t get_program_key(const ProcessInfo& process) {
   return is_interpreter(process) ? process.signature : std::hash<std::string>()(process.stat.command);
 }
 
-// Whether `process` may be waiting for the exit of a child, or for the output of its only child.
+// Whether `process` may be waiting for the exit of a child, or for its output.
 bool may_be_waiting(const ProcessTree& tree, const ProcessInfo& process) {
-  const Processes& children = tree.get_children(process.pid);
-  if (process.child_wait != ChildWait::kInput)
-    return process.child_wait != ChildWait::kNone && !children.empty();
-  return children.size() == 1 && !children[0]->output_channel.empty() &&
-         children[0]->output_channel != process.output_channel;
+  return process.child_wait != ChildWait::kNone &&
+         std::ranges::any_of(tree.get_children(process.pid), [&](const ProcessInfo* child) {
+           return process.child_wait != ChildWait::kInput ||
+                  !std::ranges::includes(process.output_channels, child->output_channels);
+         });
 }
 
 // A short subcommand is often first read during its exec or its exit, when its program is not visible.
@@ -78,17 +75,18 @@ bool has_known_kind(const ProcessInfo& process) {
 
 enum class Role : uint8_t { kRank, kWrapper, kUndecided };
 
-class RoleFinder {
- public:
-  RoleFinder(const ProcessTree& tree, const Task& task, const RoleHints& hints)
-      : tree_(tree), task_(task), hints_(hints) {}
+struct RoleFinder {
+  const ProcessTree& tree;
+  const Task& task;
+  uint64_t pinned_key;
+  const std::set<uint64_t>& working_programs;
 
   Processes find_candidates() const {
     Processes candidates;
-    for (Processes pending{task_.root}; !pending.empty();) {
+    for (Processes pending{task.root}; !pending.empty();) {
       const ProcessInfo* process = pending.back();
       pending.pop_back();
-      const Processes children = select_members(tree_.get_children(process->pid));
+      const Processes children = select_members(tree.get_children(process->pid));
       const Role role = children.empty() ? Role::kRank : find_role(*process);
       if (role != Role::kWrapper) candidates.push_back(process);
       if (role != Role::kRank) pending.insert(pending.end(), children.rbegin(), children.rend());
@@ -107,11 +105,10 @@ class RoleFinder {
     return candidates;
   }
 
- private:
   Processes select_members(Processes processes) const {
     std::erase_if(processes, [&](const ProcessInfo* process) {
       return process->stat.is_zombie() || process->access == Access::kOtherUser ||
-             !task_.member_pids.contains(process->pid);
+             !task.member_pids.contains(process->pid);
     });
     return processes;
   }
@@ -120,10 +117,10 @@ class RoleFinder {
   Processes list_subprograms(const ProcessInfo& process) const {
     Processes programs;
     for (Processes pending{&process}; !pending.empty();) {
-      const Processes children = select_members(tree_.get_children(pending.back()->pid));
+      const Processes children = select_members(tree.get_children(pending.back()->pid));
       pending.pop_back();
       for (const ProcessInfo* child : children) {
-        if (child->kind == ProgramKind::kWrapper || (is_worker(*child) && may_be_waiting(tree_, *child))) {
+        if (child->kind == ProgramKind::kWrapper || (is_worker(*child) && may_be_waiting(tree, *child))) {
           pending.push_back(child);
         } else if (child->kind == ProgramKind::kOther && has_known_kind(*child) && !is_worker(*child)) {
           programs.push_back(child);
@@ -136,57 +133,37 @@ class RoleFinder {
   // `process` has children.
   Role find_role(const ProcessInfo& process) const {
     if (process.kind == ProgramKind::kWrapper) return Role::kWrapper;
-    const Processes descendants = select_members(tree_.list_descendants(process.pid));
+    const Processes descendants = select_members(tree.list_descendants(process.pid));
     const auto has_descendant = [&](auto predicate) { return std::ranges::any_of(descendants, predicate); };
     using Other = const ProcessInfo*;
     // The one worker of torch.multiprocessing.spawn, which sets the rank's variables itself.
     if (process.environ_address != 0 && process.added_claims.empty() &&
-        task_.claim.launcher > Launcher::kTorch &&
-        has_descendant([](Other other) { return has_added_torch_claim(*other); })) {
+        task.claim.launcher > Launcher::kTorch && has_descendant(has_added_torch_claim)) {
       return Role::kWrapper;
     }
     if (process.library != CommunicationLibrary::kNone) return Role::kRank;
     if (has_descendant([&](Other other) {
           return other->library == CommunicationLibrary::kMpi || has_forwarded_arguments(process, *other) ||
-                 other->get_key() == hints_.pinned_key;
+                 other->get_key() == pinned_key;
         })) {
       return Role::kWrapper;
     }
-    if (!may_be_waiting(tree_, process) || hints_.working_programs->contains(get_program_key(process)))
+    if (!may_be_waiting(tree, process) || working_programs.contains(get_program_key(process)))
       return Role::kRank;
-    // A wrapper that polls or copies output also accumulates CPU time, but less than its program.
-    const uint64_t cpu_ticks = process.stat.cpu_ticks;
-    if (cpu_ticks > kMaxWrapperCpuTicks &&
-        !has_descendant([&](Other other) { return other->stat.cpu_ticks > cpu_ticks; })) {
-      return Role::kRank;
-    }
     if (has_descendant([](Other other) { return other->library != CommunicationLibrary::kNone; }))
       return Role::kWrapper;
-    return compare_with_subprograms(process);
-  }
-
-  // A wrapper waits for a program, but so does a rank in system(). Neither has loaded a communication
-  // library.
-  Role compare_with_subprograms(const ProcessInfo& process) const {
+    // A wrapper waits for a program, but so does a rank in system(), and either can start it at any time.
     const Processes programs = list_subprograms(process);
     if (programs.empty()) return Role::kRank;
-    const ProcessInfo& program = *programs.front();
-    // A scan can precede the first fork of a wrapper.
-    const bool is_late = program.stat.start_ticks > process.stat.start_ticks + kMaxWrapperStartupTicks;
-    if (is_late && process.get_key() == hints_.pinned_key) return Role::kRank;
-    const bool has_all_work = programs.size() == 1 && program.stat.cpu_ticks > kMaxWrapperCpuTicks &&
-                              process.stat.cpu_ticks < kMaxWrapperStartupTicks && !is_late;
-    return has_all_work || program.launcher || has_named_program(process, program) ? Role::kWrapper
-                                                                                   : Role::kUndecided;
+    const bool may_have_worked =
+        process.get_key() == pinned_key || process.stat.cpu_ticks > kMaxWrapperCpuTicks;
+    const bool is_named = programs.front()->launcher || has_named_program(process, *programs.front());
+    return is_named && !may_have_worked ? Role::kWrapper : Role::kUndecided;
   }
 
-  static bool has_added_torch_claim(const ProcessInfo& process) {
-    return !process.added_claims.empty() && process.added_claims.front().launcher == Launcher::kTorch;
+  static bool has_added_torch_claim(const ProcessInfo* process) {
+    return !process->added_claims.empty() && process->added_claims.front().launcher == Launcher::kTorch;
   }
-
-  const ProcessTree& tree_;
-  const Task& task_;
-  const RoleHints& hints_;
 };
 
 }  // namespace
@@ -211,8 +188,9 @@ std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vec
   return programs;
 }
 
-Processes find_rank_candidates(const ProcessTree& tree, const Task& task, const RoleHints& hints) {
-  return RoleFinder(tree, task, hints).find_candidates();
+Processes find_rank_candidates(const ProcessTree& tree, const Task& task, uint64_t pinned_key,
+                               const std::set<uint64_t>& working_programs) {
+  return RoleFinder{tree, task, pinned_key, working_programs}.find_candidates();
 }
 
 }  // namespace tgfs::process

@@ -7,17 +7,13 @@
 
 namespace tgfs::process {
 
-struct RoleHints {
-  uint64_t pinned_key = 0;  // Of the process that was the rank before.
-  const std::set<uint64_t>* working_programs = nullptr;
-};
-
 // Returns the keys of the programs that at least half of a job's `tasks` run without waiting for a child.
 std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks);
 
 // Returns the processes of `task` that can be the rank: one, or several if the information does not decide.
-ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task,
-                                            const RoleHints& hints);
+// `pinned_key` is that of the process that was the rank before, or 0.
+ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task, uint64_t pinned_key,
+                                            const std::set<uint64_t>& working_programs);
 
 // Keeps only the elements that satisfy `is_preferred`, if there are any.
 template <typename Element, typename Predicate>

@@ -5,23 +5,18 @@
 namespace tgfs::process {
 namespace {
 
-constexpr Duration kMaxSnapshotAge = std::chrono::seconds(1);
-
-bool contains_process(const ProcessSnapshot& snapshot, const Process& process) {
-  const ProcessInfo* info = snapshot.tree.find_process(process.get_pid());
-  return info != nullptr && info->get_key() == process.get_key();
-}
+constexpr Duration kMaxSnapshotAge = std::chrono::milliseconds(100);
 
 }  // namespace
 
 Result<ProcessPointer> ProcessSnapshot::open_process(pid_t pid) const {
-  const auto inode = inodes.find(pid);
-  if (inode == inodes.end()) return make_exited_error();
-  return Process::reopen(tree.find_process(pid)->get_key(), inode->second);
+  const ProcessInfo* info = tree.find_process(pid);
+  if (info == nullptr || info->access == Access::kOtherUser) return make_exited_error();
+  return Process::reopen(info->get_key(), info->inode);
 }
 
 Result<std::vector<ProcessPointer>> ProcessSnapshot::list_descendants(const Process& process) const {
-  if (!contains_process(*this, process)) return make_exited_error();
+  if (tree.find_by_key(process.get_key()) == nullptr) return make_exited_error();
   std::vector<ProcessPointer> descendants;
   for (const ProcessInfo* info : tree.list_descendants(process.get_pid())) {
     auto descendant = open_process(info->pid);
@@ -42,14 +37,21 @@ SnapshotPointer ProcessScanner::build_snapshot(const ProcessSnapshot* previous) 
   std::erase_if(next->jobs, [&](const auto& job) {
     return !slurm_job_.empty() && !job.second.slurm_job.empty() && job.second.slurm_job != slurm_job_;
   });
-  for (const ProcessInfoPointer& process : next->tree.get_processes()) {
-    if (process->access != Access::kOtherUser) next->inodes[process->pid] = table_.get_inode(process->pid);
-  }
-  for (const auto& [name, job] : next->jobs) {
-    for (const auto& [rank, pid] : job.rank_pids) {
-      ProcessPointer& process = next->ranks[pid];
-      if (previous != nullptr && previous->ranks.contains(pid)) process = previous->ranks.at(pid);
-      if (!process || !contains_process(*next, *process)) process = next->open_process(pid).value_or(nullptr);
+  const auto open_rank = [&](pid_t pid) {
+    const bool is_open = previous != nullptr && previous->ranks.contains(pid) &&
+                         next->tree.find_by_key(previous->ranks.at(pid)->get_key()) != nullptr;
+    return is_open ? previous->ranks.at(pid) : next->open_process(pid);
+  };
+  has_unopened_rank_ = false;
+  for (auto& [name, job] : next->jobs) {
+    for (const auto& [rank, pid] : std::map(job.rank_pids)) {
+      if (const auto process = open_rank(pid)) {
+        next->ranks[pid] = *process;
+      } else {
+        has_unopened_rank_ = true;
+        job.add_absent_rank(rank, process.error().code,
+                            fmt::format("is PID {}: {}", pid, process.error().message));
+      }
     }
   }
   table_.set_ranks(next->tree, next->ranks);
@@ -64,10 +66,11 @@ Result<SnapshotPointer> ProcessScanner::scan_processes(Blocking blocking) {
   // Callers that waited for one scan share the next.
   if (SnapshotPointer snapshot = get_snapshot_since(call_time)) return snapshot;
   const TimePoint start_time = Clock::now();
+  if (has_unopened_rank_ && blocking == Blocking::kForbidden) return make_would_block_error();
   const auto has_changed = table_.refresh_entries(blocking);
   if (!has_changed) return forward_error(has_changed);
   SnapshotPointer snapshot = get_snapshot_since({});
-  if (*has_changed) snapshot = build_snapshot(snapshot.get());
+  if (*has_changed || has_unopened_rank_) snapshot = build_snapshot(snapshot.get());
   const std::lock_guard snapshot_lock(snapshot_mutex_);
   scan_start_time_ = start_time;
   return snapshot_ = snapshot;
@@ -83,15 +86,17 @@ Result<ProcessPointer> ProcessScanner::open_process(pid_t pid) {
 
 bool ProcessScanner::has_exited_rank() {
   const SnapshotPointer snapshot = get_snapshot_since({});
-  return snapshot && std::ranges::any_of(snapshot->ranks, [](const auto& rank) {
-           return rank.second && rank.second->has_exited();
-         });
+  return snapshot &&
+         std::ranges::any_of(snapshot->ranks, [](const auto& rank) { return rank.second->has_exited(); });
 }
 
 std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
   SnapshotPointer snapshot = get_snapshot_since(Clock::now() - kMaxSnapshotAge);
-  if (!snapshot || !contains_process(*snapshot, process)) snapshot = scan_processes().value_or(nullptr);
-  if (!snapshot || !contains_process(*snapshot, process)) return std::nullopt;
+  const auto has_process = [&] {
+    return snapshot && snapshot->tree.find_by_key(process.get_key()) != nullptr;
+  };
+  if (!has_process()) snapshot = scan_processes().value_or(nullptr);
+  if (!has_process()) return std::nullopt;
   for (const auto& [name, job] : snapshot->jobs) {
     for (const auto& [rank, pid] : job.rank_pids) {
       if (pid == process.get_pid()) return RankIdentity{name, rank};

@@ -9,8 +9,7 @@ namespace tgfs::process {
 struct ProcessSnapshot {
   ProcessTree tree;
   JobTable jobs;
-  std::map<pid_t, uint64_t> inodes;  // Of /proc/PID, for each process of the current user.
-  // Successive snapshots share the object of a rank, and so its open files. Null if it could not be opened.
+  // Of each PID in a job's `rank_pids`. Successive snapshots share these objects, and so their open files.
   std::map<pid_t, ProcessPointer> ranks;
 
   // Returns ESRCH if the process with `pid` is no longer the one in this snapshot.
@@ -29,8 +28,8 @@ struct RankIdentity {
 class ProcessScanner {
  public:
   // A nonempty `slurm_job` hides the jobs that belong to another Slurm job.
-  ProcessScanner(std::string node_name, std::string slurm_job)
-      : slurm_job_(std::move(slurm_job)), table_(std::move(node_name)) {}
+  ProcessScanner(ProcessReader reader, std::string slurm_job)
+      : slurm_job_(std::move(slurm_job)), table_(std::move(reader)) {}
 
   // Includes every process that started before the call. A process whose read blocks delays one scan by 0.2
   // s. With kForbidden, returns EWOULDBLOCK unless the previous snapshot is current.
@@ -50,8 +49,9 @@ class ProcessScanner {
   SnapshotPointer get_snapshot_since(TimePoint time);
 
   const std::string slurm_job_;
-  std::mutex scan_mutex_;  // Guards `table_`.
+  std::mutex scan_mutex_;  // Guards the next two members.
   ProcessTable table_;
+  bool has_unopened_rank_ = false;
   std::mutex snapshot_mutex_;  // Guards the members below, and is not held during a scan.
   SnapshotPointer snapshot_;
   TimePoint scan_start_time_;

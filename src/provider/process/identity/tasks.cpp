@@ -158,6 +158,9 @@ class TaskFinder {
     const ProcessInfo* parent = tree_.find_parent(root);
     // This comes first, because a launcher adopts orphans if it is the init process of a container.
     if (parent != nullptr && is_adopted_by(root, *parent)) return Parentage::kAdopted;
+    // A parent that is first read during its exit shows no claims, though it may be the rank.
+    if (parent != nullptr && parent->access == Access::kExiting && !parent->launcher)
+      return Parentage::kMaybeAdopted;
     if (is_started_by(launcher, claim)) return Parentage::kLauncher;
     const bool has_init_parent =
         root.stat.parent_pid == 1 || (parent != nullptr && parent->stat.command == "systemd");
@@ -168,7 +171,7 @@ class TaskFinder {
   // until it calls exec.
   static bool is_adopted_by(const ProcessInfo& child, const ProcessInfo& parent) {
     if (child.stat.session_id != child.pid && child.stat.session_id != parent.stat.session_id) return true;
-    return child.stat.is_forked && child.access == Access::kReadable && parent.access != Access::kExiting &&
+    return child.stat.is_forked && child.access == Access::kReadable &&
            child.stat.environment_address != parent.stat.environment_address;
   }
 

@@ -10,7 +10,7 @@ namespace tgfs::process {
 enum class Parentage : uint8_t {
   kLauncher,      // The claim's launcher is the nearest launcher above it.
   kOriginal,      // It has the parent that started it, as far as is known.
-  kMaybeAdopted,  // Its parent is an init process, which may also have started it.
+  kMaybeAdopted,  // Its parent is exiting, or is an init process, which may also have started it.
   kAdopted,       // Its parent has exited.
 };
 

@@ -91,17 +91,18 @@ TEST_F(JobTableTest, RankThatStartsTheOtherRanksStaysARank) {
   EXPECT_THAT(scan_only_job("torch-a-1").rank_pids, ElementsAre(Pair(0, first), Pair(1, second)));
 }
 
-TEST_F(JobTableTest, RankThatWaitsForASubcommandStaysTheRank) {
+TEST_F(JobTableTest, RankThatWaitsForASubcommandStaysTheRankWhileItsPeerWorks) {
   const std::array pids{start_slurm_task(0, 2, "solver"), start_slurm_task(1, 2, "solver")};
   const auto start_subcommand = [&](pid_t pid) {
-    start_program(pid, "cp a b");
+    start_program(pid, "convert a b");
     get_process(pid).child_wait = ChildWait::kExit;
   };
   start_subcommand(pids[0]);
   EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), pids[0]) << "its peer shows that the program does work";
   advance_time(1000);
   start_subcommand(pids[1]);
-  EXPECT_EQ(scan_only_job("7.0").rank_pids.at(1), pids[1]) << "it was the rank before";
+  EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(1).cause.code, ENOTUNIQ)
+      << "both may be wrappers";
 }
 
 TEST_F(JobTableTest, ProgramThatLaterRunsAUtilityIsTheRank) {
@@ -112,11 +113,10 @@ TEST_F(JobTableTest, ProgramThatLaterRunsAUtilityIsTheRank) {
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
-TEST_F(JobTableTest, ProgramThatRunsOneUtilityAfterAnotherIsTheRank) {
+TEST_F(JobTableTest, ProgramThatRunsAUtilityAtOnceIsTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   start_program(start_program(pid, "bash -c"), "tee log");
   get_process(pid).child_wait = ChildWait::kExit;
-  get_process(pid).stat.has_reaped_child = true;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
@@ -144,6 +144,67 @@ TEST_F(JobTableTest, CpuTimeOfPollingDoesNotMakeAWrapperTheRank) {
   get_process(wrapper).stat.cpu_ticks = 900;
   get_process(wrapper).child_wait = ChildWait::kPossible;
   EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ);
+}
+
+// The parameters are in clock ticks: the child's delay, the parent's CPU time and the child's.
+class JobTableTimingTest : public JobTableTest,
+                           public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(JobTableTimingTest, NoTimeSelectsTheParentOrItsChild) {
+  const auto [delay_ticks, parent_ticks, child_ticks] = GetParam();
+  const pid_t parent = start_slurm_task(0, 1, "supervise");
+  scan_jobs();
+  advance_time(delay_ticks);
+  get_process(start_program(parent, "solver")).stat.cpu_ticks = child_ticks;
+  get_process(parent).stat.cpu_ticks = parent_ticks;
+  get_process(parent).child_wait = ChildWait::kExit;
+  for (const char* scan : {"a later scan", "the first scan"}) {
+    EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ) << scan;
+    forget_scans();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Times, JobTableTimingTest,
+                         testing::Combine(testing::Values(0, 30, 9000), testing::Values(0, 900),
+                                          testing::Values(0, 9000)));
+
+TEST_F(JobTableTest, OneWrapperWithoutItsProgramDoesNotMakeTheOtherWrappersRanks) {
+  for (const int rank : {0, 1}) {
+    const pid_t wrapper = start_slurm_task(rank, 3, "supervise");
+    start_program(wrapper, "solver");
+    get_process(wrapper).child_wait = ChildWait::kExit;
+  }
+  start_slurm_task(2, 3, "supervise");
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Key(2)));
+}
+
+TEST_F(JobTableTest, ProgramIsTheRankWhileItsPeersStillRunTheScriptsFirstUtility) {
+  const std::array shells{start_slurm_task(0, 2, "bash run.sh"), start_slurm_task(1, 2, "bash run.sh")};
+  const pid_t utility = start_program(shells[0], "tee input");
+  start_program(shells[1], "tee input");
+  scan_jobs();
+  end_process(utility);
+  const pid_t program = start_program(shells[0], "solver");
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, program)));
+}
+
+TEST_F(JobTableTest, ChildDoesNotReplaceARankThatWasNeverReadable) {
+  const pid_t rank = start_slurm_task(0, 2, "solver");
+  start_slurm_task(1, 2, "solver");
+  const auto claims = get_process(rank).initial_claims;
+  for (const Access access : {Access::kBlocked, Access::kNotDumpable, Access::kExiting}) {
+    for (const bool is_forked : {true, false}) {
+      const pid_t child = is_forked ? fork_process(rank) : start_program(rank, "loader");
+      get_process(child).initial_claims = claims;
+      get_process(rank).initial_claims.clear();
+      get_process(rank).access = access;
+      forget_scans();
+      const Job& job = scan_only_job("7.0");
+      EXPECT_THAT(job.rank_pids, ElementsAre(Key(1))) << describe_processes();
+      EXPECT_EQ(job.description.absent_ranks.at(0).rank, 0);
+      end_process(child);
+    }
+  }
 }
 
 TEST_F(JobTableTest, TwoProgramsBelowAWrapperAreAmbiguous) {
@@ -188,6 +249,23 @@ TEST_F(JobTableTest, JobMadeByHandOutlivesItsShell) {
                         start_program(get_shell_pid(), "client", "PMI_JOBID=job PMI_RANK=1")};
   end_process(get_shell_pid());
   EXPECT_THAT(scan_only_job("job").rank_pids, ElementsAre(Pair(0, pids[0]), Pair(1, pids[1])));
+}
+
+TEST(UnseenRankTest, IsAbsentOnlyIfThisNodeRanIt) {
+  const auto list_absent_ranks = [](const char* launcher, const std::string& variables) {
+    TreeBuilder builder;
+    builder.start_program(builder.start_program(builder.get_shell_pid(), launcher), "solver", variables);
+    std::string ranks;
+    for (const AbsentRank& absent : builder.scan_jobs().begin()->second.description.absent_ranks)
+      ranks += std::to_string(absent.rank.value_or(9));
+    return ranks;
+  };
+  EXPECT_EQ(list_absent_ranks("slurmstepd", format_slurm_variables(1, 6) + " SLURM_GTIDS=1,3,5"), "35");
+  EXPECT_EQ(list_absent_ranks("torchrun", format_torch_variables(
+                                              3, 4, "TORCHELASTIC_RUN_ID=a LOCAL_RANK=1 LOCAL_WORLD_SIZE=2")),
+            "2");
+  EXPECT_EQ(list_absent_ranks(kProxy, "PMI_RANK=1 PMI_SIZE=3 MPI_LOCALNRANKS=3"), "02");
+  EXPECT_EQ(list_absent_ranks(kProxy, "PMI_RANK=1 PMI_SIZE=3 MPI_LOCALNRANKS=2"), "");
 }
 
 TEST_F(JobTableTest, UnreadableSiblingOfARankIsNamed) {

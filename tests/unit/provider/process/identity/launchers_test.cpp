@@ -5,7 +5,7 @@ namespace {
 
 // Returns `JOB RANK/SIZE` of the first claim.
 std::string describe_claim(const std::string& variables) {
-  const auto claims = parse_claims(variables);
+  const auto claims = parse_claims(variables).claims;
   const auto claim =
       std::ranges::find_if(claims, [](const RankClaim& other) { return !other.job_name.empty(); });
   return claim == claims.end() ? "" : fmt::format("{} {}/{}", claim->job_name, claim->rank, claim->job_size);

@@ -94,6 +94,7 @@ class RandomJob {
                     testing::HasSubstr(fmt::format("PID {} ", expected.at(*absent.rank))));
         expected.erase(*absent.rank);
       }
+      ASSERT_THAT(expected, testing::IsEmpty()) << "each live rank is ambiguous";
     }
     ASSERT_EQ(job->second.rank_pids, expected) << job->first;
     for (const uint32_t rank : ranks_with_orphans_) {

@@ -8,9 +8,9 @@
 namespace tgfs::process {
 
 // `variables` are separated by spaces.
-inline std::vector<RankClaim> parse_claims(std::string variables) {
+inline EnvironmentClaims parse_claims(std::string variables) {
   std::ranges::replace(variables, ' ', '\0');
-  return parse_rank_claims(variables, "cn1").claims;
+  return parse_rank_claims(variables, "cn1");
 }
 
 class TreeBuilder {
@@ -58,7 +58,8 @@ class TreeBuilder {
                                            : ProgramKind::kOther;
     process.launcher = find_launcher_program(arguments[0], process.arguments);
     process.library = CommunicationLibrary::kNone;
-    process.initial_claims = parse_claims(environment);
+    process.initial_claims = parse_claims(environment).claims;
+    process.local_ranks = parse_claims(environment).local_ranks;
     process.added_claims.clear();
     return pid;
   }
@@ -66,7 +67,7 @@ class TreeBuilder {
   void set_variables(pid_t pid, const std::string& variables) {
     auto& [process, environment] = processes_.at(pid);
     environment = variables + ' ' + environment;
-    process.added_claims = parse_claims(environment);
+    process.added_claims = parse_claims(environment).claims;
     std::erase_if(process.added_claims, [&process = process](const RankClaim& claim) {
       return std::ranges::count(process.initial_claims, claim) != 0;
     });
