@@ -12,6 +12,8 @@ from tgfs_testing import wait_until
 from tgfs_testing.processes import STACK_TARGET_PROGRAM, run_in_pid_namespace, run_target
 from tgfs_testing.session import is_process_alive
 
+MINIMAL_KERNEL = {"MINIMAL_KERNEL": "1"}
+
 
 def test_down_keeps_a_session_that_another_host_runs(session):
     """On a shared file system, the PID of the lock's holder can be that of any local process."""
@@ -41,14 +43,18 @@ def test_daemon_without_standard_input_ends_with_its_directory(session):
     wait_until(lambda: not is_process_alive(front_end.pid), "the front end's exit")
 
 
-@pytest.mark.parametrize("openat2_error", ["ENOSYS", "EINVAL"])
-def test_session_works_with_the_system_calls_of_old_kernels(session, tmp_path, openat2_error):
-    session.environment["OPENAT2_ERROR"] = openat2_error
+def remove_new_system_calls(session, wrapper, variables):
+    session.environment |= variables
     script = Path(__file__).with_name("without_new_system_calls.py")
-    wrapper = tmp_path / "wrapper"
     wrapper.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{script}" "{session.program}" "$@"\n')
     wrapper.chmod(0o755)
     session.program = wrapper
+
+
+@pytest.mark.parametrize("variables", [{}, {"OPENAT2_ERROR": "EINVAL"}, MINIMAL_KERNEL], ids=",".join)
+def test_session_works_with_the_system_calls_of_old_kernels(session, tmp_path, variables):
+    wrapper = tmp_path / "wrapper"
+    remove_new_system_calls(session, wrapper, variables)
     session.start("--export", f"data={tmp_path}", mount=False)
     [node] = session.get_daemons("node")
     [front_end] = session.get_daemons("front_end")
