@@ -1,0 +1,68 @@
+"""The pytest plug-in of an emulated machine. It selects a shard, isolates each test, and logs durations."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+
+import psutil
+import pytest
+
+KTHREADD_PID = 2
+
+# A PID namespace needs another pytest, which takes 8 s to start here. clean_up_machine replaces it.
+os.environ["TGFS_TEST_PID_NAMESPACE"] = "1"
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--shard",
+        nargs=2,
+        type=int,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="run every COUNTth test",
+    )
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    index, count = config.getoption("shard")
+    items[:] = items[index::count]
+
+
+def pytest_report_teststatus(report):
+    if report.when != "call":
+        return None
+    return (
+        report.outcome,
+        f"\n{report.duration:6.1f} s {report.outcome} {report.nodeid} ",
+        report.outcome.upper(),
+    )
+
+
+def list_user_processes():
+    return {
+        process
+        for process in psutil.process_iter(["ppid", "status"])
+        if process.info["ppid"] != KTHREADD_PID and process.info["status"] != psutil.STATUS_ZOMBIE
+    }
+
+
+def list_mount_points():
+    return [line.split()[1] for line in Path("/proc/mounts").read_text().splitlines()]
+
+
+@pytest.fixture(autouse=True)
+def clean_up_machine():
+    """Remove the processes and mounts that the test has left. The machine runs nothing else."""
+    assert "TGFS_TEST_GUEST" in os.environ, "this plug-in needs scripts/run-in-guest"
+    earlier_processes, earlier_mount_points = list_user_processes(), list_mount_points()
+    yield
+    while processes := list_user_processes() - earlier_processes:
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+    for mount_point in reversed(list_mount_points()):
+        if mount_point not in earlier_mount_points:
+            subprocess.run(["umount", "--lazy", "--no-canonicalize", mount_point], check=True)
