@@ -20,18 +20,10 @@ def python_program(request):
 
 @pytest.fixture
 def read_process_file(session, require_fuse):
-    """A function that returns the text of a file of a process. Only a group file takes a `timeout`."""
+    """A function that returns the text of a file of a process."""
     session.start()
     directory = session.mount / f"nodes/{session.get_daemons('node')[0].name}/proc"
-
-    def read_file(pid, name, timeout=None):
-        if timeout is None:
-            return (directory / str(pid) / name).read_text()
-        reply = session.read_json(f"{directory}/@{pid}:timeout={timeout}:format=json/{name}")
-        assert reply["status"] == "complete", reply
-        return reply["result"][0]["content"]
-
-    return read_file
+    return lambda pid, name: (directory / str(pid) / name).read_text()
 
 
 @pytest.fixture

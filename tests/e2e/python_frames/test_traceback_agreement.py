@@ -86,7 +86,7 @@ def collect_stopped_samples(process, read_process_file):
         process.suspend()
         while process.status() != psutil.STATUS_STOPPED:
             pass
-        stack = read_process_file(process.pid, "stack_source", timeout="2m")
+        stack = read_process_file(process.pid, "stack_source")
         process.send_signal(signal.SIGUSR1)
         process.resume()
         if (expected := read_faulthandler_frames(process)) is None:

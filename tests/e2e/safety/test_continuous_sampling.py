@@ -50,9 +50,7 @@ def check_results_under_sampling(session, command, variables, select_result):
         with ThreadPoolExecutor(len(names)) as executor:
             list(executor.map(sample_until_exit, [process] * len(names), names))
         assert finish_program(process) == expected
-        # On a slow machine, a read beside all the others may outlast the program.
-        names = [name for name in names if sample_counts[name] < MIN_SAMPLE_COUNT]
-        if not names:
+        if all(sample_counts[name] >= MIN_SAMPLE_COUNT for name in names):
             return
     pytest.fail(f"too few successful reads: {sample_counts}")
 

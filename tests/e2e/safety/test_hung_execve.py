@@ -32,7 +32,7 @@ while True: pass"""
             processes.enter_context(run_target(sys.executable, "-c", script, job="job", rank=rank))
             for rank in range(3)
         ]
-        assert session.run("read", "jobs/job/@all:timeout=100s/stack").returncode == 0
+        assert session.run("read", "jobs/job/@all/stack").returncode == 0
         suspend_file_server(server)
         ranks[1].stdin.write(b"\n")
         wait_until_blocked_in_mount(max(thread.id for thread in ranks[1].threads()))

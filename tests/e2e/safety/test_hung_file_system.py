@@ -62,9 +62,8 @@ def test_ranks_with_a_hung_executable_can_be_read_and_controlled(session, tmp_pa
         wait_channel = Path(f"/proc/{remote_rank.pid}/wchan")
         wait_until(lambda: re.search("pause|poll", wait_channel.read_text()), "the call of pause")
         suspend_file_server(server)
-        path = "jobs/job/@all:timeout=200ms/stack_source"
         for _ in range(3):
-            wait_until(lambda: session.run("read", path, check=False).stdout, "an open within the timeout")
+            session.run("read", "jobs/job/@all:timeout=200ms/stack_source")
         assert session.run("read", "jobs/job/@all/status").returncode == 0
 
         stacks = session.run("stacks", "job", "--stop", "--format", "folded").stdout.splitlines()

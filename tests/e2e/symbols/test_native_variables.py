@@ -1,6 +1,5 @@
 """Arguments, locals and globals of C, C++ and Fortran."""
 
-import json
 import platform
 from pathlib import Path
 
@@ -19,20 +18,14 @@ def build_types(directory, options):
     return build_solver(directory, script)
 
 
-def read_rank_file(hosts, path):
-    # On a slow machine, the first read outlasts the default timeout.
-    process = hosts.session.run("read", f"jobs/solver/@0:format=json:timeout=60s/{path}", check=False)
-    return json.loads(process.stdout)
-
-
 def read_variables(hosts, prefixes):
-    lines = read_rank_file(hosts, "variables")["result"][0]["content"].splitlines()
+    lines = hosts.session.run("read", "jobs/solver/0/variables").stdout.splitlines()
     return dict(line.split(": ", 1) for line in lines if line.startswith(prefixes))
 
 
 def read_global(hosts, name):
-    report = read_rank_file(hosts, f"globals/{name}")
-    return report["result"][0]["content"].strip() if report["result"] else report["errors"][0]["message"]
+    process = hosts.session.run("read", f"jobs/solver/0/globals/{name}", check=False)
+    return (process.stdout or process.stderr).strip()
 
 
 @pytest.mark.parametrize("options", ["-O0", "-O2", "-O2 -gdwarf-4", "-O2 -gsplit-dwarf"])

@@ -90,11 +90,7 @@ def run_hung_ring(
     source = SOURCE_DIRECTORY / "examples/ring.c"
     subprocess.run([f"mpicc.{implementation}", "-g", "-O2", "-o", program, source], check=True)
     with run_mpi_job(implementation, rank_count, program, [*wrapper, str(program)]) as job:
-        wait_until(
-            lambda: is_ring_hung([read_eu_stack(pid) for pid in job.pids]),
-            "the hang of the ring",
-            timeout_s=300,
-        )
+        wait_until(lambda: is_ring_hung([read_eu_stack(pid) for pid in job.pids]), "the hang of the ring")
         yield job
 
 
