@@ -1,11 +1,16 @@
 // The readers of each MPI library's memory. docs/communication.md has the builds that they were checked with.
 #pragma once
 
+#include <pthread.h>
+
 #include "provider/communication/library_memory.h"
 #include "provider/communication/state.h"
 #include "provider/unwind/loaded_file.h"
 
 namespace tgfs::communication {
+
+// The layouts are those of x86-64. On aarch64, each mutex moves the fields after it by this many bytes.
+inline constexpr uint32_t kMutexShift = sizeof(pthread_mutex_t) - 40;
 
 struct MpiLibrary {
   const unwind::LoadedFile& file;

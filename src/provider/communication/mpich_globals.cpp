@@ -5,10 +5,11 @@
 namespace tgfs::communication {
 namespace {
 
-// MPICH 4.0 and 5.0 with the device ch4.
-constexpr auto kLayouts =
-    std::to_array<MpichLayout>({{4, 872, 272, 8, 16, 16, 136, 28, 36, 64, 72, 88, 112, 784, 176},
-                                {5, 1832, 520, 0, 8, 32784, 128, 32, 40, 12, 20, 24, 40, 32, 256}});
+// MPICH 4.0 and 5.0 with the device ch4. That of 5.0 is known only for x86-64.
+constexpr auto kLayouts = std::to_array<MpichLayout>(
+    {{4, 872 + kMutexShift, 272, 8, 16, 16, 136, 28, 36, 64 + kMutexShift, 72 + kMutexShift, 88 + kMutexShift,
+      112 + kMutexShift, 784 + kMutexShift, 176},
+     {5, 1832, 520, 0, 8, 32784, 128, 32, 40, 12, 20, 24, 40, 32, 256}});
 constexpr uint32_t kCommunicatorKind = 1, kRequestKind = 11, kWorldHandle = 0x44000000,
                    kDirectObjectCount = 8;
 

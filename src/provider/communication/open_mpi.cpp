@@ -15,22 +15,27 @@ using evidence::OperationKind;
 
 // Byte offsets that both versions share, by type.
 // opal_class_t, opal_list_t and its items, opal_pointer_array_t, opal_datatype_t and mca_base_component_t
-constexpr uint64_t kClassSize = 56, kListSentinel = 16, kItemNext = 16, kArraySize = 88, kArrayItems = 112,
-                   kDatatypeSize = 24, kComponentName = 84;
+constexpr uint64_t kClassParent = 8, kClassSize = 56, kListSentinel = 16, kItemNext = 16,
+                   kArraySize = 88 + kMutexShift, kArrayItems = 112 + kMutexShift, kDatatypeSize = 24,
+                   kComponentName = 84;
+// opal_free_list_t, from the end of its base class, whose size depends on the architecture
+constexpr uint64_t kAllocatedCount = 8, kGrowthCount = 16, kItemSize = 32, kItemAlignment = 40,
+                   kItemClass = 64;
 // opal_free_list_t, and the header of each of its allocations
-constexpr uint64_t kAllocatedCount = 88, kGrowthCount = 96, kItemSize = 112, kItemAlignment = 120,
-                   kItemClass = 144, kAllocations = 256, kAllocationHeaderBytes = 56;
+constexpr uint64_t kAllocations = 256, kAllocationHeaderBytes = 56;
 // mca_pml_base_request_t. The fields after its convertor, whose size depends on the build, count from its
 // end.
 constexpr uint64_t kRequestHeaderBytes = 160, kCompletion = 88, kRequestState = 96, kRequestType = 168,
                    kRequestCommunicator = 176, kRequestDatatype = 184;
 constexpr int64_t kElementCount = -32, kPeer = -24, kTag = -20, kSentByteCount = 8;
 // ompi_communicator_t, ompi_group_t and opal_proc_t
-constexpr uint64_t kQueues = 328, kGroupSize = 16, kGroupRank = 20, kGroupProcesses = 32, kProcessName = 40;
+constexpr uint64_t kQueues = 328 + kMutexShift, kGroupSize = 16, kGroupRank = 20, kGroupProcesses = 32,
+                   kProcessName = 40;
 // mca_pml_ob1_comm_t, mca_pml_ob1_comm_proc_t and mca_pml_ob1_recv_frag_t
-constexpr uint64_t kWildcardReceives = 88, kPeerQueues = 216, kPeerQueueCount = 224, kSpecificReceives = 40,
-                   kUnexpectedFragments = 104, kFragmentType = 56, kFragmentSource = 60, kFragmentTag = 64,
-                   kRendezvousLength = 72, kMatchHeaderBytes = 14;
+constexpr uint64_t kWildcardReceives = 88 + kMutexShift, kPeerQueues = 216 + 2 * kMutexShift,
+                   kPeerQueueCount = kPeerQueues + 8, kSpecificReceives = 40, kUnexpectedFragments = 104,
+                   kFragmentType = 56, kFragmentSource = 60, kFragmentTag = 64, kRendezvousLength = 72,
+                   kMatchHeaderBytes = 14;
 
 constexpr uint64_t kCompleted = 1;
 constexpr int kActiveState = 2, kProbeType = 4, kInterFlag = 1;
@@ -45,8 +50,11 @@ struct VersionLayout {
   uint64_t segment_length;                               // In mca_pml_ob1_recv_frag_t.
   int first_nonblocking_tag;
 };
-constexpr auto kLayouts = std::to_array<VersionLayout>(
-    {{4, 352, 224, 232, 248, 296, 144, -27}, {5, 384, 168, 224, 264, 256, 168, -34}});
+// That of version 5 is known only for x86-64.
+constexpr auto kLayouts =
+    std::to_array<VersionLayout>({{4, 352 + kMutexShift, 224 + kMutexShift, 232 + kMutexShift,
+                                   248 + kMutexShift, 296 + kMutexShift, 144, -27},
+                                  {5, 384, 168, 224, 264, 256, 168, -34}});
 
 class OpenMpiReader {
  public:
@@ -197,13 +205,15 @@ class OpenMpiReader {
   // A free list links only its unused items, so this visits all that it has allocated.
   void add_requests(std::string_view list_name, OperationKind kind) {
     const uint64_t list = find_symbol(list_name);
-    const uint64_t alignment = std::max<uint64_t>(memory_.read_word(list + kItemAlignment), 1);
+    const uint64_t base_class = memory_.read_word(memory_.read_word(list) + kClassParent);
+    const uint64_t fields = list + memory_.read_word(base_class + kClassSize);
+    const uint64_t alignment = std::max<uint64_t>(memory_.read_word(fields + kItemAlignment), 1);
     const auto align_up = [&](uint64_t value) { return (value + alignment - 1) / alignment * alignment; };
-    const uint64_t stride = align_up(memory_.read_word(list + kItemSize));
-    const uint64_t growth_count = memory_.read_word(list + kGrowthCount);
-    const uint64_t item_class = memory_.read_word(list + kItemClass);
+    const uint64_t stride = align_up(memory_.read_word(fields + kItemSize));
+    const uint64_t growth_count = memory_.read_word(fields + kGrowthCount);
+    const uint64_t item_class = memory_.read_word(fields + kItemClass);
     const std::vector<uint64_t> allocations = list_items(list + kAllocations);
-    uint64_t count = memory_.read_word(list + kAllocatedCount) - (allocations.size() - 1) * growth_count;
+    uint64_t count = memory_.read_word(fields + kAllocatedCount) - (allocations.size() - 1) * growth_count;
     for (const uint64_t allocation : allocations) {
       for (uint64_t request = align_up(allocation + kAllocationHeaderBytes); count > 0;
            --count, request += stride) {
