@@ -364,7 +364,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
     const Bytes& bytes = collector.get_contents().front().bytes;
     on_done(FileContent{attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
                                            std::move(result->memory)),
-                        errors.empty()});
+                        errors.empty() ? std::nullopt : std::optional(errors.back().error)});
   };
   queues_.enqueue_operation(open_handle->queue, parameters.deadlines.end,
                             [this, parameters, finish](const std::function<void()>& on_end) {

@@ -43,7 +43,7 @@ struct Report {
 
 struct FileContent {
   Bytes bytes;
-  bool is_complete = true;  // False if it depends on a failed lookup of symbols.
+  std::optional<Error> failure;  // Of a lookup of symbols on which `bytes` depend.
 };
 
 struct FileStatus {

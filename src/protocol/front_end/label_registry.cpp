@@ -1,19 +1,45 @@
 #include "protocol/front_end/label_registry.h"
 
+#include <algorithm>
+
 #include "base/common/stack_formats.h"
 
 namespace tgfs {
+namespace {
+
+// For two owners that claim one label. See journal/function-labels.md.
+bool is_same_function(const LabelOrigin& left, const LabelOrigin& right) {
+  if (left.build == right.build || (left.source != 0 && right.source != 0 && left.source != right.source))
+    return false;
+  if (left.module == 0 || right.module == 0) return true;
+  if (left.sources.empty() || right.sources.empty())
+    return left.module == right.module ||
+           (left.is_program && right.is_program && left.machine != right.machine);
+  if (left.module != right.module)
+    return left.is_program && right.is_program && left.sources == right.sources;
+  return std::ranges::find_first_of(left.sources, right.sources) != left.sources.end();
+}
+
+}  // namespace
 
 const std::string& LabelRegistry::assign_label(const LabelClaim& claim) {
-  constexpr size_t kEntryBytes = 192;
+  constexpr size_t kEntryBytes = 320;
   const auto [position, is_new] = labels_.try_emplace(claim.owner, claim.label);
   std::string& label = position->second;
   if (!is_new) return label;
-  // A symbol may itself end like an ordinal.
-  while (const uint32_t earlier_count = owner_counts_[compute_question_key({claim.scope}, label)]++)
-    label += fmt::format("{}{}", kOrdinalPrefix, earlier_count + 1);
-  byte_count_ += kEntryBytes + label.size();
-  return label;
+  byte_count_ += kEntryBytes + label.size() + std::span(claim.origin.sources).size_bytes();
+  // A symbol may itself end like an ordinal, so a numbered label is claimed too.
+  while (true) {
+    std::vector<Function>& functions = functions_[compute_digest(label)];
+    const auto is_match = [&](const Function& function) {
+      return std::ranges::all_of(function, std::bind_front(is_same_function, std::cref(claim.origin)));
+    };
+    const size_t index = std::ranges::find_if(functions, is_match) - functions.begin();
+    if (index == functions.size()) functions.emplace_back();
+    functions[index].push_back(claim.origin);
+    if (index == 0) return label;
+    label += fmt::format("{}{}", kOrdinalPrefix, index + 1);
+  }
 }
 
 }  // namespace tgfs

@@ -1,4 +1,4 @@
-// Decides the LabelClaims of a session: one label for each owner, and one owner for each label of a scope.
+// Decides the LabelClaims of a session: one label for each function, and one function for each label.
 #pragma once
 
 #include <map>
@@ -17,8 +17,10 @@ class LabelRegistry {
  private:
   static constexpr size_t kMaxBytes = size_t{32} << 20;
 
-  std::map<Digest, std::string> labels_;     // By owner.
-  std::map<Digest, uint32_t> owner_counts_;  // By scope and claimed label.
+  using Function = std::vector<LabelOrigin>;  // One for each build.
+
+  std::map<Digest, std::string> labels_;               // By owner.
+  std::map<Digest, std::vector<Function>> functions_;  // By claimed label, in the order of their ordinals.
   size_t byte_count_ = 0;
 };
 

@@ -259,6 +259,8 @@ void QueryClient::finish_batch(PendingBatch& pending) {
       if (content) record_content(member, std::move(content));
     }
     if (member.content) results[index] = std::move(*member.content);
+    if (member.failure && results[index] && member.queries->needs_all_answers())
+      results[index] = tl::unexpected(*member.failure);
     if (member.failure) mark_undecided(index, *member.failure);
   }
   const bool has_used_answers = pending.batch.suspended_reads->has_used_answers();

@@ -49,7 +49,8 @@ std::optional<Bytes> QueryContext::find_answer(const QuerySubject& subject, std:
 
 void QueryContext::require_no_debug_file(const QuerySubject& subject, const Digest& location,
                                          std::string_view debug_link, FileOpener open_file) {
-  const Digest key{subject.file.low ^ location.low, (subject.file.high ^ location.high) + subject.topic};
+  const Digest link_key = compute_question_key(subject, debug_link);
+  const Digest key{link_key.low ^ location.low, ~link_key.high ^ location.high};
   if (received_answers_.contains(key) || missing_questions_.contains(key) || cache_->find_answer(key)) return;
   const auto file = open_file();
   missing_questions_.emplace(key, MissingQuestion{subject, std::string(debug_link), file});

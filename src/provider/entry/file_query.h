@@ -44,14 +44,27 @@ enum class AnswerQuality : uint8_t {
   kFull
 };
 
-// Asks the front end to append the label of `owner`, such as a function, to an answer. An owner keeps the
-// label of its first claim. No two owners in one `scope` get the same label: a later one gets an ordinal.
+// Tells whether two builds have the same function, or only the same name. Names are digests, and 0 is
+// unknown.
+struct LabelOrigin {
+  Digest build;                   // Equal for copies of a file.
+  uint32_t module = 0;            // The name of the program or library, without its version.
+  uint32_t source = 0;            // The source file of a static function.
+  std::vector<uint32_t> sources;  // All source files of the module, sorted, or none.
+  uint16_t machine = 0;
+  bool is_program = false;
+
+  TGFS_FIELDS(build, module, source, sources, machine, is_program)
+};
+
+// Asks the front end to append the label of `owner`, a function of one build, to an answer. An owner keeps
+// the label of its first claim. If another function has that label, it gets an ordinal.
 struct LabelClaim {
-  Digest scope;
+  LabelOrigin origin;
   Digest owner;
   std::string label;
 
-  TGFS_FIELDS(scope, owner, label)
+  TGFS_FIELDS(origin, owner, label)
 };
 
 struct FileAnswer {
@@ -180,6 +193,9 @@ class QueryContext {
   // Makes the read undecided. The first cause is kept.
   void add_failure(const Error& cause);
   const std::optional<Error>& get_failure() const { return failure_; }
+  // Makes an undecided read fail with its cause, for content that is useless without every answer.
+  void require_all_answers() { needs_all_answers_ = true; }
+  bool needs_all_answers() const { return needs_all_answers_; }
   // Whether all answers so far are final. Only then may content that was computed from them be cached, for as
   // long as the cache has the same version.
   bool is_decided() const { return missing_questions_.empty() && !failure_; }
@@ -223,6 +239,7 @@ class QueryContext {
   std::map<Digest, std::optional<Bytes>> received_answers_;
   bool has_new_questions_ = false;
   bool has_expired_ = false;
+  bool needs_all_answers_ = false;
   bool has_used_answers_ = false;
   std::optional<Error> failure_;
   Continuation continuation_;

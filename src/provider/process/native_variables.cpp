@@ -1,14 +1,12 @@
 #include "provider/process/native_variables.h"
 
 #include <absl/strings/str_replace.h>
+#include <dwarf.h>
 
 #include <algorithm>
-#include <set>
 
-#include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "provider/process/capture/thread_capture.h"
-#include "provider/python/variables.h"
 #include "provider/symbols/queried_rules.h"
 #include "provider/symbols/variable_binding.h"
 #include "provider/symbols/variable_tables.h"
@@ -17,34 +15,13 @@
 namespace tgfs::process {
 namespace {
 
-constexpr std::string_view kMissingAnswer = "<debug information not read>";
-constexpr int kMaxCaptureCount = 4;
-// A leaf function may keep its variables this far below the stack pointer.
-constexpr uint64_t kRedZoneBytes = 128;
-
-// Reads the thread's frames from a copy, and everything else from the live process.
-class SnapshotMemory final : public unwind::Memory {
- public:
-  SnapshotMemory(const unwind::Stack& stack, StackCopy& copy, unwind::Memory& live_memory)
-      : stack_(stack), copy_(copy), live_memory_(live_memory) {}
-
-  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override {
-    const bool is_in_frame = std::ranges::any_of(stack_.frames, [address](const unwind::Frame& frame) {
-      return address + kRedZoneBytes >= frame.stack_pointer && address < frame.frame_address;
-    });
-    return (is_in_frame ? copy_ : live_memory_).read_bytes(address, buffer);
-  }
-
- private:
-  const unwind::Stack& stack_;
-  unwind::Memory& copy_;
-  unwind::Memory& live_memory_;
-};
+constexpr int kMaxCaptureCount = 8;
 
 // Keeps one capture while the answers arrive. A running thread would be at a new address in the next.
 class FrameVariableRead {
  public:
-  FrameVariableRead(VariableRead read, AddressSpace&& address_space, InterpretedVariables interpreted)
+  FrameVariableRead(VariableRead read, AddressSpace&& address_space,
+                    symbols::InterpretedVariables interpreted)
       : read_(std::move(read)),
         interpreted_(std::move(interpreted)),
         address_space_(std::move(address_space)),
@@ -55,8 +32,11 @@ class FrameVariableRead {
          needs_capture = true) {
       if (const Status status = needs_capture ? capture_thread(queries) : Status(); !status)
         return forward_error(status);
-      std::string text = format_frames(queries);
-      // The variables of a large frame lie beyond the first copy. The next copy includes them.
+      std::string text = symbols::format_frame_variables(
+          interpreted_, thread_->stack.frames, thread_->snapshot.vector_registers, copy_,
+          symbols::VariableBinder(address_space_.get_code_memory()), queries);
+      // Variables of a large frame, static ones and the heap lie beyond the first copy. The next copy
+      // includes them.
       if (!copy_.has_missed() || miss_count_ == kMaxCaptureCount)
         return select_range(make_bytes(std::move(text)), read_.range);
       ++miss_count_;
@@ -81,44 +61,8 @@ class FrameVariableRead {
         [this](std::vector<CapturedThread>& captured) { thread_ = std::move(captured.front()); });
   }
 
-  std::string format_frames(QueryContext& queries) {
-    const std::vector<unwind::Frame>& frames = thread_->stack.frames;
-    // The registers of an inferred caller, and the frame address that leads to it, are not proven.
-    const auto mark = std::ranges::find(frames, kInferredCallersFrame, &unwind::Frame::text);
-    const auto first_proven = mark == frames.end() ? frames.begin() : mark + 1;
-    const unwind::Registers no_registers;
-    SnapshotMemory memory(thread_->stack, copy_, address_space_.get_memory());
-    std::set<std::string_view> unread_files;
-    symbols::VariableBinder binder(address_space_.get_code_memory());
-    std::string text = interpreted_.text;
-    size_t line_count = std::ranges::count(text, '\n');
-    const auto append_line = [&](std::string_view name, std::string_view value) {
-      if (line_count++ < python::kMaxVariableCount)
-        text += escape_control_characters(fmt::format("{}: {}", name, value)) + '\n';
-    };
-    for (auto frame = frames.begin(); frame != frames.end() && line_count < python::kMaxVariableCount;
-         ++frame) {
-      if (!frame->file || interpreted_.hides_frame(*frame)) continue;
-      const auto variables = symbols::find_frame_variables(queries, *frame);
-      if (!variables && unread_files.insert(frame->file->get_name()).second) {
-        append_line(fmt::format("[{}]", frame->file->get_name()), kMissingAnswer);
-      }
-      const bool has_frame_address =
-          frame->frame_address != 0 && (mark == frames.end() || frame > first_proven);
-      const symbols::ValueContext context{
-          {frame >= first_proven && frame->registers ? *frame->registers : no_registers, memory,
-           has_frame_address ? std::optional(frame->frame_address) : std::nullopt},
-          frame + 1 == frames.end() ? std::span(thread_->snapshot.vector_registers) : std::span<uint64_t>()};
-      for (symbols::Variable& variable : variables.value_or(std::vector<symbols::Variable>())) {
-        binder.bind_location(*frame->file, variable.location);
-        append_line(variable.name, symbols::format_value(variable, context));
-      }
-    }
-    return text;
-  }
-
   VariableRead read_;
-  InterpretedVariables interpreted_;
+  symbols::InterpretedVariables interpreted_;
   AddressSpace address_space_;
   StackCopy copy_;
   std::optional<CapturedThread> thread_;
@@ -126,7 +70,31 @@ class FrameVariableRead {
   int miss_count_ = 0;
 };
 
-Result<std::string> format_global(const VariableRead& read, const std::string& name, QueryContext& queries) {
+// A value that takes several reads could combine a pointer with what was later stored at its address.
+Result<std::string> format_stable_value(const symbols::Variable& variable, AddressSpace& address_space,
+                                        TimePoint deadline) {
+  using Kind = symbols::VariableType::Kind;
+  const bool is_one_word =
+      variable.type.kind < Kind::kStringPointer &&
+      std::ranges::count(variable.location.expression.operations, DW_OP_deref, &Dwarf_Op::atom) == 0;
+  CaptureTarget& target = address_space.get_target();
+  const auto list_threads = [&] {
+    return is_one_word ? std::vector<pid_t>() : target.process->list_threads().value_or(std::vector<pid_t>());
+  };
+  std::string value;
+  const auto read_value = [&] {
+    value = symbols::format_value(variable, {{{}, address_space.get_memory()}});
+    return true;
+  };
+  const Status status = run_while_paused(target, list_threads, read_value, deadline);
+  if (address_space.get_memory().is_released()) return make_exited_error();
+  return status.map([&] { return value; });
+}
+
+}  // namespace
+
+Result<std::string> format_native_global(const VariableRead& read, const std::string& name,
+                                         QueryContext& queries) {
   auto address_space = open_address_space(*read.process, *read.modules);
   if (!address_space) return forward_error(address_space);
   std::vector<unwind::LoadedFilePointer> files =
@@ -145,7 +113,7 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
       for (auto& global : std::move(found).value_or(std::vector<symbols::GlobalVariable>()))
         definitions.emplace_back(file, std::move(global));
     }
-    if (!has_all_answers) return std::string(kMissingAnswer);
+    if (!has_all_answers) return std::string();
     if (definitions.empty()) continue;
     symbols::VariableBinder binder(address_space->get_code_memory());
     const auto& [first_file, first_global] = definitions.front();
@@ -156,13 +124,11 @@ Result<std::string> format_global(const VariableRead& read, const std::string& n
                           quote_json(name), first_file->get_name(), file->get_name());
       }
     }
-    return symbols::format_value(first_global.variable, {{{}, address_space->get_memory()}});
+    return format_stable_value(first_global.variable, *address_space, queries.get_times().deadline);
   }
   return make_error(ENOENT, "the process has no global variable {}, or no debug information for it",
                     quote_json(name));
 }
-
-}  // namespace
 
 Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& queries,
                                   std::function<Result<Bytes>(QueryContext&)> read) {
@@ -173,7 +139,7 @@ Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& q
   return read(queries);
 }
 
-Result<Bytes> read_native_variables(const VariableRead& read, InterpretedVariables interpreted,
+Result<Bytes> read_native_variables(const VariableRead& read, symbols::InterpretedVariables interpreted,
                                     QueryContext& queries) {
   auto address_space = open_address_space(*read.process, *read.modules);
   if (!address_space) return forward_error(address_space);
@@ -181,18 +147,6 @@ Result<Bytes> read_native_variables(const VariableRead& read, InterpretedVariabl
                              std::bind_front(&FrameVariableRead::read_variables,
                                              std::make_shared<FrameVariableRead>(
                                                  read, std::move(*address_space), std::move(interpreted))));
-}
-
-Result<Bytes> read_native_global(const VariableRead& read, const std::string& name,
-                                 std::optional<Result<std::string>> fallback, QueryContext& queries) {
-  return read_until_answered(
-      read.process, queries, [read, name, fallback = std::move(fallback)](QueryContext& context) {
-        Result<std::string> result = format_global(read, name, context);
-        if (fallback && !result && result.error().code == ENOENT) result = *fallback;
-        return result.map([&read](const std::string& value) {
-          return select_range(make_bytes(escape_control_characters(value) + '\n'), read.range);
-        });
-      });
 }
 
 }  // namespace tgfs::process

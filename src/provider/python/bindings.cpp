@@ -113,8 +113,11 @@ std::vector<Binding> list_dict_items(ObjectReader& reader, uint64_t dict, size_t
   const Layout& layout = reader.get_layout();
   const bool is_dict = dict != 0 && reader.read_type(dict).has_flag(kDictSubclassFlag);
   if (reader.take_failure() || !is_dict) return {};
-  return list_entries(reader, reader.read_word(dict + layout.dict_keys),
-                      reader.read_word(dict + layout.dict_values), max_count);
+  const uint64_t keys = reader.read_word(dict + layout.dict_keys);
+  // A dictionary that grows publishes its new table before it has filled it.
+  if (reader.read_word(keys + layout.keys_entry_count) < reader.read_word(dict + layout.dict_length))
+    reader.record_partial_update();
+  return list_entries(reader, keys, reader.read_word(dict + layout.dict_values), max_count);
 }
 
 std::vector<Attribute> read_names(ObjectReader& reader, std::span<const Binding> bindings) {

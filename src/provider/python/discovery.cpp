@@ -67,6 +67,13 @@ bool is_interpreter_path(std::string_view path) {
   return name.starts_with("python") || name.starts_with("libpython");
 }
 
+bool Installation::is_runtime_frame(const unwind::Frame& frame) const {
+  return !frame.file || (contains_frame(frame) && !is_embedded) ||
+         frame.file->path.find("/lib-dynload/") != std::string::npos ||
+         frame.file->get_name().starts_with("libc.") || frame.file->get_name().starts_with("libc-") ||
+         is_interpreter_path(frame.file->path);
+}
+
 std::shared_ptr<const Installation> InstallationFinder::find_installation(
     unwind::Memory& memory, const unwind::LoadedFilePointer& file) {
   const auto cached = installations_.find_or_create(file->code->get_identity(), [&] {

@@ -17,6 +17,8 @@ struct Installation {
   bool contains_frame(const unwind::Frame& frame) const {
     return frame.file && frame.file->base_address == file->base_address;
   }
+  // Whether every Python process has frames of that file.
+  bool is_runtime_frame(const unwind::Frame& frame) const;
 };
 
 // Whether `path` names CPython's own executable or library.

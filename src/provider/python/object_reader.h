@@ -54,6 +54,9 @@ class ObjectReader {
   // Returns whether a read has failed, and clears the flag.
   bool take_failure() { return std::exchange(has_failed_, false); }
   void set_failed() { has_failed_ = true; }
+  // Whether a thread was paused in the middle of a change to an object that was read.
+  bool has_seen_partial_update() const { return has_seen_partial_update_; }
+  void record_partial_update() { has_seen_partial_update_ = true; }
 
   template <typename Value>
   Value read_value(uint64_t address) {
@@ -86,6 +89,7 @@ class ObjectReader {
   std::unordered_map<uint64_t, TypeInfo> types_;
   size_t copied_byte_count_ = 0;
   bool has_failed_ = false;
+  bool has_seen_partial_update_ = false;
 };
 
 }  // namespace tgfs::python

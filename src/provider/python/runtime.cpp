@@ -35,6 +35,14 @@ std::vector<uint64_t> list_interpreters(const Interpreter& interpreter, unwind::
                    interpreter.layout.interpreter_next, kMaxInterpreterCount);
 }
 
+uint64_t find_gil_address(const Interpreter& interpreter, unwind::Memory& memory) {
+  const uint64_t main_interpreter = find_main_interpreter(interpreter, memory);
+  if (main_interpreter == 0) return 0;
+  return interpreter.version.minor < 12
+             ? interpreter.runtime_address + interpreter.layout.runtime_gil
+             : read_pointer(memory, main_interpreter + interpreter.layout.interpreter_gil);
+}
+
 }  // namespace
 
 uint64_t find_main_interpreter(const Interpreter& interpreter, unwind::Memory& memory) {
@@ -67,11 +75,8 @@ std::vector<ThreadState> list_thread_states(const Interpreter& interpreter, unwi
 
 std::optional<Gil> read_gil(const Interpreter& interpreter, unwind::Memory& memory) {
   const Layout& layout = interpreter.layout;
-  const uint64_t main_interpreter = find_main_interpreter(interpreter, memory);
-  if (main_interpreter == 0) return std::nullopt;
-  const uint64_t address = interpreter.version.minor < 12
-                               ? interpreter.runtime_address + layout.runtime_gil
-                               : read_pointer(memory, main_interpreter + layout.interpreter_gil);
+  const uint64_t address = find_gil_address(interpreter, memory);
+  if (address == 0) return std::nullopt;
   const auto lock_state = memory.read_value<int32_t>(address + layout.gil_locked);
   if (!lock_state) return std::nullopt;
   Gil gil{.start_address = address + layout.gil_condition};
@@ -82,6 +87,17 @@ std::optional<Gil> read_gil(const Interpreter& interpreter, unwind::Memory& memo
     if (holder_id > 0) gil.holder_id = holder_id;
   }
   return gil;
+}
+
+std::vector<pid_t> list_writing_threads(const Interpreter& interpreter, unwind::Memory& memory) {
+  const uint64_t holder =
+      read_pointer(memory, find_gil_address(interpreter, memory) + interpreter.layout.gil_holder);
+  std::vector<pid_t> thread_ids;
+  for (const ThreadState& state : list_thread_states(interpreter, memory)) {
+    if (state.address == holder && !interpreter.version.is_free_threaded) return {state.thread_id};
+    thread_ids.push_back(state.thread_id);
+  }
+  return thread_ids;
 }
 
 }  // namespace tgfs::python

@@ -34,4 +34,8 @@ struct Gil {
 // `holder_id` is in the PID namespace of the process. Returns nothing if the runtime is not initialized.
 std::optional<Gil> read_gil(const Interpreter& interpreter, unwind::Memory& memory);
 
+// Returns the IDs of the threads that can change objects before this list changes: the last holder of the
+// GIL, or in a free-threaded build all of them.
+std::vector<pid_t> list_writing_threads(const Interpreter& interpreter, unwind::Memory& memory);
+
 }  // namespace tgfs::python

@@ -5,6 +5,7 @@
 #include <zlib.h>
 
 #include "provider/symbols/debuginfod.h"
+#include "provider/symbols/section_reader.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -26,6 +27,32 @@ uint64_t compute_checksum(ElfFile& file) {
   return checksum;
 }
 
+// A unit's ID is in its header, or before DWARF 5 in its first entry.
+bool has_split_unit(const ElfFilePointer& file, uint64_t unit_id) {
+  return std::ranges::any_of(file->get_sections(), [&](const Section& section) {
+    const auto reader = section.name == kSplitSectionName ? open_section(file, section) : nullptr;
+    if (!reader) return false;
+    std::string bytes(std::min<uint64_t>(reader->get_size(), kChunkBytes), '\0');
+    reader->read_bytes(0, bytes);
+    return bytes.find(reinterpret_cast<const char*>(&unit_id), 0, sizeof unit_id) != std::string::npos;
+  });
+}
+
+// libdw opens the file itself, and only at these paths.
+Result<bool> has_split_file(const unwind::LoadedFile& loaded_file, const DebugLink& link) {
+  for (const std::string& root : {std::string(), loaded_file.get_root_path()}) {
+    for (const path& directory : {path(loaded_file.path).parent_path(), path(link.directory)}) {
+      const std::string file_path = directory / link.file_name;
+      const auto file = ElfFile::open_path(root + file_path, std::make_shared<QueryProgress>());
+      if (!file) return forward_error(file);
+      if (!*file || !has_split_unit(*file, link.checksum)) continue;
+      if (root.empty()) return true;
+      return make_error(EXDEV, "{} is only in the process's container; copy it to the host", file_path);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 DebugFileSearch::DebugFileSearch(const unwind::LoadedFile& loaded_file, const QueryParameters& parameters)
@@ -37,6 +64,7 @@ DebugFileSearch::DebugFileSearch(const unwind::LoadedFile& loaded_file, const Qu
 
 Result<bool> DebugFileSearch::has_debug_file(const unwind::LoadedFile& loaded_file, const DebugLink& link,
                                              bool may_download) {
+  if (link.section_name == kSplitSectionName) return has_split_file(loaded_file, link);
   DebugFileSearch search(loaded_file, std::make_shared<QueryProgress>(),
                          may_download ? std::optional(Clock::now()) : std::nullopt);
   if (search.find_linked_file(link)) return true;
@@ -77,9 +105,9 @@ ElfFilePointer DebugFileSearch::find_file(const std::string& build_id, std::vect
 
 ElfFilePointer DebugFileSearch::find_file_with(std::string_view section_name) {
   if (file_ && file_->find_section(section_name) != nullptr) return file_;
-  DebugLink link{std::string(section_name)};
-  if (const char* name = file_ ? dwelf_elf_gnu_debuglink(file_->get_handle(), &link.checksum) : nullptr)
-    link.file_name = name;
+  uint32_t checksum = 0;
+  const char* name = file_ ? dwelf_elf_gnu_debuglink(file_->get_handle(), &checksum) : nullptr;
+  DebugLink link{std::string(section_name), name != nullptr ? name : "", checksum};
   ElfFilePointer debug_file = find_linked_file(link);
   if (!debug_file && (!link.file_name.empty() || !loaded_file_.code->get_image().build_id.empty()))
     missing_link_ = std::move(link);

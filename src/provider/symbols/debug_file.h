@@ -8,13 +8,16 @@
 
 namespace tgfs::symbols {
 
+inline constexpr std::string_view kSplitSectionName = ".debug_info.dwo";
+
 // Describes a debug file, together with the build ID of the stripped file.
 struct DebugLink {
   std::string section_name;  // That it must have.
-  std::string file_name;     // From `.gnu_debuglink`, or empty.
-  uint32_t checksum = 0;
+  std::string file_name;     // From `.gnu_debuglink`, or empty. For a `.dwo` file, relative to `directory`.
+  uint64_t checksum = 0;     // For a `.dwo` file, the ID of its unit.
+  std::string directory;
 
-  TGFS_FIELDS(section_name, file_name, checksum)
+  TGFS_FIELDS(section_name, file_name, checksum, directory)
 };
 
 // Opens a loaded file and its debug files. Searches gdb's default locations, first under the root directory

@@ -1,5 +1,6 @@
 #include "provider/symbols/debug_units.h"
 
+#include "provider/symbols/entries.h"
 #include "provider/symbols/reader_process.h"
 
 namespace tgfs::symbols {
@@ -32,9 +33,13 @@ class DebugUnits::Table final : public FileTable {
   std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
     std::vector<FileAnswer> answers;
     if (!process_) {
-      for (const std::string& question : questions) answers.push_back({open_units({})(question)});
-    } else if (auto texts = process_->answer_questions(questions)) {
-      for (std::string& text : *texts) answers.push_back({std::move(text)});
+      DebugUnits no_units({}, entry_address_);
+      for (const std::string& question : questions) answers.push_back({answer_question_(no_units, question)});
+    } else if (const auto texts = process_->answer_questions(questions)) {
+      for (std::string_view text : *texts) {
+        missing_link = take_value<std::string>(text);
+        answers.push_back({std::string(text)});
+      }
     } else {
       files_.front().file->invalidate();
     }
@@ -66,7 +71,10 @@ class DebugUnits::Table final : public FileTable {
       files.push_back(std::make_unique<DwarfFile>(*file, std::move(contents)));
     }
     return [this, units = std::make_shared<DebugUnits>(std::move(files), entry_address_)](
-               std::string_view question) { return answer_question_(*units, question); };
+               std::string_view question) {
+      const std::string answer = answer_question_(*units, question);
+      return encode_value(get_missing_split_link()) + answer;
+    };
   }
 
   uint64_t entry_address_;

@@ -6,10 +6,12 @@
 #include <map>
 #include <stdexcept>
 
-#include "provider/symbols/elf_file.h"
+#include "provider/symbols/debug_file.h"
 
 namespace tgfs::symbols {
 namespace {
+
+std::string missing_split_link;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 // Returns whether any scope below `parent` contains `address`. With `is_exhaustive`, and unlike
 // dwarf_getscopes, also finds functions nested in other functions and in types: OpenMP regions, lambdas and
@@ -33,10 +35,7 @@ bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int 
 }
 
 // libdw maps this file itself, and takes one that it cannot read for a missing one.
-void check_split_file(Dwarf_Die skeleton, bool is_mapped) {
-  std::string_view name = find_string(skeleton, DW_AT_dwo_name);
-  if (name.empty()) name = find_string(skeleton, DW_AT_GNU_dwo_name);
-  const auto path = std::filesystem::path(find_string(skeleton, DW_AT_comp_dir)) / name;
+void check_split_file(const Dwarf_CU* unit, const std::filesystem::path& path, bool is_mapped) {
   std::error_code error;
   const auto modification_time = std::filesystem::last_write_time(path, error);
   if (error == std::errc::no_such_file_or_directory || error == std::errc::permission_denied) return;
@@ -45,7 +44,7 @@ void check_split_file(Dwarf_Die skeleton, bool is_mapped) {
     const auto file = ElfFile::open_path(path, std::make_shared<QueryProgress>());
     return file && *file && (*file)->find_section(".debug_info.dwo") != nullptr;
   };
-  if (first_times.try_emplace(skeleton.cu, modification_time).first->second != modification_time ||
+  if (first_times.try_emplace(unit, modification_time).first->second != modification_time ||
       (!is_mapped && !is_complete()))
     throw std::runtime_error(fmt::format("{} is rewritten, truncated or unreadable", path.native()));
 }
@@ -93,11 +92,20 @@ bool is_fortran(Dwarf_Die entry) {
 Dwarf_Die get_full_unit(Dwarf_Die unit) {
   uint8_t unit_type = 0;
   Dwarf_Die split_unit{};
-  dwarf_cu_info(unit.cu, nullptr, &unit_type, nullptr, &split_unit, nullptr, nullptr, nullptr);
+  DebugLink link{std::string(kSplitSectionName)};
+  dwarf_cu_info(unit.cu, nullptr, &unit_type, nullptr, &split_unit, &link.checksum, nullptr, nullptr);
   if (unit_type != DW_UT_skeleton) return unit;
-  check_split_file(unit, split_unit.addr != nullptr);
-  return split_unit.addr != nullptr ? split_unit : unit;
+  link.directory = find_string(unit, DW_AT_comp_dir);
+  link.file_name = find_string(unit, DW_AT_dwo_name);
+  if (link.file_name.empty()) link.file_name = find_string(unit, DW_AT_GNU_dwo_name);
+  check_split_file(unit.cu, std::filesystem::path(link.directory) / link.file_name,
+                   split_unit.addr != nullptr);
+  if (split_unit.addr != nullptr) return split_unit;
+  missing_split_link = encode_value(link);
+  return unit;
 }
+
+const std::string& get_missing_split_link() { return missing_split_link; }
 
 std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address) {
   unit = get_full_unit(unit);

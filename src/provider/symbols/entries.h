@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -24,6 +25,9 @@ bool is_fortran(Dwarf_Die entry);
 // A skeleton unit has only the line table. Returns its split unit, from a `.dwo` file, or else `unit`.
 // Throws if that file is truncated or unreadable, which ends the ReaderProcess without an answer.
 Dwarf_Die get_full_unit(Dwarf_Die unit);
+// Returns the encoded DebugLink of the last `.dwo` file that `get_full_unit` has not found in this process,
+// or an empty string.
+const std::string& get_missing_split_link();
 // Returns the functions, inlined calls and blocks of `unit` that contain `address`, outermost first.
 std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address);
 

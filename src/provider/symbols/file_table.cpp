@@ -45,17 +45,17 @@ class TableFile final : public QueryableFile {
       DebugFileSearch search(*file_, parameters);
       loaded_ = load_table(search, parameters);
       opened_files_ = search.get_opened_files();
-      missing_link_ = search.get_missing_link() && loaded_.quality == AnswerQuality::kWithoutDebugFile
-                          ? encode_value(*search.get_missing_link())
-                          : "";
+      if (search.get_missing_link() && loaded_.quality == AnswerQuality::kWithoutDebugFile)
+        loaded_.table->missing_link = encode_value(*search.get_missing_link());
       result.is_provisional = search.is_download_pending();
     }
     if (loaded_.table) result.answers = loaded_.table->answer_questions(questions);
     for (FileAnswer& answer : result.answers)
-      answer.bytes.insert(0, encode_value(answer.is_exact ? std::string() : missing_link_));
+      answer.bytes.insert(0, encode_value(answer.is_exact ? std::string() : loaded_.table->missing_link));
     // A file that was rewritten in place has given the names of another program.
     const bool is_intact = std::ranges::all_of(opened_files_, &ElfFile::is_intact);
-    result.quality = loaded_.quality;
+    result.quality = loaded_.table && !loaded_.table->missing_link.empty() ? AnswerQuality::kWithoutDebugFile
+                                                                           : loaded_.quality;
     if (!is_intact || result.is_provisional || loaded_.quality <= AnswerQuality::kWithoutFile) {
       loaded_ = {};
       opened_files_.clear();
@@ -77,7 +77,6 @@ class TableFile final : public QueryableFile {
  private:
   unwind::LoadedFilePointer file_;
   LoadedTable loaded_;
-  std::string missing_link_;
   std::vector<ElfFilePointer> opened_files_;
 };
 

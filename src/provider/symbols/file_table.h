@@ -23,6 +23,9 @@ class FileTable {
 
   // Returns one answer for each question. A malformed question has the answer of an unknown address.
   virtual std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) = 0;
+
+  // The encoded DebugLink of a missing file that could change the last answers, or an empty string.
+  std::string missing_link;
 };
 
 struct LoadedTable {

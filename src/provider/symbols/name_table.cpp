@@ -1,8 +1,12 @@
 #include "provider/symbols/name_table.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
 
+#include "base/common/communication_frames.h"
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "provider/symbols/demangle.h"
@@ -12,11 +16,43 @@
 namespace tgfs::symbols {
 namespace {
 
-// Of a function without a symbol, in a file without a build ID.
+// Of a function in a file without a build ID.
 constexpr uint64_t kMaxComparedCodeBytes = 4096;
 
 // A pass over a larger `.symtab` takes milliseconds, so the exported symbols are tried first.
 constexpr uint64_t kLargeTableBytes = 65536 * sizeof(Elf64_Sym);
+
+// The name of each source file costs a read.
+constexpr size_t kMaxSourceCount = 64;
+
+// These are in every module, or stand for several source files.
+const re2::LazyRE2 kToolchainSource{R"(|<.*>|.*\.o|.*crt.*|(abi-note|init|elf-init|static-reloc)\.[cS])"};
+// Versions of the C library distribute their functions differently over these files.
+const re2::LazyRE2 kCLibrary{R"((lib(c|dl|pthread|rt)|ld)[-.].*)"};
+const re2::LazyRE2 kVersionSuffix{R"((\.|-\d|-[0-9a-f]{8}\.).*)"};
+const re2::LazyRE2 kEntryFunction{"_start|main|MAIN__|_QQmain"};
+
+uint32_t digest_name(std::string_view name) { return static_cast<uint32_t>(compute_digest(name).low) | 1U; }
+
+uint32_t digest_source_name(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  // A unit of Rust has a hash after its dot.
+  return RE2::FullMatch(name, *kToolchainSource) ? 0 : digest_name(name.substr(0, name.find('.')));
+}
+
+// Without the source files.
+LabelOrigin describe_module(const unwind::LoadedFile& file) {
+  const unwind::ElfImage& image = file.code->get_image();
+  std::string name(file.get_name());
+  LabelOrigin origin{.build = compute_digest(image.serialize_headers()),
+                     .machine = image.header.e_machine,
+                     .is_program = image.header.e_entry != 0 && name.find(".so") == std::string::npos};
+  if (RE2::FullMatch(name, *kCLibrary)) name = "libc";
+  RE2::Replace(&name, *kVersionSuffix, "");
+  // A function of a statically linked program may come from any library.
+  if (!origin.is_program || image.find_segment(PT_INTERP) != nullptr) origin.module = digest_name(name);
+  return origin;
+}
 
 // An answer is the encoded FoundSymbol::end, followed by the label.
 class NameTable final : public FileTable {
@@ -26,7 +62,7 @@ class NameTable final : public FileTable {
         file_(search.get_file()),
         code_(search.get_loaded_file().code),
         file_name_(escape_control_characters(search.get_loaded_file().get_name())),
-        headers_(compute_digest(code_->get_image().serialize_headers())) {
+        origin_(describe_module(search.get_loaded_file())) {
     const Section* all_symbols = file_ ? file_->find_section(SHT_SYMTAB) : nullptr;
     const Section* exports = file_ ? file_->find_section(SHT_DYNSYM) : nullptr;
     if (all_symbols != nullptr && exports != nullptr &&
@@ -42,6 +78,7 @@ class NameTable final : public FileTable {
     std::vector<NameQuestion> sorted = decoded;
     std::sort(sorted.begin(), sorted.end());
     const std::map<NameQuestion, FoundSymbol> symbols = find_symbols(std::move(sorted));
+    if (!std::exchange(has_read_sources_, true)) read_sources();
     std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
       const FoundSymbol& symbol = symbols.at(question);
@@ -67,22 +104,41 @@ class NameTable final : public FileTable {
     return symbols;
   }
 
+  void read_sources() {
+    std::set<uint32_t> sources;
+    for (const std::string& name : symbols_.list_source_names(kMaxSourceCount))
+      sources.insert(digest_source_name(name));
+    sources.erase(0);
+    origin_.sources.assign(sources.begin(), sources.end());
+  }
+
   // Copies of a file without a build ID are different subjects, so an owner consists of what copies share.
-  // The scope of a name is its file: `main` of every program and `poll` of every C library keep their names.
   LabelClaim make_claim(const NameQuestion& question, const FoundSymbol& symbol) const {
     const bool has_build_id = !code_->get_image().build_id.empty();
     const auto compute_owner = [&](uint64_t start, const std::string& content) {
       std::string bytes;
-      ByteWriter(bytes).write(headers_, start, symbol.name.empty(), content);
+      ByteWriter(bytes).write(origin_.build, start, symbol.name.empty(), content);
       return compute_digest(bytes);
     };
     if (!symbol.name.empty()) {
-      return {headers_, compute_owner(symbol.start, has_build_id ? "" : symbol.name),
-              escape_control_characters(demangle_symbol(symbol.name))};
+      LabelClaim claim{origin_,
+                       compute_owner(symbol.start, has_build_id ? "" : symbol.name + read_code(symbol.start)),
+                       escape_control_characters(demangle_symbol(symbol.name))};
+      // These mean the same in every module. A weak C++ function is inline or an instance of a template.
+      if (RE2::FullMatch(symbol.name, *kEntryFunction) || is_communication_frame(claim.label) ||
+          (symbol.is_weak && symbol.name.starts_with("_Z"))) {
+        claim.origin = {origin_.build};
+      } else {
+        claim.origin.source = digest_source_name(symbol.source_name);
+      }
+      // Without its code, the function may be that of an intact copy.
+      if (!has_build_id && !file_) claim.origin.build = claim.owner;
+      return claim;
     }
     const Digest owner = compute_owner(question.address, has_build_id ? "" : read_code(question.address));
     // Without its code the function is undecided, and must not take the label of an intact copy.
-    return {has_build_id || file_ ? Digest() : owner, owner,
+    return {{has_build_id || file_ ? Digest() : owner},
+            owner,
             format_unnamed_frame(file_name_, question.address)};
   }
 
@@ -100,7 +156,8 @@ class NameTable final : public FileTable {
   ElfFilePointer file_;  // May be null.
   std::shared_ptr<const unwind::CodeFile> code_;
   std::string file_name_;
-  Digest headers_;
+  LabelOrigin origin_;
+  bool has_read_sources_ = false;
 };
 
 bool add_section(SymbolTable& symbols, const ElfFilePointer& file, uint32_t type) {

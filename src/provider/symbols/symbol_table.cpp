@@ -25,7 +25,7 @@ std::string read_string(ElfFile& file, const Elf64_Shdr& strings, uint64_t offse
     file.read_bytes(strings.sh_offset + offset, text);
     if (text.size() < size || text.find('\0') != std::string::npos) break;
   }
-  return text;
+  return text.substr(0, text.find('\0'));
 }
 
 bool is_code_symbol(const Elf64_Sym& symbol, std::span<const Section> sections) {
@@ -48,10 +48,10 @@ uint32_t get_priority(const Elf64_Sym& symbol) {
 }
 
 // On aarch64, the labels `$x` and `$d` mark where code and data start. Linkers merge their names.
-void erase_mapping_symbols(std::vector<Elf64_Sym>& entries, std::span<const Section> sections,
+void clear_mapping_symbols(std::vector<Elf64_Sym>& entries, std::span<const Section> sections,
                            const std::function<std::string(uint32_t)>& read_name,
                            std::map<uint32_t, bool>& verdicts) {
-  std::erase_if(entries, [&](const Elf64_Sym& entry) {
+  const auto is_mapping_symbol = [&](const Elf64_Sym& entry) {
     if (entry.st_info != ELF64_ST_INFO(STB_LOCAL, STT_NOTYPE) || entry.st_size != 0 ||
         !is_code_symbol(entry, sections)) {
       return false;
@@ -59,15 +59,16 @@ void erase_mapping_symbols(std::vector<Elf64_Sym>& entries, std::span<const Sect
     const auto [position, is_new] = verdicts.try_emplace(entry.st_name);
     if (is_new) position->second = read_name(entry.st_name).starts_with('$');
     return position->second;
-  });
+  };
+  std::ranges::replace_if(entries, is_mapping_symbol, Elf64_Sym());
 }
 
 void append_symbols(std::span<const Elf64_Sym> entries, std::span<const Section> sections,
-                    uint32_t table_index, std::vector<Symbol>& symbols) {
+                    uint32_t table_index, uint32_t first_index, std::vector<Symbol>& symbols) {
   for (const Elf64_Sym& entry : entries) {
     if (!is_code_symbol(entry, sections)) continue;
     symbols.push_back({.start = entry.st_value,
-                       .name_offset = entry.st_name,
+                       .entry_number = first_index + static_cast<uint32_t>(&entry - entries.data()) + 1,
                        .size = static_cast<uint32_t>(std::min<uint64_t>(entry.st_size, kMaxSymbolSize)),
                        .priority = get_priority(entry),
                        .table_index = table_index});
@@ -84,7 +85,7 @@ struct Interval {
 
 void select_later(Symbol& best, const Symbol& symbol) {
   if (symbol.start < best.start) return;
-  if (symbol.start > best.start || symbol.priority > best.priority || best.name_offset == 0) best = symbol;
+  if (symbol.start > best.start || symbol.priority > best.priority || best.entry_number == 0) best = symbol;
 }
 
 // `intervals` has one element more than `questions`.
@@ -126,37 +127,51 @@ void SymbolTable::add_section(const ElfFilePointer& file, const Section& section
   if (section.header.sh_link >= sections.size()) return;
   const Elf64_Shdr strings = sections[section.header.sh_link].header;
   if (strings.sh_type != SHT_STRTAB) return;
-  unloaded_sections_.push_back({file, section.header, static_cast<uint32_t>(name_readers_.size())});
-  name_readers_.emplace_back(
-      [file, strings](uint32_t offset) { return read_string(*file, strings, offset); });
+  unloaded_sections_.push_back({file, section.header, static_cast<uint32_t>(readers_.size())});
+  const auto read_entry = [file, table_offset = section.header.sh_offset](size_t index) {
+    Elf64_Sym entry{};
+    file->read_bytes(table_offset + index * sizeof entry, {reinterpret_cast<char*>(&entry), sizeof entry});
+    return entry;
+  };
+  readers_.push_back(
+      {read_entry, [file, strings](uint32_t offset) { return read_string(*file, strings, offset); }});
   if (section.header.sh_type != SHT_SYMTAB) return;
   std::ranges::copy_if(sections, std::back_inserter(complete_code_sections_),
                        [](const Section& other) { return (other.header.sh_flags & SHF_EXECINSTR) != 0; });
 }
 
 void SymbolTable::add_symbols(std::span<const Elf64_Sym> symbols, std::string names) {
-  append_symbols(symbols, {}, name_readers_.size(), symbols_);
-  name_readers_.emplace_back([names = std::move(names)](uint32_t offset) {
-    return offset < names.size() ? std::string(names.c_str() + offset) : std::string();
-  });
+  append_symbols(symbols, {}, readers_.size(), 0, symbols_);
+  readers_.push_back(
+      {[entries = std::vector(symbols.begin(), symbols.end())](size_t index) { return entries[index]; },
+       [names = std::move(names)](uint32_t offset) {
+         return offset < names.size() ? std::string(names.c_str() + offset) : std::string();
+       }});
 }
 
-void SymbolTable::read_symbols(const UnloadedSection& section, size_t begin, size_t end,
-                               const std::function<void(std::span<const Symbol>)>& visit) const {
+std::vector<SymbolTable::Source> SymbolTable::read_symbols(
+    const UnloadedSection& section, size_t begin, size_t end,
+    const std::function<void(std::span<const Symbol>)>& visit) const {
   const auto& [file, header, table_index] = section;
   std::vector<Elf64_Sym> entries;
   std::vector<Symbol> part;
+  std::vector<Source> sources;
   std::map<uint32_t, bool> mapping_names;
   for (size_t index = begin; index < end; index += kSymbolsPerRead) {
     entries.resize(std::min(kSymbolsPerRead, end - index));
     file->read_bytes(header.sh_offset + index * sizeof(Elf64_Sym),
                      {reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Elf64_Sym)});
     if (elf64_getehdr(file->get_handle())->e_machine == EM_AARCH64)
-      erase_mapping_symbols(entries, file->get_sections(), name_readers_[table_index], mapping_names);
+      clear_mapping_symbols(entries, file->get_sections(), readers_[table_index].read_name, mapping_names);
     part.clear();
-    append_symbols(entries, file->get_sections(), table_index, part);
+    append_symbols(entries, file->get_sections(), table_index, index, part);
     visit(part);
+    for (size_t offset = 0; offset < entries.size(); ++offset) {
+      if (ELF64_ST_TYPE(entries[offset].st_info) == STT_FILE)
+        sources.push_back({table_index, static_cast<uint32_t>(index + offset + 1), entries[offset].st_name});
+    }
   }
+  return sources;
 }
 
 void SymbolTable::load_sections() {
@@ -169,30 +184,55 @@ void SymbolTable::load_sections() {
   }
 }
 
-std::string SymbolTable::read_name(const Symbol& symbol) const {
-  std::string name = name_readers_[symbol.table_index](symbol.name_offset);
-  name.resize(std::min(name.size(), name.find_first_of(std::string_view("@\0", 2))));
-  return name.starts_with('$') ? "" : name;
+FoundSymbol SymbolTable::describe_symbol(const Symbol& symbol, uint64_t end) const {
+  const TableReader& reader = readers_[symbol.table_index];
+  const Elf64_Sym entry = reader.read_entry(symbol.entry_number - 1);
+  const std::string name = reader.read_name(entry.st_name);
+  FoundSymbol found{.name = name.starts_with('$') ? "" : name.substr(0, name.find('@')),
+                    .end = end,
+                    .start = symbol.start,
+                    .is_weak = ELF64_ST_BIND(entry.st_info) == STB_WEAK};
+  // A hidden symbol was external until the link, and may follow any source file.
+  if (ELF64_ST_BIND(entry.st_info) != STB_LOCAL || ELF64_ST_VISIBILITY(entry.st_other) != STV_DEFAULT)
+    return found;
+  const auto next = std::ranges::upper_bound(sources_, Source{symbol.table_index, symbol.entry_number});
+  if (next != sources_.begin() && next[-1].table_index == symbol.table_index)
+    found.source_name = reader.read_name(next[-1].name_offset);
+  return found;
+}
+
+std::vector<std::string> SymbolTable::list_source_names(size_t max_count) const {
+  std::vector<std::string> names;
+  if (sources_.size() > max_count) return names;
+  for (const Source& source : sources_)
+    names.push_back(readers_[source.table_index].read_name(source.name_offset));
+  return names;
 }
 
 std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion> questions) {
   if (std::exchange(has_made_pass_, true)) load_sections();
+  using Slice = std::pair<std::vector<Interval>, std::vector<Source>>;
   std::vector<Interval> intervals(questions.size() + 1);
   for (const UnloadedSection& section : unloaded_sections_) {
     const auto scan_slice = [&](size_t begin, size_t end) {
       std::vector<Interval> slice_intervals(intervals.size());
-      read_symbols(section, begin, end,
-                   [&](std::span<const Symbol> part) { add_to_intervals(part, questions, slice_intervals); });
-      return slice_intervals;
+      auto sources = read_symbols(section, begin, end, [&](std::span<const Symbol> part) {
+        add_to_intervals(part, questions, slice_intervals);
+      });
+      return Slice(std::move(slice_intervals), std::move(sources));
+    };
+    const auto add_slice = [&](const Slice& slice) {
+      merge_intervals(intervals, slice.first);
+      sources_.insert(sources_.end(), slice.second.begin(), slice.second.end());
     };
     const size_t count = count_symbols(section.header);
     const size_t slice_size = std::max(kMinSliceSymbolCount, count / kMaxSliceCount + 1);
-    std::vector<std::future<std::vector<Interval>>> later_slices;
+    std::vector<std::future<Slice>> later_slices;
     // The default policy runs a slice on this thread if no other can start.
     for (size_t begin = slice_size; begin < count; begin += slice_size)
       later_slices.push_back(std::async(scan_slice, begin, std::min(count, begin + slice_size)));
-    merge_intervals(intervals, scan_slice(0, std::min(count, slice_size)));
-    for (auto& slice : later_slices) merge_intervals(intervals, slice.get());
+    add_slice(scan_slice(0, std::min(count, slice_size)));
+    for (auto& slice : later_slices) add_slice(slice.get());
   }
   add_to_intervals(symbols_, questions, intervals);
   for (size_t index = questions.size(); index-- > 0;) {
@@ -205,11 +245,11 @@ std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion>
   Symbol nearest;
   for (size_t index = 0; index < questions.size(); ++index) {
     const NameQuestion& question = questions[index];
-    if (intervals[index].last.name_offset != 0) nearest = intervals[index].last;
+    if (intervals[index].last.entry_number != 0) nearest = intervals[index].last;
     const Interval& next = intervals[index + 1];
-    if (const Symbol& symbol = intervals[index].covering; symbol.name_offset != 0) {
+    if (const Symbol& symbol = intervals[index].covering; symbol.entry_number != 0) {
       results.push_back(
-          {read_name(symbol), std::min(symbol.start + symbol.size, next.first_sized_start), symbol.start});
+          describe_symbol(symbol, std::min(symbol.start + symbol.size, next.first_sized_start)));
       continue;
     }
     // A symbol of size 0 extends to the next symbol, unless another function may start between them.
@@ -218,10 +258,11 @@ std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion>
              question.address - section.header.sh_addr < section.header.sh_size;
     };
     const bool has_name =
-        nearest.name_offset != 0 && nearest.size == 0 &&
+        nearest.entry_number != 0 && nearest.size == 0 &&
         (nearest.start == question.address ||
          (!question.is_function_start && std::ranges::any_of(complete_code_sections_, contains_both)));
-    results.push_back({has_name ? read_name(nearest) : "", next.first_start, nearest.start});
+    results.push_back(has_name ? describe_symbol(nearest, next.first_start)
+                               : FoundSymbol{.end = next.first_start});
   }
   return results;
 }

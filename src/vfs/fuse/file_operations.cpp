@@ -82,6 +82,9 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fus
   const OpenFilePointer file = state.files.at(info->fh).file;
   const auto reply = [&state, request, offset, key = info->fh,
                       is_report = file->has_pending_report()](const ChunkedContent& content) {
+    // Partial content ends with its cause instead of an end of file.
+    if (const auto failure = state.files.at(key).file->get_read_failure(); failure && content.size() == 0)
+      return reply_status(request, tl::unexpected(*failure));
     uint64_t& position = state.files.at(key).position;
     if (is_report && position == static_cast<uint64_t>(offset)) position += content.size();
     state.read_replies.send_reply(request, content);

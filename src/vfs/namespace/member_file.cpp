@@ -66,6 +66,7 @@ class MemberFile final : public GeneratedFile {
 
   const ScopedGroup* find_group() const override { return &group_; }
   bool is_complete() const override { return is_complete_; }
+  std::optional<Error> get_read_failure() const override { return read_failure_; }
   bool has_pending_report() const override { return report_cursor_.has_value(); }
 
  private:
@@ -104,7 +105,8 @@ class MemberFile final : public GeneratedFile {
         group_.get_handle(), range,
         [this, self = shared_from_this(), on_done = std::move(on_done)](const Result<FileContent>& content) {
           if (!content) return on_done(forward_error(content));
-          if (!is_single_real_file()) is_complete_ = content->is_complete;
+          read_failure_ = content->failure;
+          if (!is_single_real_file()) is_complete_ = !read_failure_;
           on_done(Chunks{content->bytes});
         });
   }
@@ -214,6 +216,7 @@ class MemberFile final : public GeneratedFile {
   bool is_in_place_ = false;    // Otherwise O_TRUNC makes the first write replace each file atomically.
   Status open_status_;          // A failure of apply_open_flags that no write has followed.
   bool is_complete_ = true;
+  std::optional<Error> read_failure_;
   uint32_t creation_permissions_ = kDefaultPermissions;
   std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.
   std::optional<Error> failure_;           // Of that write, until a read returns its report.

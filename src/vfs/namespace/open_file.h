@@ -35,6 +35,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
 
   // False if the latest read or write gave a partial result or report.
   virtual bool is_complete() const { return true; }
+  // Why the latest content is partial, if it has no header that says so.
+  virtual std::optional<Error> get_read_failure() const { return std::nullopt; }
   // True if the next read continues the report of a write.
   virtual bool has_pending_report() const { return false; }
 

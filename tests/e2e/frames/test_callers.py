@@ -169,7 +169,9 @@ def test_library_that_takes_the_address_of_another_has_its_own_frames(session, t
     paths = [compile_library(tmp_path / f"{name}.so", name, f"-Wl,--build-id={build_id}") for name in names]
     with run_target(compile_program(tmp_path), "libraries", *paths) as process:
         for name in names:
-            wait_for_frames(session, process, ["load_libraries", "run_library", name, "read"])
+            # Without build IDs, the two functions have equal code in files with equal headers, like copies.
+            caller = "run_library #2" if (build_id, name) == ("sha1", "read_grid") else "run_library"
+            wait_for_frames(session, process, ["load_libraries", caller, name, "read"])
             loaded_paths = {Path(line.split()[0]) for line in read_lines(session, process, "maps")}
             assert loaded_paths & set(paths) == {tmp_path / f"{name}.so"}
             process.stdin.write(b"\n")

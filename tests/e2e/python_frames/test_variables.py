@@ -33,7 +33,6 @@ fit.wait: <function>
 fit.captured: 42
 wait.captured: 42
 """
-PENDING_VALUE = "<debug information not read>\n"
 EXPECTED_GLOBALS = {
     "global_step": "41",
     "trainer.epoch": "3",
@@ -54,10 +53,33 @@ def test_values(python_program, read_process_file, targets):
             assert read_process_file(process.pid, f"globals/{name}") == f"{value}\n", name
         for name in ["missing", "point.x", "trainer.missing", "global_step.real", "..."]:
             with pytest.raises(FileNotFoundError):
-                wait_until(
-                    lambda name=name: read_process_file(process.pid, f"globals/{name}") != PENDING_VALUE,
-                    "the resolver's answer",
-                )
+                read_process_file(process.pid, f"globals/{name}")
+
+
+@pytest.mark.parametrize("pause", ["", "time.sleep(0.0001)"], ids=["spinning", "sleeping"])
+def test_value_that_other_threads_assign(python_program, pause, read_process_file):
+    """The allocator gives the memory of each old `loss` to the next `other`, and `state` keeps resizing."""
+    source = f"""
+import itertools, threading, time
+loss = 1.5
+state = {{"epoch": 8}}
+def train():
+    global loss
+    for step in itertools.count(1):
+        loss = step + 0.5
+        other = step * -1.0
+        del other
+        state[step] = step
+        state.pop(step, None)
+        {pause}
+for _ in range(2): threading.Thread(target=train).start()
+print(flush=True)
+time.sleep(600)
+"""
+    with run_target(python_program, "-c", source) as process:
+        for _ in range(100):
+            assert float(read_process_file(process.pid, "globals/loss")) % 1 == 0.5
+            assert read_process_file(process.pid, "globals/state.epoch") == "8\n"
 
 
 @run_in_pid_namespace

@@ -8,6 +8,8 @@ import subprocess
 import pytest
 from solver_hosts import COMPILE, LINK_DEBUG_FILE, STRIP, build_solver
 
+from tgfs_testing import wait_until
+
 SOURCE_CLASSES = {
     "0": ["main at solver.c:21", "wait_in_barrier at solver.c:11", "poll_flag at solver.c:8"],
     "1": ["main at solver.c:20", "wait_for_lock at solver.c:15", "poll_flag at solver.c:8"],
@@ -95,3 +97,23 @@ def test_split_file_that_is_truncated_in_use_gives_no_lasting_answer(hosts, tmp_
         assert hosts.session.run("read", "jobs/solver/@1/stack_source").returncode == 3
     split_file.write_bytes(content)
     assert hosts.read_classes("--lines") == SOURCE_CLASSES
+
+
+@pytest.mark.parametrize("variant", ["split_dwarf_4", "split_dwarf_5"])
+def test_split_file_beside_one_copy_serves_ranks_that_were_read_before(hosts, tmp_path, variant):
+    build_solver(tmp_path, f"{SCRIPTS_WITH_LINES[variant]}; mkdir copy; cp solver copy; mv *.dwo copy")
+    hosts.start_hosts([tmp_path / "solver", tmp_path / "solver", tmp_path / "copy/solver"])
+    assert hosts.session.run("read", "jobs/solver/@0-1/stack_source").returncode == 0
+    expected = {"0,2-5": SOURCE_CLASSES["0"], "1": SOURCE_CLASSES["1"]}
+    assert hosts.read_classes("--lines") == expected or hosts.last_process.returncode == 3
+    assert hosts.read_classes("--lines") == expected
+    assert hosts.last_process.returncode == 0
+
+
+def test_split_file_that_is_installed_during_the_session_is_used(hosts, tmp_path):
+    hosts.start_hosts([build_solver(tmp_path, f"{SCRIPTS_WITH_LINES['split_dwarf_5']}; mv *.dwo hidden")])
+    assert hosts.session.run("read", "jobs/solver/@0/globals/is_done").returncode == 3
+    (tmp_path / "hidden").rename(tmp_path / "solver.dwo")
+    wait_until(
+        lambda: hosts.session.run("read", "jobs/solver/@0/globals/is_done").returncode == 0, "the variable"
+    )

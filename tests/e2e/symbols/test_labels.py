@@ -56,6 +56,37 @@ def test_static_functions_with_one_name_have_different_labels_that_both_match_th
     assert "pause" not in json.dumps(result["result"])
 
 
+def build_with_library(directory, library, source, options="-O2"):
+    script = COMPILE_LIBRARY.replace("libsolver.so solver.c", f"{library} {source} {options}")
+    return build_solver(directory, f"mv solver.c {source}; " + script.replace("-lsolver", f"-l:{library}"))
+
+
+@pytest.mark.parametrize(
+    ("library", "source", "is_same_function"),
+    [
+        ("libmodel.so.2", "ocean.c", True),
+        ("libmodel.so.1", "cloud.c", False),
+        ("libother.so", "ocean.c", False),
+    ],
+)
+def test_equal_names_in_two_libraries(hosts, tmp_path, library, source, is_same_function):
+    first = build_with_library(tmp_path / "0", "libmodel.so.1", "ocean.c")
+    hosts.start_hosts([first, build_with_library(tmp_path / "1", library, source, "-O1")])
+    stacks = sorted(frames for ranks, frames in hosts.read_classes().items() if ranks != "1")
+    suffixes = [""] if is_same_function else ["", " #2"]
+    assert stacks == [["main", f"run_solver{suffix}", f"wait_in_barrier{suffix}"] for suffix in suffixes]
+
+
+@pytest.mark.parametrize("name", ["solver", "renamed"])
+@pytest.mark.parametrize(("source", "class_count"), [("solver.c", 2), ("other.c", 3)])
+def test_equal_names_in_two_programs(hosts, tmp_path, name, source, class_count):
+    build_solver(tmp_path / "1", f"cp solver.c other.c; gcc -O1 -no-pie -o {name} {source}")
+    hosts.start_hosts([build_solver(tmp_path / "0"), tmp_path / "1" / name])
+    classes = hosts.read_classes()
+    assert len(classes) == class_count
+    assert all(frames[0] == "main" for frames in classes.values())
+
+
 def test_unreadable_library_is_undecided_until_an_intact_copy_is_read(hosts, tmp_path):
     damaged = build_solver(tmp_path / "0", COMPILE_LIBRARY)
     intact = shutil.copytree(damaged.parent, tmp_path / "1") / "solver"
@@ -74,6 +105,25 @@ def test_unreadable_library_is_undecided_until_an_intact_copy_is_read(hosts, tmp
     assert "wait_in_barrier" in hosts.session.run("read", "jobs/solver/2/stack").stdout
     assert hosts.read_classes()["1"][-1] == "wait_for_lock"
     assert hosts.last_process.returncode == 0
+
+
+@pytest.mark.usefixtures("require_fuse")
+def test_undecided_single_file_on_the_mount_fails(session, tmp_path):
+    program = build_solver(tmp_path, f"{COMPILE_LIBRARY}; truncate --size=-1024 libsolver.so")
+    session.start()
+    with subprocess.Popen([program], env={"PMI_RANK": "0"}) as process:
+        try:
+            directory = session.mount / f"nodes/{session.get_daemons('node')[0].name}/proc/{process.pid}"
+
+            def read_file(name):
+                result = subprocess.run(["cat", directory / name], capture_output=True, text=True)
+                return result.returncode, result.stdout
+
+            wait_until(lambda: read_file("stack")[1].endswith("pause\n"), "the frames")
+            assert read_file("stack")[0] == read_file("variables")[0] == 1
+            assert read_file("globals/is_done") == (1, "")
+        finally:
+            process.kill()
 
 
 @pytest.mark.parametrize("rank_with_debug_file", [1, 4], ids=["same host", "other host"])

@@ -116,3 +116,8 @@ def test_program_without_debug_information_has_no_variables(hosts, tmp_path):
     hosts.start_hosts([build_solver(tmp_path, f"{COMPILE}; {STRIP}")])
     assert "no debug information" in read_global(hosts, "is_done")
     assert read_variables(hosts, ("main", "[")) == {}
+
+
+def test_value_behind_a_pointer_that_keeps_changing(hosts, tmp_path):
+    hosts.start_hosts([build_solver(tmp_path, f"gcc -g -pthread -o solver {SOURCES}/double_buffer.c")])
+    assert {read_global(hosts, "current_grid.level") for _ in range(50)} == {"7"}

@@ -210,6 +210,7 @@ def test_variables_of_a_hung_file_are_partial(hosts, tmp_path, file_name):
         hosts.start_hosts([program])
         # The first read ends at its deadline, and the front end ends the later ones sooner.
         for ranks in ("@all:timeout=3s", "@all:timeout=3s", "0"):
-            result = hosts.session.run("read", f"jobs/solver/{ranks}/{file_name}")
-            assert "<debug information not read>" in result.stdout
-            assert result.returncode == 3
+            result = hosts.session.run("read", f"jobs/solver/{ranks}/{file_name}", check=False)
+            assert ("<debug information not read>" in result.stdout) == (file_name == "variables")
+            assert result.returncode == (1 if (ranks, file_name) == ("0", "globals/is_done") else 3)
+            assert ranks == "0" or "ETIMEDOUT: 0-1" in result.stdout

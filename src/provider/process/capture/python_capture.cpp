@@ -182,13 +182,40 @@ std::optional<python::Gil> PythonCapture::read_gil() {
   const python::Interpreter* interpreter = find_interpreter();
   auto gil = interpreter ? python::read_gil(*interpreter, address_space_.get_memory()) : std::nullopt;
   if (!gil || !gil->holder_id) return gil;
-  const pid_t namespace_id = *std::exchange(gil->holder_id, std::nullopt);
-  for (const pid_t thread_id : process_.list_threads().value_or(std::vector<pid_t>())) {
-    if (get_namespace_thread_id(thread_id) != namespace_id) continue;
-    gil->holder_id = thread_id;
-    break;
-  }
+  const std::vector<pid_t> holder_ids = find_threads({*std::exchange(gil->holder_id, std::nullopt)});
+  if (!holder_ids.empty()) gil->holder_id = holder_ids.front();
   return gil;
+}
+
+std::vector<pid_t> PythonCapture::find_threads(const std::vector<pid_t>& namespace_ids) {
+  auto thread_ids = process_.list_threads().value_or(std::vector<pid_t>());
+  std::erase_if(thread_ids, [&](pid_t id) {
+    return std::ranges::count(namespace_ids, get_namespace_thread_id(id)) == 0;
+  });
+  return thread_ids;
+}
+
+Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline) {
+  const python::Interpreter* interpreter = find_interpreter();
+  if (!interpreter) return {};
+  RemoteMemory& memory = address_space_.get_memory();
+  std::vector<pid_t> writers;
+  const auto list_threads = [&] {
+    return find_threads(writers = python::list_writing_threads(*interpreter, memory));
+  };
+  const auto read = [&] {
+    bool is_consistent = false;
+    thread_states_.reset();
+    record_frames(process_.get_pid(),
+                  [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
+                    hook(reader, stack, python::find_main_interpreter(*interpreter, memory));
+                    is_consistent = !reader.has_seen_partial_update();
+                  });
+    return memory.is_released() ||
+           (is_consistent && writers == python::list_writing_threads(*interpreter, memory));
+  };
+  const Status status = run_while_paused(address_space_.get_target(), list_threads, read, deadline);
+  return memory.is_released() ? make_exited_error() : status;
 }
 
 }  // namespace tgfs::process

@@ -14,6 +14,9 @@ class PythonCapture {
  public:
   // Runs during a thread's snapshot, to read more of its frames, such as their variables.
   using FramesHook = std::function<void(pid_t thread_id, python::ObjectReader&, const python::Stack&)>;
+  // Gets the main thread's frames, and the PyInterpreterState of the main interpreter.
+  using ObjectHook =
+      std::function<void(python::ObjectReader&, const python::Stack&, uint64_t interpreter_state)>;
 
   explicit PythonCapture(AddressSpace& address_space);
 
@@ -42,12 +45,18 @@ class PythonCapture {
                                                       const SnapshotHook& snapshot_hook = {},
                                                       const CaptureOptions& options = {});
 
+  // No thread runs Python code during the last call of `hook`.
+  Status read_objects(const ObjectHook& hook, TimePoint deadline);
+
   std::optional<python::Gil> read_gil();
   bool is_waiting_for_gil(const ThreadSnapshot& snapshot) const;
   // Returns the ID that the thread has in the process's own PID namespace.
   pid_t get_namespace_thread_id(pid_t thread_id);
 
  private:
+  // Omits the threads that have exited.
+  std::vector<pid_t> find_threads(const std::vector<pid_t>& namespace_ids);
+
   const Process& process_;
   AddressSpace& address_space_;
   std::shared_ptr<const python::Installation> installation_;

@@ -188,6 +188,42 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
   return capture.get_status().map([&] { return std::move(threads); });
 }
 
+Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
+                        absl::FunctionRef<bool()> read, TimePoint deadline) {
+  constexpr int kMaxAttemptCount = 1000;
+  for (int attempt = 0; attempt < kMaxAttemptCount && (attempt == 0 || Clock::now() < deadline); ++attempt) {
+    std::optional<bool> is_accepted;
+    // A stop ends by itself if no hook is using it.
+    const SnapshotHook hook = [&](const ThreadSnapshot& /*snapshot*/) { is_accepted = read(); };
+    std::list<SnapshotTask> tasks;
+    for (const std::vector<pid_t> thread_ids = list_threads(); const pid_t thread_id : thread_ids) {
+      const SnapshotOptions options{.hook = thread_ids.size() == 1 ? &hook : nullptr,
+                                    .needs_stop = true,
+                                    .needs_all_registers = attempt > 1};
+      tasks.emplace_back(target, thread_id, options, deadline);
+    }
+    std::list<SnapshotTask> paused_tasks;
+    run_steps([&] {
+      TimePoint next_time = kNever;
+      for (auto task = tasks.begin(); task != tasks.end();) {
+        const auto current = task++;
+        const NextStep next_step = current->advance();
+        next_time = std::min(next_time, next_step.value_or(kNever));
+        if (!next_step) paused_tasks.splice(paused_tasks.end(), tasks, current);
+      }
+      return tasks.empty() ? NextStep() : next_time;
+    });
+    bool is_valid = is_accepted ? *is_accepted && paused_tasks.front().status : read();
+    for (SnapshotTask& task : paused_tasks) {
+      if (!task.status && task.status.error().code != ESRCH) return task.status;
+      is_valid = is_valid && (!task.status || task.is_still_paused());
+    }
+    for (SnapshotTask& task : paused_tasks) run_steps([&] { return task.advance_release(); });
+    if (is_valid) return {};
+  }
+  return make_error(EAGAIN, "the process changed the values during each attempt to read them");
+}
+
 Result<std::vector<arch::NamedRegister>> capture_registers(CaptureTarget& target, TimePoint deadline) {
   const pid_t thread_id = target.process->get_pid();
   SnapshotTask task(target, thread_id, {.needs_all_registers = true}, deadline);

@@ -73,6 +73,12 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
                               const SnapshotHook& hook = {}, const CaptureOptions& options = {},
                               const ThreadVisitor& is_acceptable = {});
 
+// Calls `read` until it has returned true while none of the threads from the preceding `list_threads` has
+// run. Sleeping threads are not woken, and the others are stopped. EAGAIN means that no attempt has
+// succeeded.
+Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
+                        absl::FunctionRef<bool()> read, TimePoint deadline);
+
 // Returns only the registers that /proc shows if a stop would change the thread's system call.
 Result<std::vector<arch::NamedRegister>> capture_registers(CaptureTarget& target, TimePoint deadline);
 

@@ -1,0 +1,52 @@
+#include "provider/symbols/frame_variables.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/common/stack_formats.h"
+#include "base/common/text.h"
+#include "provider/symbols/variable_tables.h"
+#include "provider/symbols/variable_value.h"
+
+namespace tgfs::symbols {
+
+constexpr size_t kMaxLineCount = 8192;
+
+std::string format_variable_line(std::string_view name, std::string_view value) {
+  return escape_control_characters(fmt::format("{}: {}", name, value)) + '\n';
+}
+
+std::string format_frame_variables(const InterpretedVariables& interpreted,
+                                   std::span<const unwind::Frame> frames,
+                                   std::span<const uint64_t> vector_registers, unwind::Memory& memory,
+                                   VariableBinder binder, QueryContext& queries) {
+  // The registers of an inferred caller, and the frame address that leads to it, are not proven.
+  const auto mark = std::ranges::find(frames, kInferredCallersFrame, &unwind::Frame::text);
+  const auto first_proven = mark == frames.end() ? frames.begin() : mark + 1;
+  const unwind::Registers no_registers;
+  std::set<std::string_view> unread_files;
+  std::string text = interpreted.text;
+  size_t line_count = std::ranges::count(text, '\n');
+  const auto append_line = [&](std::string_view name, std::string_view value) {
+    if (line_count++ < kMaxLineCount) text += format_variable_line(name, value);
+  };
+  for (auto frame = frames.begin(); frame != frames.end() && line_count < kMaxLineCount; ++frame) {
+    if (!frame->file || (interpreted.hides_frame && interpreted.hides_frame(*frame))) continue;
+    const auto variables = find_frame_variables(queries, *frame);
+    if (!variables && unread_files.insert(frame->file->get_name()).second)
+      append_line(fmt::format("[{}]", frame->file->get_name()), "<debug information not read>");
+    const bool has_frame_address =
+        frame->frame_address != 0 && (mark == frames.end() || frame > first_proven);
+    const ValueContext context{
+        {frame >= first_proven && frame->registers ? *frame->registers : no_registers, memory,
+         has_frame_address ? std::optional(frame->frame_address) : std::nullopt},
+        frame + 1 == frames.end() ? vector_registers : std::span<const uint64_t>()};
+    for (Variable& variable : variables.value_or(std::vector<Variable>())) {
+      binder.bind_location(*frame->file, variable.location);
+      append_line(variable.name, format_value(variable, context));
+    }
+  }
+  return text;
+}
+
+}  // namespace tgfs::symbols
