@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 #include <system_error>
 
 #include "protocol/overlay/layout.h"
@@ -210,9 +209,9 @@ JobSurvey MembershipBuilder::build_survey(const MemberTable& table) const {
 Status MembershipBuilder::remove_other_jobs(const Path& path, Membership& membership) {
   if (nodes_by_resolved_job_.size() <= 1) return {};
   const std::string name = path.components.size() > 1 ? path.components[1].text : format_components(path);
-  const Error cause{ENOTUNIQ,
-                    fmt::format("'{}' names several jobs: {:.1000}", name,
-                                fmt::to_string(fmt::join(std::views::keys(nodes_by_resolved_job_), ", ")))};
+  std::string jobs;
+  for (const auto& [job, nodes] : nodes_by_resolved_job_) jobs += (jobs.empty() ? "" : ", ") + job;
+  const Error cause{ENOTUNIQ, fmt::format("'{}' names several jobs: {:.1000}", name, jobs)};
   const auto exact = nodes_by_resolved_job_.find(name);
   if (exact == nodes_by_resolved_job_.end()) return tl::unexpected(cause);
   const MemberTable& table = membership.table;

@@ -14,7 +14,8 @@ namespace {
 constexpr uint64_t kMaxPollingIntervalMs = 60'000;
 
 bool is_waiting_for_exit(const std::optional<BlockedContext>& context) {
-  return context && (context->system_call == SYS_wait4 || context->system_call == SYS_waitid);
+  const uint64_t number = context ? context->system_call.value_or(UINT64_MAX) : UINT64_MAX;
+  return number == SYS_wait4 || number == SYS_waitid;
 }
 
 bool is_notified_of_exits(const Process& process, pid_t thread_id) {

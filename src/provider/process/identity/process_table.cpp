@@ -1,8 +1,10 @@
 #include "provider/process/identity/process_table.h"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <ctime>
+#include <mutex>
 
 #include "base/common/thread_pool.h"
 

@@ -1,6 +1,8 @@
 // Snapshots of the current user's processes and jobs.
 #pragma once
 
+#include <mutex>
+
 #include "provider/process/identity/job_table.h"
 #include "provider/process/identity/process_table.h"
 
