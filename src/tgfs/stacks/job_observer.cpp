@@ -9,7 +9,7 @@
 namespace tgfs::stacks {
 
 constexpr size_t kMinProofSampleCount = 50;
-constexpr Duration kMaxProofInterval = std::chrono::milliseconds(300);
+constexpr Duration kProofInterval = std::chrono::milliseconds(300);
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
   if (const Status status = check_member_names(session, options); !status) return forward_error(status);
@@ -91,11 +91,9 @@ Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& opti
                                     : diagnosis.verdict == diagnosis::Verdict::kUndetermined &&
                                           diagnosis.suspects.empty() &&
                                           diagnosis.sample_count < options.sample_count;
-    const bool has_time = can_be_decided && Clock::now() + options.interval <= deadline;
-    const bool needs_samples =
-        diagnosis.decision_delay && *diagnosis.decision_delay <= std::chrono::seconds(1);
-    if (!has_time && (!needs_samples || count >= kMinProofSampleCount)) return diagnosis;
-    std::this_thread::sleep_for(has_time ? options.interval : std::min(options.interval, kMaxProofInterval));
+    const bool has_time = Clock::now() + options.interval <= deadline;
+    if (!can_be_decided || (!has_time && count >= kMinProofSampleCount)) return diagnosis;
+    std::this_thread::sleep_for(has_time ? options.interval : kProofInterval);
     if (const Status status = observer.take_sample(); !status) return forward_error(status);
   }
 }

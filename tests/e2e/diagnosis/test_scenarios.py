@@ -35,6 +35,8 @@ MPI_SCENARIOS = {
     "inherited_lock": ("hung", "1"),
     "receive_first": ("hung", "0-3"),
     "polling_ring": ("hung", "0-3"),
+    "rare_file_tests": ("hung", "3"),
+    "blocked_after_finalize": ("hung", "0"),
     "counted_retries": ("undetermined", None),
     "nan_residual": ("undetermined", None),
     "wait_beside_heartbeat": ("undetermined", None),
@@ -95,6 +97,7 @@ def diagnose_job(session, has_perf):
 
 
 def check_diagnosis(session, directory, source, scenario, expected, has_perf=True):
+    (directory / "started").touch()
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
     verdict, culprits = expected
     diagnosis = diagnose_job(session, has_perf)
@@ -136,6 +139,7 @@ def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
         ("spinning_calls", False, "undetermined"),
         ("sleeping_calls", True, "progressing"),
         ("sleeping_calls", False, "undetermined"),
+        ("one_transfer", True, NOT_HUNG),
         ("one_call", True, "hung"),
         ("one_call", False, "hung"),
         ("timed_waits", True, "hung"),
@@ -149,7 +153,7 @@ def test_mock_transport(session, tmp_path, scenario, has_perf, verdict):
         ["g++", "-std=c++20", "-g", "-O2", "-fno-optimize-sibling-calls", "-o", program, source], check=True
     )
     with run_target(program, scenario, job="job"):
-        assert diagnose_job(session, has_perf)["verdict"] == verdict
+        assert re.fullmatch(verdict, diagnose_job(session, has_perf)["verdict"])
 
 
 @pytest.mark.parametrize("scenario", SOCKET_SCENARIOS)

@@ -68,7 +68,7 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
     counts_ = {};
     if (request_.kind == ProbeRequest::Kind::kPossiblePoller)
       poll_functions_ = find_functions(address_space, communication::is_mpi_library, kPollNames);
-  } else if (events_.empty() || (!poll_functions_.empty() && read_hit_count(events_[0]) < 2)) {
+  } else if (events_.empty() || (!poll_functions_.empty() && read_hit_count(events_[0]) == 0)) {
     return counts_;
   } else if (poll_functions_.empty()) {
     counts_ = {false, true, read_hit_count(events_[0]), 0, counts_.poll_function};

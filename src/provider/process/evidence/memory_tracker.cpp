@@ -116,6 +116,9 @@ void PageSample::add_round(RemoteMemory& memory) {
       ++(page.owner == Owner::kShared ? shared_count : private_count);
   }
   computed_page_count = std::max(computed_page_count, private_count);
+  changed_page_count = std::ranges::count_if(pages_, [](const Page& page) {
+    return page.owner != Owner::kShared && page.digest != page.first_digest;
+  });
   if (shared_count > 0) ++shared_round_count;
 }
 

@@ -45,7 +45,8 @@ class PageSample {
   size_t count_bytes() const { return pages_.capacity() * sizeof(Page); }
 
   size_t computed_page_count = 0;   // The most private pages that got a new content in one round.
-  uint32_t shared_round_count = 0;  // In which a shared page did.
+  size_t changed_page_count = 0;    // The private pages that differ from the first round.
+  uint32_t shared_round_count = 0;  // In which a shared page got a new content.
   bool has_shared_change = false;   // Also a change back and forth.
 
  private:

@@ -215,10 +215,12 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   evidence::Thread thread = observed.tracker.describe_thread(is_only_writer);
   if (verifier_ && verifier_->has_overflowed() && observed.tracker.needs_memory_verification())
     thread.memory_change = MemoryChange::kOther;
-  const size_t page_count = pages_ ? pages_->computed_page_count : 0;
-  if (thread.is_busy && page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))
+  if (!pages_) return thread;
+  if (thread.is_busy &&
+      pages_->computed_page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))
     thread.activity = Activity::kAdvances;
-  // Samples in one call do not show that the call computes.
+  // Samples in one call do not show that the call computes, or that a network adapter fills its buffer.
+  const size_t page_count = pages_->changed_page_count;
   if (observed.tracker.is_spinning_in_call() && is_only_writer && page_count >= kMinComputedPageCount)
     thread.moved_data =
         std::max(thread.moved_data, page_count >= kMinRuntimePageCount ? Volume::kBulk : Volume::kLittle);

@@ -209,7 +209,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   stopped_count_ += sample.wait.kind == WaitKind::kStopped ? 1 : 0;
   has_read_clock_ |= reads_clock;
   sample_address_ = sample.registers[unwind::kProgramCounter];
-  if (!sample.wait.system_call.empty()) wake_address_ = sample_address_;
+  if (!call && !sample.wait.system_call.empty()) wake_address_ = sample_address_;
   if (call) {
     blocking_call_count_ += is_poll ? 0 : 1;
     copying_count_ += is_running && evidence::is_transfer_frame(sample.lines.back()) ? 1 : 0;

@@ -24,6 +24,13 @@ extern "C" [[gnu::noipa]] void MPI_Barrier() {  // NOLINT(readability-identifier
   for (long count = 0; count < poll_count; ++count) continue;
 }
 
+// One long transfer, which writes each page once.
+extern "C" [[gnu::noipa]] void MPI_Recv() {  // NOLINT(readability-identifier-naming)
+  for (size_t index = 0; index < kCellCount; ++index) {
+    for (int count = 0; count < 20'000; ++count) cells[index] = 2;
+  }
+}
+
 int main(int, char** arguments) {
   const std::string_view scenario = arguments[1];
   cells = static_cast<long*>(std::memset(new long[kCellCount], 1, kCellCount * sizeof(long)));
@@ -35,6 +42,7 @@ int main(int, char** arguments) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::hours(1);
   std::puts("");
   std::fflush(stdout);
+  if (scenario == "one_transfer") MPI_Recv();
   while (scenario == "timed_waits" && !is_ready) condition.wait_for(lock, std::chrono::milliseconds(50));
   while (scenario == "timed_waits_until_deadline" && std::chrono::steady_clock::now() < deadline)
     condition.wait_for(lock, std::chrono::milliseconds(50));

@@ -68,6 +68,11 @@ static void run_missing_file(void) {
   while (rank == 3 && access("absent", F_OK) != 0) usleep(50000);  // at missing_file
 }
 
+static void run_rare_file_tests(void) {
+  signal_if(rank == 3);
+  while (rank == 3 && access("absent", F_OK) != 0) sleep(1);  // at rare_file_tests
+}
+
 static void run_counted_retries(void) {
   long count = 0;
   signal_if(rank == 3);
@@ -160,6 +165,21 @@ static void run_wrong_tag(void) {
 
 static void run_early_finalize(void) {
   if (enter_if_rank(1)) exit(MPI_Finalize());  // at early_finalize
+}
+
+// The other ranks have exited when rank 0 signals.
+static void run_blocked_after_finalize(void) {
+  const pid_t own_pid = getpid();
+  pid_t pids[rank_count];
+  while (access("started", F_OK) != 0) usleep(1000);
+  MPI_Gather(&own_pid, 1, MPI_INT, pids, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  MPI_Finalize();
+  signal_if(rank != 0);
+  if (rank != 0) exit(0);
+  for (int index = 1; index < rank_count; usleep(1000)) index += kill(pids[index], 0) != 0;
+  mkfifo("input", 0600);
+  signal_if(1);
+  sink = open("input", O_RDONLY);  // at blocked_after_finalize
 }
 
 static void run_extra_collective(void) {
@@ -382,6 +402,8 @@ static const struct {
                  SCENARIO(counting_workers),
                  SCENARIO(counting_ring),
                  SCENARIO(polling_ring),
+                 SCENARIO(rare_file_tests),
+                 SCENARIO(blocked_after_finalize),
                  SCENARIO(brief_subcommands),
                  SCENARIO(slow_reduction_function)};
 
