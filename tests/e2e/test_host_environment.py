@@ -73,6 +73,28 @@ def test_session_works_with_the_system_calls_of_old_kernels(session, tmp_path, v
 
 
 @run_in_pid_namespace
+def test_slow_transfer_is_not_hung_without_socket_diagnostics(session, tmp_path):
+    send = """import socket, time
+listener = socket.create_server(("127.0.0.1", 0))
+print(flush=True)
+connection = listener.accept()[0]
+while connection.send(b"x"): time.sleep(0.02)"""
+    receive = """import socket, sys
+connection = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 50000)  # The thread does not wake.
+print(flush=True)
+connection.recv(50000)"""
+    remove_new_system_calls(session, tmp_path / "wrapper", MINIMAL_KERNEL)
+    with (
+        run_target(sys.executable, "-c", send) as sender,
+        run_target(sys.executable, "-c", receive, sender.connections()[0].laddr.port, job="job"),
+    ):
+        session.start(mount=False)
+        report = session.run_json("diagnose", "--interval=150ms", "--format=json")
+    assert report["diagnosis"]["verdict"] in ("progressing", "undetermined"), str(report["diagnosis"])
+
+
+@run_in_pid_namespace
 def test_programs_with_one_inode_number_in_an_overlay_keep_their_symbols(session, tmp_path):
     script = f"""mkdir first second merged
         mount -t tmpfs none first && cp '{STACK_TARGET_PROGRAM}' first/target

@@ -21,7 +21,7 @@ constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
 constexpr auto kMemoryChangeNames =
     std::to_array<std::string_view>({"unknown", "pending", "none", "counters", "other"});
-constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "little", "bulk"});
+constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "unknown", "little", "bulk"});
 
 // Ranks start their waits at different times, so a few steps keep their text equal.
 uint64_t round_up_timeout_ms(uint64_t milliseconds) {

@@ -78,7 +78,7 @@ enum class Activity : uint8_t {
 enum class MemoryChange : uint8_t { kUnknown, kPending, kNone, kCounters, kOther };
 
 // An amount of data. kLittle is no more than the messages of a retry loop.
-enum class Volume : uint8_t { kNone, kLittle, kBulk };
+enum class Volume : uint8_t { kNone, kUnknown, kLittle, kBulk };
 
 struct Thread {
   std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.

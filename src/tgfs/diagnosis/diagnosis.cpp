@@ -9,6 +9,23 @@ namespace {
 
 constexpr size_t kMaxSuspectCount = 10;
 
+// Continues the clause about a rank that has neither progress nor a proof of its absence.
+std::string explain_missing_proof(State state, const evidence::Thread& thread) {
+  if (state == State::kNeedsSamples)
+    return ", and too few samples are comparable. A longer observation would decide it.";
+  if (state == State::kAwaitsTimer)
+    return ", which may end by itself. An observation that outlasts this wait would decide it.";
+  if (state == State::kAwaitsDevice)
+    return ". The work of a device is not visible, so its vendor's tools would decide it.";
+  if (thread.moved_data == evidence::Volume::kUnknown)
+    return ", and the bytes on its socket are not visible. The kernel module tcp_diag, and a node server in "
+           "its network namespace, would decide it.";
+  if (thread.may_have_deadline)
+    return ", and may be waiting for a deadline. An observation that outlasts it would decide it.";
+  return " without clear progress: slow work and a loop that only counts its retries look the same. The file "
+         "`variables` would decide it.";
+}
+
 class VerdictBuilder {
  public:
   VerdictBuilder(const Observation& observation, const SetFormatter& format_set)
@@ -53,18 +70,7 @@ class VerdictBuilder {
       return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
     if (state <= State::kAwaitsTimer)
       diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
-    diagnosis.summary +=
-        state == State::kNeedsSamples
-            ? ", and too few samples are comparable. A longer observation would decide it."
-        : state == State::kAwaitsTimer
-            ? ", which may end by itself. An observation that outlasts this wait would decide it."
-        : thread.may_have_deadline
-            ? ", and may be waiting for a deadline. An observation that outlasts it would decide it."
-        : state == State::kChanges
-            ? " without clear progress: slow work and a loop that only counts its retries look the same. The "
-              "file `variables` would decide it."
-            : ". The work of a device is not visible, so its vendor's tools would decide it.";
-    diagnosis.summary += describe_stuck_ranks(State::kLoops);
+    diagnosis.summary += explain_missing_proof(state, thread) + describe_stuck_ranks(State::kLoops);
     return diagnosis;
   }
 

@@ -84,13 +84,13 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
       {is_idle && thread.wait.kind == WaitKind::kStopped, State::kStopped},
       {data == Volume::kBulk, State::kAdvances},
       {activity == Activity::kAdvances,
-       is_polling && data == Volume::kNone ? State::kChanges : State::kAdvances},
+       is_polling && data < Volume::kLittle ? State::kChanges : State::kAdvances},
       {activity == Activity::kUnknown, State::kNeedsSamples},
-      {data == Volume::kLittle || (traffic == Volume::kBulk && thread.wait.kind == WaitKind::kCondition),
+      {data != Volume::kNone || (traffic == Volume::kBulk && thread.wait.kind == WaitKind::kCondition),
        State::kChanges},
       {thread.has_pending_timer && thread.wait.timeout_ms <= kMaxTimerMs, State::kAwaitsTimer},
-      {thread.may_have_deadline && !is_polling, State::kChanges},
       {memory == MemoryChange::kPending, State::kNeedsSamples},
+      {thread.may_have_deadline && !is_polling, State::kChanges},
       {is_idle ? memory > MemoryChange::kNone : !recurs, State::kChanges}};
   const auto* row = std::ranges::find(rows, true, &std::pair<bool, State>::first);
   return row != rows.end() ? row->second : classify_wait(thread, call, context);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 
@@ -82,8 +83,10 @@ MeasuredWait describe_descriptor(const Process& process, int number, const Evide
     return {{.kind = WaitKind::kTerminal}};
   if (target.starts_with("socket:")) {
     const auto sockets = sources.get_sockets();
-    if (!sockets->contains(target)) return {{.kind = WaitKind::kSocket}};
-    return describe_socket(descriptor.pid, sockets->at(target), sources);
+    if (sockets->contains(target)) return describe_socket(descriptor.pid, sockets->at(target), sources);
+    std::string protocol(32, '\0');
+    getxattr(descriptor.get_path("fd").c_str(), "system.sockprotoname", protocol.data(), protocol.size());
+    return {{.kind = WaitKind::kSocket}, 0, protocol.starts_with("TCP")};
   }
   // The cached type suffices, so this does not wait for a file server.
   struct statx status {};
@@ -106,10 +109,12 @@ MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbe
                                   const EvidenceSources& sources) {
   Wait wait{.kind = numbers.empty() ? WaitKind::kSleep : WaitKind::kEvent};
   uint64_t byte_count = 0;
+  bool has_unknown_count = false;
   std::optional<uint64_t> timeout_ms;
   for (size_t index = 0; index < std::min(numbers.size(), kMaxDescriptorCount); ++index) {
     const MeasuredWait part = describe_descriptor(process, numbers[index], sources);
     byte_count += part.byte_count;
+    has_unknown_count |= part.has_unknown_count;
     if (get_relevance(part) > get_relevance(wait)) wait = part;
     if (part.kind != WaitKind::kEvent) continue;
     // The targets of an epoll descriptor, or the remaining time of a timerfd.
@@ -122,7 +127,7 @@ MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbe
     }
   }
   wait.timeout_ms = timeout_ms;
-  return {wait, byte_count};
+  return {wait, byte_count, has_unknown_count};
 }
 
 Wait describe_file_lock(const Process& process, int number, const EvidenceSources& sources) {

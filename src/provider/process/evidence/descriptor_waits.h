@@ -28,6 +28,7 @@ struct EvidenceSources {
 
 struct MeasuredWait : evidence::Wait {
   uint64_t byte_count = 0;  // That the awaited TCP sockets have carried, and that the awaited files hold.
+  bool has_unknown_count = false;  // The kernel does not report on one of those sockets.
 };
 
 // Describes the descriptor that is most likely to be the reason for the wait. Expands epoll descriptors.

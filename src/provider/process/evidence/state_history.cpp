@@ -63,14 +63,15 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     if (next == earlier.words.end() || next->key != word.key) continue;
     const auto match = next++;
     if (match->value == word.value) continue;
-    if (is_current_time(later.words, &word - later.words.data())) {
+    const bool is_flag =
+        word.is_global && (word.value ^ match->value) == 1 && static_cast<uint32_t>(word.value) <= 1;
+    if (is_flag || is_current_time(later.words, &word - later.words.data())) {
       change = std::max(change, Change::kClocks);
       continue;
     }
     const int64_t step = std::abs(subtract_counters(word.value, match->value));
-    const bool may_be_flag = word.is_global && step == 1;
-    if (!may_be_flag && counter_step == 0) counter_step = step;
-    if (step == 0 || (!may_be_flag && step != counter_step)) return Change::kOther;
+    if (counter_step == 0) counter_step = step;
+    if (step == 0 || step != counter_step) return Change::kOther;
     change = Change::kCounter;
   }
   return change;

@@ -25,7 +25,7 @@ struct StateSample {
   std::vector<StateWord> words;
 };
 
-// The difference between two samples with one position.
+// The difference between two samples with one position. kClocks includes global flags.
 enum class Change : uint8_t { kNone, kClocks, kCounter, kOther, kUnknown };
 
 // Keeps a digest of each sample, and the words of the first sample at each position, up to fixed limits.

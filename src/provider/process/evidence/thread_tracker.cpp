@@ -356,6 +356,7 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
           ? Volume::kBulk
           : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count),
                             last_time_ - first_time_);
+  if (last_wait_.has_unknown_count) thread.moved_data = std::max(thread.moved_data, Volume::kUnknown);
 
   if (has_polled() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
     thread.frames.erase(std::find(thread.frames.rbegin(), thread.frames.rend(), thread.location).base(),

@@ -176,7 +176,11 @@ static void run_blocked_after_finalize(void) {
   MPI_Finalize();
   signal_if(rank != 0);
   if (rank != 0) exit(0);
-  for (int index = 1; index < rank_count; usleep(1000)) index += kill(pids[index], 0) != 0;
+  for (int index = 1; index < rank_count; ++index) {
+    char path[32];
+    snprintf(path, sizeof path, "/proc/%d/exe", pids[index]);
+    while (access(path, F_OK) == 0) usleep(1000);
+  }
   mkfifo("input", 0600);
   signal_if(1);
   sink = open("input", O_RDONLY);  // at blocked_after_finalize

@@ -147,6 +147,7 @@ TEST(Rules, EachRowOfTheDecisionTable) {
       {"idle", "waits_for: resume", Verdict::kHung},
       {"idle", "waits_for: file", Verdict::kHung},
       {"idle", "waits_for: file;moved_data: little", Verdict::kUndetermined},
+      {"idle", "waits_for: socket;moved_data: unknown", Verdict::kUndetermined},
       {"repeats", "waits_for: file;moved_data: bulk", Verdict::kProgressing},
       {"idle", "frame: PMPI_File_write_all;moved_data: bulk", Verdict::kProgressing},
       {"idle", "waits_for: condition;timeout_ms: 60000;pending_timer: true", Verdict::kUndetermined},
