@@ -162,9 +162,12 @@ void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<
 }
 
 void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done) {
-  // Relays merge the results of an open on their event loops.
+  // Relays merge the results of an open on their event loops, and a large read needs its admission first.
   const auto filter = filters_.get_filter(path.options.filter);
-  const auto first_read = filter && !(*filter)->may_block() ? first_reads_.begin_read(path, mode) : nullptr;
+  const bool can_carry_read =
+      filter && !(*filter)->may_block() &&
+      !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
+  const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode) : nullptr;
   start_open(
       coordinator_, {path, mode, first_read},
       [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
@@ -287,7 +290,8 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
                             filter,
                             {handle.files, options.range, options.filter},
                             coordinator_.compute_deadlines(options.timeout - render_time),
-                            options.max_bytes};
+                            options.max_bytes,
+                            compute_sharing_key(handle.path)};
   parameters.deadlines.timeout = options.timeout;
   parameters.first_read = first_reads_.take_read(id, parameters.operation);
   if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;

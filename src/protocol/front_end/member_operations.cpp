@@ -6,19 +6,21 @@
 namespace tgfs {
 namespace {
 
+constexpr uint64_t kMinLargeContentBytes = 4 << 20;
+
 // Collects states and fetches their contents at the same time, so that a slow node delays no other's content.
 // Its deadline timer owns it.
 class GroupRead : public std::enable_shared_from_this<GroupRead> {
  public:
   GroupRead(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
-            ReadHandler on_done)
+            SharedReservation memory, ReadHandler on_done)
       : coordinator_(coordinator),
         resources_(resources),
         parameters_(std::move(parameters)),
         on_done_(std::move(on_done)),
         number_(parameters_.first_read ? parameters_.first_read->request.number
                                        : coordinator.begin_operation()),
-        memory_(std::make_shared<MemoryReservation>(resources.budget, MemoryUse::kRead)),
+        memory_(std::move(memory)),
         collector_(
             parameters_.filter->create_collector(parameters_.membership->table, parameters_.max_bytes)),
         fetcher_(coordinator, resources, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},
@@ -91,6 +93,9 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     const uint64_t render_bytes =
         parameters_.will_render ? content_bytes / 8 + fetcher_.get_max_content_bytes() : 0;
     const uint64_t size = collector_->count_overhead_bytes() + plugin_state_bytes_ + content_bytes;
+    if (parameters_.will_render && content_bytes >= kMinLargeContentBytes)
+      resources_.large_reads.raise_size(parameters_.key, coordinator_.get_time(), memory_,
+                                        size + render_bytes);
     const Status status =
         memory_->reserve(size + render_bytes).and_then([&] { return memory_->resize(size); });
     if (status) return fetcher_.send_batches();
@@ -183,7 +188,16 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
 
 void start_read(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
                 ReadHandler on_done) {
-  std::make_shared<GroupRead>(coordinator, resources, std::move(parameters), std::move(on_done))
+  auto memory = std::make_shared<MemoryReservation>(resources.budget, MemoryUse::kRead);
+  const TimePoint now = coordinator.get_time();
+  // The nodes have done the work of a first read already.
+  if (const Status status = resources.large_reads.admit_read(parameters.key, now, memory);
+      !status && !parameters.first_read) {
+    coordinator.start_timer(now, [on_done = std::move(on_done), status] { on_done(forward_error(status)); });
+    return;
+  }
+  std::make_shared<GroupRead>(coordinator, resources, std::move(parameters), std::move(memory),
+                              std::move(on_done))
       ->send_request();
 }
 

@@ -18,6 +18,7 @@ struct ReadParameters {
   ReadOperation operation;
   Deadlines deadlines;
   uint64_t max_bytes = 0;
+  Digest key;  // Equal for reads of one path with equal options.
   bool will_render = true;
   std::shared_ptr<FirstRead> first_read;  // If set, this read completes that one.
 };

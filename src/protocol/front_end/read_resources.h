@@ -5,6 +5,7 @@
 
 #include "base/common/content_cache.h"
 #include "base/common/memory_budget.h"
+#include "protocol/front_end/large_reads.h"
 #include "protocol/overlay/filter_jobs.h"
 
 namespace tgfs {
@@ -16,6 +17,7 @@ struct ReadResources {
   std::shared_ptr<MemoryBudget> budget;
   ParallelRunner run_tasks = run_serially;
   ContentCache cache{kContentCacheBytes};
+  LargeReads large_reads;
   uint64_t transit_bytes = 0;  // Requested by the batches in all fetchers' windows.
 };
 
