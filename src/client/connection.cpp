@@ -72,6 +72,8 @@ Status Connection::send_bytes(std::string_view bytes) {
     const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (size >= 0) {
       bytes.remove_prefix(size);
+    } else if (errno == EPIPE) {
+      return {};  // A front end that refuses a connection has sent the cause.
     } else if (errno != EAGAIN) {
       return make_system_error("cannot send to the front end");
     } else if (Status status = wait_for_event(POLLOUT); !status) {

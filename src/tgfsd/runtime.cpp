@@ -2,6 +2,7 @@
 
 #include <sys/random.h>
 
+#include "protocol/overlay/refused_reply.h"
 #include "runtime/transport/host_address.h"
 #include "tgfsd/allocator.h"
 
@@ -45,6 +46,7 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
 
   TransportConfig transport = {.listen_address = settings.listen_address,
                                .worker_limits = settings.worker_limits,
+                               .link = {.replace_message = make_refused_reply},
                                .on_connect_result = std::move(on_connect_result)};
   if (settings.config.identity.role == Role::kFrontEnd)
     transport.handshake.accept_thread_count = kFrontEndAcceptThreadCount;

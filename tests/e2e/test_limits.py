@@ -6,6 +6,8 @@ import errno
 import json
 import os
 import re
+import resource
+import subprocess
 from pathlib import Path
 
 import psutil
@@ -188,21 +190,67 @@ def test_pending_writes_wait_within_the_budget(start_cluster, tmp_path, has_paus
         assert get_peak_mebibytes(daemon) - initial_peak < 36, daemon
 
 
-def test_listing_of_many_ranks_fits_in_a_small_budget(start_cluster):
-    cluster = start_cluster(generate_workload(16, 20000), "--memory-budget", 8)
-    assert sorted(map(int, os.listdir(cluster.mount / "jobs/sim"))) == list(range(320000))
+@contextlib.contextmanager
+def expect_peak_growth_below(cluster, max_mebibytes):
+    daemons = cluster.get_topology().values()
+    initial_peaks = [get_peak_mebibytes(daemon) for daemon in daemons]
+    yield
+    for daemon, initial_peak in zip(daemons, initial_peaks, strict=True):
+        assert get_peak_mebibytes(daemon) - initial_peak < max_mebibytes, daemon
 
 
-def test_inodes_that_the_kernel_caches_are_evicted(small_cluster):
-    jobs = small_cluster.mount / "jobs"
-    descriptor = os.open(jobs, os.O_PATH)
-    for index in range(1000):
-        os.close(os.open(jobs / f"{index:0900}", os.O_PATH))
-    link = Path(f"/proc/self/fd/{descriptor}")
-    wait_until(lambda: jobs.is_dir() and link.readlink() != jobs, "the eviction of the directory")
-    assert os.stat("sim/0/stack", dir_fd=descriptor).st_size == 0
+@pytest.mark.parametrize("placement", ["block", "cyclic"])
+def test_listing_of_many_ranks_fits_in_a_small_budget(start_cluster, placement):
+    cluster = start_cluster(generate_workload(32, 20000, placement=placement), "--memory-budget", 8)
+    assert sorted(map(int, os.listdir(cluster.mount / "jobs/sim"))) == list(range(640000))
+    names = re.findall(r"\d+", cluster.run("ls", "jobs/sim").stdout)
+    assert sorted(map(int, names)) == list(range(640000))
+
+
+def test_find_stays_within_the_budget_and_keeps_directories_in_use(start_cluster):
+    cluster = start_cluster(generate_workload(1, 40000), "--memory-budget", 8)
+    job = cluster.mount / "jobs/sim"
+    descriptor = os.open(job / "1", os.O_PATH)
+    command = ["sh", "-c", "read line; cat status ../3/status"]
+    with subprocess.Popen(command, cwd=job / "2", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        with expect_peak_growth_below(cluster, 6):
+            listing = subprocess.check_output(["find", job, "-mindepth", "1", "-maxdepth", "1", "-printf", "%s\\n"])
+        assert re.findall(rb"rank: (\d+)", shell.communicate()[0]) == [b"2", b"3"]
+    assert listing.count(b"\n") == 40000
+    assert os.stat("stack", dir_fd=descriptor).st_size == 0
     os.close(descriptor)
-    small_cluster.model.check_stacks(small_cluster.read_job_file("stack"))
+    for rank in range(39999, 30000, -10):  # The kernel still has these directories.
+        assert f"rank: {rank}\n" in (job / f"{rank}/status").read_text()
+
+
+def test_connections_beyond_the_budget_are_refused_with_the_cause(start_cluster):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    cluster = start_cluster(generate_workload(1), "--memory-budget", 8, mount=False)
+    with contextlib.ExitStack() as sessions, pytest.raises(OSError, match="memory budget of the front end"):
+        for _ in range(5000):
+            session = sessions.enter_context(tgfs.Session(cluster.session_directory))
+        session.list_directory("")
+    wait_until(lambda: cluster.run("ls", "jobs", check=False).returncode == 0, "the release")
+
+
+def test_replies_beyond_the_budget_fail_only_their_nodes(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "target").touch()
+    for index in range(15000):
+        os.link(tmp_path / "target", f"{tmp_path}/data/{index:0250}x0")
+    options = ("--fan-out", 32, "--memory-budget", 18, "--export", f"data={tmp_path}/data")
+    cluster = start_cluster(generate_workload(64, 1), *options)
+    with expect_peak_growth_below(cluster, 36):
+        process = cluster.run("ls", "nodes/@all:timeout=60s/files/data", check=False)
+    assert (process.returncode, "memory budget" in process.stderr) == (1, True)
+    cluster.model.check_stacks(cluster.read_job_file("stack"))
+
+
+def test_request_is_charged_for_each_link(start_cluster):
+    cluster = start_cluster(generate_workload(32, 1), "--fan-out", 32, "--memory-budget", 18, mount=False)
+    with tgfs.Session(cluster.session_directory) as session, pytest.raises(OSError, match="memory budget"):
+        session.open_file(f"jobs/sim/@all:field={'x' * MEBIBYTE}/status")
 
 
 def test_directory_beyond_the_budget_is_refused(small_cluster, tmp_path):

@@ -1,6 +1,6 @@
 // Decodes the input as each kind of value that one daemon sends to another, or saves.
 #include "fuzz_target.h"
-#include "protocol/overlay/merge.h"
+#include "protocol/overlay/listing_merge.h"
 #include "protocol/overlay/messages.h"
 #include "protocol/overlay/roster.h"
 #include "protocol/overlay/route.h"

@@ -6,26 +6,61 @@ namespace tgfs {
 namespace {
 
 constexpr size_t kMaxContentBytes = size_t{4} << 20;
-constexpr size_t kEntryOverheadBytes = 160;
+// A generation ends at this fraction of the budget, so that an idle daemon stays small.
+constexpr uint64_t kGenerationDivisor = 12;
+
+uint64_t count_entry_bytes(const Bytes& bytes) {
+  constexpr size_t kEntryOverheadBytes = 160;
+  return bytes.view.size() + kEntryOverheadBytes;
+}
 
 }  // namespace
 
+ContentCache::ContentCache(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {
+  budget_->add_cache(*this);
+}
+
+ContentCache::~ContentCache() {
+  budget_->remove_cache(*this);
+  clear();
+}
+
 std::optional<Bytes> ContentCache::find_content(const Digest& digest) {
-  if (const auto position = newer_.find(digest); position != newer_.end()) return position->second;
-  const auto entry = older_.extract(digest);
+  const std::lock_guard lock(mutex_);
+  if (const auto found = newer_.contents.find(digest); found != newer_.contents.end()) return found->second;
+  auto entry = older_.contents.extract(digest);
   if (entry.empty()) return std::nullopt;
-  add_content(digest, entry.mapped());
-  return entry.mapped();
+  older_.byte_count -= count_entry_bytes(entry.mapped());
+  newer_.byte_count += count_entry_bytes(entry.mapped());
+  return newer_.contents.insert(std::move(entry)).position->second;
 }
 
 void ContentCache::add_content(const Digest& digest, Bytes bytes) {
   if (bytes.view.size() > kMaxContentBytes) return;
-  if (newer_byte_count_ >= generation_bytes_) {
-    older_ = std::exchange(newer_, {});
-    newer_byte_count_ = 0;
+  const uint64_t byte_count = count_entry_bytes(bytes);
+  if (!budget_->reserve_cached_bytes(byte_count)) return;  // It may call `evict_older_half`.
+  const std::lock_guard lock(mutex_);
+  if (newer_.byte_count >= budget_->get_limit_bytes() / kGenerationDivisor) start_generation();
+  if (newer_.contents.emplace(digest, std::move(bytes)).second) {
+    newer_.byte_count += byte_count;
+  } else {
+    budget_->release_cached_bytes(byte_count);
   }
-  newer_byte_count_ += bytes.view.size() + kEntryOverheadBytes;
-  newer_.emplace(digest, std::move(bytes));
+}
+
+void ContentCache::clear() {
+  const std::lock_guard lock(mutex_);
+  start_generation();
+  start_generation();
+}
+
+void ContentCache::evict_older_half() {
+  const std::lock_guard lock(mutex_);
+  start_generation();
+}
+
+void ContentCache::start_generation() {
+  budget_->release_cached_bytes(std::exchange(older_, std::exchange(newer_, {})).byte_count);
 }
 
 }  // namespace tgfs

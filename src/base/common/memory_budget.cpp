@@ -19,6 +19,30 @@ void MemoryBudget::configure(std::string daemon_name, uint64_t limit_bytes, Grow
   on_growth_ = std::move(on_growth);
 }
 
+void MemoryBudget::add_cache(EvictableMemory& cache) {
+  const std::lock_guard lock(cache_mutex_);
+  caches_.push_back(&cache);
+}
+
+void MemoryBudget::remove_cache(EvictableMemory& cache) {
+  const std::lock_guard lock(cache_mutex_);
+  std::erase(caches_, &cache);
+}
+
+bool MemoryBudget::reserve_cached_bytes(uint64_t byte_count) {
+  if (used_bytes_ + byte_count > limit_bytes_) return false;
+  cached_bytes_ += byte_count;
+  evict_excess();
+  return true;
+}
+
+void MemoryBudget::evict_excess() {
+  for (int round = 0; round < 2 && used_bytes_ + cached_bytes_ > limit_bytes_; ++round) {
+    const std::lock_guard lock(cache_mutex_);
+    for (EvictableMemory* cache : caches_) cache->evict_older_half();
+  }
+}
+
 Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size, MemoryUse use) {
   // A reservation leaves room for two more of its size, up to a ninth of the limit. So large reservations
   // cannot exhaust the budget, and never cause the refusal of a small one.
@@ -28,6 +52,7 @@ Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size, Memo
   uint64_t used_bytes = used_bytes_;
   while (used_bytes - old_size + new_size <= available_bytes) {
     if (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes - old_size + new_size)) continue;
+    evict_excess();
     if (on_growth_ && (growth_bytes_ += new_size - old_size) >= kGrowthStepBytes) {
       growth_bytes_ = 0;
       on_growth_(used_bytes_);
@@ -65,6 +90,7 @@ Status MemoryReservation::resize(uint64_t size) {
 
 void MemoryReservation::force_size(uint64_t size) {
   if (size != capacity_) budget_->used_bytes_ += size - capacity_;  // Modulo 2^64.
+  if (size > capacity_) budget_->evict_excess();
   size_ = capacity_ = size;
 }
 

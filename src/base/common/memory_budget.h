@@ -4,7 +4,9 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <vector>
 
 #include "base/common/bytes.h"
 #include "base/common/error.h"
@@ -13,6 +15,15 @@ namespace tgfs {
 
 // Reads leave a part of the budget free, so that no number of open files and results refuses a `resume`.
 enum class MemoryUse : uint8_t { kAny, kRead };
+
+// A cache, whose memory the budget takes back for reservations. Two calls empty it.
+class EvictableMemory {
+ public:
+  virtual ~EvictableMemory() = default;
+
+  // Runs on any thread, and must not reserve memory.
+  virtual void evict_older_half() = 0;
+};
 
 // Thread-safe, except for `configure`.
 class MemoryBudget {
@@ -26,18 +37,30 @@ class MemoryBudget {
 
   void configure(std::string daemon_name, uint64_t limit_bytes, GrowthHandler on_growth = nullptr);
   uint64_t get_limit_bytes() const { return limit_bytes_; }
+  // Returns the total of the reservations, which excludes the caches.
   uint64_t get_used_bytes() const { return used_bytes_; }
+
+  void add_cache(EvictableMemory& cache);
+  void remove_cache(EvictableMemory& cache);
+  // Evicts other cached bytes if necessary. Returns false if the reservations leave no room.
+  bool reserve_cached_bytes(uint64_t byte_count);
+  void release_cached_bytes(uint64_t byte_count) { cached_bytes_ -= byte_count; }
 
  private:
   friend class MemoryReservation;
 
   Status grow_reservation(uint64_t old_size, uint64_t new_size, MemoryUse use);
+  // Evicts until the reservations and the caches fit together.
+  void evict_excess();
 
   std::string daemon_name_;
   uint64_t limit_bytes_;
   GrowthHandler on_growth_;
   std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> cached_bytes_ = 0;
   std::atomic<uint64_t> growth_bytes_ = 0;  // Since the last call of `on_growth_`.
+  std::mutex cache_mutex_;
+  std::vector<EvictableMemory*> caches_;
 };
 
 // Returns the budget of the daemon that this process runs, for its providers and links. It has no limit until

@@ -21,11 +21,8 @@ DirectoryEntry Listing::get_entry(size_t index) const {
           run.attributes};
 }
 
-uint64_t Listing::count_name_bytes() const {
-  uint64_t byte_count = 0;
-  for (const Run& run : runs_)
-    byte_count += run.names.count * get_name(run.names, run.names.count - 1).size();
-  return byte_count;
+size_t Listing::get_run_end(size_t index) const {
+  return std::ranges::upper_bound(runs_, index, {}, &Run::end_index)->end_index;
 }
 
 uint64_t Listing::count_storage_bytes() const {

@@ -22,8 +22,8 @@ class Listing {
   size_t size() const { return runs_.empty() ? 0 : runs_.back().end_index; }
   DirectoryEntry get_entry(size_t index) const;
   uint64_t count_storage_bytes() const;
-  // Returns an upper bound of the total length of the names.
-  uint64_t count_name_bytes() const;
+  // Returns the end of the entries that differ from the one at `index` only in their ascending number.
+  size_t get_run_end(size_t index) const;
 
   Undecided undecided;
   SharedReservation memory;  // Counts the listing while a client holds it.

@@ -53,6 +53,15 @@ Status check_selector_memory(const Path& path, const std::shared_ptr<MemoryBudge
   return MemoryReservation(budget).reserve(byte_count);
 }
 
+// Returns the bytes of `path` in each request, of which every link to a child can hold a copy. A node gets
+// only its own part of a long selector.
+uint64_t count_request_bytes(const Path& path) {
+  uint64_t byte_count = path.options.where.size() + encode_value(path.options.filter).size();
+  for (const PathComponent& component : path.components)
+    byte_count += component.is_selector ? 0 : component.text.size();
+  return byte_count;
+}
+
 // Covers every option, and `values`.
 template <typename... Values>
 Digest compute_sharing_key(const Path& path, const Values&... values) {
@@ -105,7 +114,8 @@ template <typename Value, typename Starter>
 void GroupManager::start_checked(const Path& path, Callback<Value> on_done, Starter start) {
   const auto filter = get_checked_filter(path.options);
   if (!filter) return on_done(forward_error(filter));
-  auto memory = reserve_memory(resources_.budget, kBookkeepingBytes);
+  auto memory = reserve_memory(resources_.budget,
+                               kBookkeepingBytes + count_request_bytes(path) * coordinator_.get_fan_out());
   if (!memory) return on_done(forward_error(memory));
   on_done = hold_reservation(std::move(*memory), std::move(on_done));
   if ((*filter)->has_valid_options()) return start(path, std::move(on_done));
@@ -273,7 +283,9 @@ Result<GroupManager::OpenHandle> GroupManager::prepare_operation(GroupHandle han
   const auto position = handles_.find(handle);
   if (position == handles_.end()) return make_error(EBADF, "group handle {} is not open", handle);
   // An operation needs less than a handle, so that handles which have used up the budget can still be used.
-  return reserve_memory(resources_.budget, kBookkeepingBytes / 2).map([position](SharedReservation memory) {
+  const uint64_t byte_count =
+      kBookkeepingBytes / 2 + count_request_bytes(position->second.path) * coordinator_.get_fan_out();
+  return reserve_memory(resources_.budget, byte_count).map([position](SharedReservation memory) {
     OpenHandle copy = position->second;
     copy.own_memory = std::move(memory);
     return copy;

@@ -6,7 +6,7 @@
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
 #include "protocol/overlay/layout.h"
-#include "protocol/overlay/merge.h"
+#include "protocol/overlay/listing_merge.h"
 
 namespace tgfs {
 namespace {

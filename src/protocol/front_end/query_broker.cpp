@@ -90,7 +90,7 @@ void QueryBroker::add_debug_file(const DebugFileReport& report) {
 }
 
 void QueryBroker::invalidate_answers() {
-  answers_ = ContentCache(kMaxCacheBytes);
+  answers_.clear();
   coordinator_.begin_answer_generation();
 }
 

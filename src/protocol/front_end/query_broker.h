@@ -15,15 +15,13 @@ namespace tgfs {
 
 class QueryBroker {
  public:
-  QueryBroker(Environment& environment, Coordinator& coordinator)
-      : environment_(environment), coordinator_(coordinator) {}
+  QueryBroker(Environment& environment, Coordinator& coordinator, std::shared_ptr<MemoryBudget> budget)
+      : environment_(environment), coordinator_(coordinator), answers_(std::move(budget)) {}
 
   void handle_request(LinkId link, QueryRequest& request);
   Counters get_counters() const;
 
  private:
-  static constexpr size_t kMaxCacheBytes = size_t{32} << 20;
-
   struct Question {
     std::string text;
     std::set<QuerySource> sources;
@@ -90,7 +88,7 @@ class QueryBroker {
 
   Environment& environment_;
   Coordinator& coordinator_;
-  ContentCache answers_{kMaxCacheBytes};
+  ContentCache answers_;
   LabelRegistry labels_;
   std::map<QuerySubject, Subject> subjects_;
   bool is_tick_scheduled_ = false;

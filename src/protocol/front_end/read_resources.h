@@ -10,13 +10,11 @@
 
 namespace tgfs {
 
-inline constexpr size_t kContentCacheBytes = size_t{32} << 20;
-
 struct ReadResources {
   FilterJobs filter_jobs;
   std::shared_ptr<MemoryBudget> budget;
   ParallelRunner run_tasks = run_serially;
-  ContentCache cache{kContentCacheBytes};
+  ContentCache cache{budget};
   LargeReads large_reads;
   uint64_t transit_bytes = 0;  // Requested by the batches in all fetchers' windows.
 };

@@ -63,7 +63,9 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
   if (std::holds_alternative<FetchOperation>(operation.body)) {
     NodeResult parts = unwrap_result(context.node, fetch_contents(id, context.argument));
     return send_message(get_environment(), link,
-                        Reply{request.attempt, make_node_result(context.node, std::move(parts))});
+                        Reply{.attempt = request.attempt,
+                              .result = make_node_result(context.node, std::move(parts)),
+                              .is_admitted = true});
   }
   // Invariant: an operation starts once. A retry or hedge arrives on another link, before or after the
   // result.

@@ -1,9 +1,9 @@
 #include "protocol/overlay/merge.h"
 
 #include <algorithm>
-#include <unordered_map>
 #include <unordered_set>
 #include "protocol/overlay/invariant.h"
+#include "protocol/overlay/listing_merge.h"
 #include "protocol/overlay/open_state.h"
 
 namespace tgfs {
@@ -95,27 +95,6 @@ PartialResult merge_results(const OperationBody& operation, std::vector<PartialR
   PartialResult read = merge_own_results(operation, std::move(first_reads), filter);
   merged.first_read = {std::move(read.covered), std::move(read.failures), std::move(read.state),
                        std::move(contents)};
-  return merged;
-}
-
-Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_view> states) {
-  std::vector<ListingEntry> merged;
-  std::unordered_map<std::string, size_t> indexes;
-  for (const std::string_view state : states) {
-    auto entries = decode_value<std::vector<ListingEntry>>(state);
-    if (!entries) return entries;
-    for (ListingEntry& entry : *entries) {
-      std::string key;
-      ByteWriter(key).write(entry.names, entry.attributes);
-      const auto [position, is_new] = indexes.try_emplace(std::move(key), merged.size());
-      if (is_new) {
-        merged.push_back(std::move(entry));
-      } else {
-        merged[position->second].node_count += entry.node_count;
-        merged[position->second].is_exclusive &= entry.is_exclusive;
-      }
-    }
-  }
   return merged;
 }
 

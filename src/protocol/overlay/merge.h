@@ -18,7 +18,4 @@ const FilterSpec* find_filter(const OperationBody& operation);
 PartialResult merge_results(const OperationBody& operation, std::vector<PartialResult> results,
                             const Result<std::shared_ptr<Filter>>& filter);
 
-// Returns the union of the states of a LookupOperation.
-Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_view> states);
-
 }  // namespace tgfs

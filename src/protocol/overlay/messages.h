@@ -139,9 +139,10 @@ struct Request {
 struct Reply {
   AttemptId attempt;
   PartialResult result;
-  RangeSet declined;  // Targets that the sender gives up without any evidence that they have failed.
+  RangeSet declined;         // Targets that the sender gives up without any evidence that they have failed.
+  bool is_admitted = false;  // It answers a fetch within the front end's window, so no link refuses it.
 
-  TGFS_FIELDS(attempt, result, declined)
+  TGFS_FIELDS(attempt, is_admitted, result, declined)  // make_refused_reply depends on the order.
 };
 
 struct Exit {

@@ -81,7 +81,7 @@ void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
 
 void QueryRelay::set_session(const SessionState& session) {
   if (std::exchange(epoch_, session.epoch) != session.epoch) {
-    answers_ = ContentCache(kMaxCacheBytes);
+    answers_.clear();
     generation_ = 0;
   }
   raise_generation(session.answer_generation);
@@ -90,7 +90,7 @@ void QueryRelay::set_session(const SessionState& session) {
 void QueryRelay::raise_generation(uint64_t generation) {
   if (generation <= generation_) return;
   generation_ = generation;
-  answers_ = ContentCache(kMaxCacheBytes);
+  answers_.clear();
 }
 
 void QueryRelay::advance_time() {

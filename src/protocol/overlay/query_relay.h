@@ -17,8 +17,12 @@ class QueryRelay {
   // Returns the parent's link and gather for one of the relay's gathers, or nothing if that has ended.
   using ParentFinder = std::function<std::optional<QuerySource>(uint64_t gather)>;
 
-  QueryRelay(Environment& environment, const Timing& timing, ParentFinder find_parent)
-      : environment_(environment), timing_(timing), find_parent_(std::move(find_parent)) {}
+  QueryRelay(Environment& environment, const Timing& timing, std::shared_ptr<MemoryBudget> budget,
+             ParentFinder find_parent)
+      : environment_(environment),
+        timing_(timing),
+        find_parent_(std::move(find_parent)),
+        answers_(std::move(budget)) {}
 
   void handle_request(LinkId link, QueryRequest& request);
   void handle_reply(LinkId link, const QueryReply& reply);
@@ -29,8 +33,6 @@ class QueryRelay {
   TimePoint finish_event();
 
  private:
-  static constexpr size_t kMaxCacheBytes = size_t{16} << 20;
-
   struct SubjectState {
     SubjectQuestions unsent;
     uint64_t sent_holder_count = 0;
@@ -52,7 +54,7 @@ class QueryRelay {
   ParentFinder find_parent_;
   uint64_t epoch_ = 0;
   uint64_t generation_ = 0;
-  ContentCache answers_{kMaxCacheBytes};
+  ContentCache answers_;
   std::map<uint64_t, GatherState> gathers_;
 };
 

@@ -21,7 +21,8 @@ Relay::Relay(Environment& environment, DaemonConfig config)
               std::bind_front(&Relay::handle_result, this)),
       filters_(get_config().plugins),
       filter_jobs_(environment, [this] { update_wakeup(); }),
-      queries_(environment, get_config().timing, std::bind_front(&Relay::find_parent, this)),
+      queries_(environment, get_config().timing, get_config().budget,
+               std::bind_front(&Relay::find_parent, this)),
       joins_(environment) {}
 
 RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference,
@@ -142,7 +143,10 @@ void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
     start_merge(gather, request, std::move(*filter));
   } else {
     PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filter);
-    send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
+    send_message(get_environment(), request.link,
+                 Reply{.attempt = request.attempt,
+                       .result = std::move(merged),
+                       .is_admitted = std::holds_alternative<FetchOperation>(request.operation.body)});
   }
   request.memory->force_size(request.memory->size() - std::exchange(request.buffered_bytes, 0));
   request.has_flushed = true;

@@ -19,7 +19,7 @@ class FrontEndMachine final : public FrontEnd {
                      std::move(front_end_config.check_join)),
         groups_(environment, coordinator_, std::move(config.plugins), config.budget,
                 front_end_config.run_tasks),
-        queries_(environment, coordinator_) {
+        queries_(environment, coordinator_, config.budget) {
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
   }
 

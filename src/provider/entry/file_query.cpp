@@ -10,13 +10,9 @@ Digest compute_question_key(const QuerySubject& subject, std::string_view questi
   return compute_digest({reinterpret_cast<const char*>(parts.data()), sizeof parts});
 }
 
-std::optional<Bytes> AnswerCache::find_answer(const Digest& key) {
-  const std::lock_guard lock(mutex_);
-  return answers_.find_content(key);
-}
+std::optional<Bytes> AnswerCache::find_answer(const Digest& key) { return answers_.find_content(key); }
 
 void AnswerCache::add_answer(const Digest& key, Bytes answer) {
-  const std::lock_guard lock(mutex_);
   answers_.add_content(key, std::move(answer));
 }
 
@@ -27,7 +23,7 @@ void AnswerCache::add_derived_content(const Digest& key, Bytes content, uint64_t
 
 void AnswerCache::clear() {
   const std::lock_guard lock(mutex_);
-  answers_ = ContentCache(kMaxBytes);
+  answers_.clear();
   ++version_;
 }
 

@@ -131,10 +131,8 @@ class AnswerCache {
   uint64_t get_version() const { return version_; }
 
  private:
-  static constexpr size_t kMaxBytes = size_t{8} << 20;
-
-  std::mutex mutex_;
-  ContentCache answers_{kMaxBytes};
+  std::mutex mutex_;  // Orders `add_derived_content` and `clear`.
+  ContentCache answers_{get_process_budget()};
   std::atomic<uint64_t> version_ = 0;
 };
 

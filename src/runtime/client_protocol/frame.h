@@ -18,12 +18,12 @@ struct FrameHeader {
   uint64_t payload_size = 0;
 };
 
-// Returns the header and the body.
+// Returns the header and the body. The sender appends `body_tail_size` more bytes of the body.
 template <typename Body>
-std::string encode_frame(const Body& body, uint64_t payload_size = 0) {
+std::string encode_frame(const Body& body, uint64_t payload_size = 0, uint64_t body_tail_size = 0) {
   std::string frame(sizeof(FrameHeader), '\0');
   ByteWriter(frame).write(body);
-  const FrameHeader header{kVersion, frame.size() - sizeof(FrameHeader), payload_size};
+  const FrameHeader header{kVersion, frame.size() - sizeof(FrameHeader) + body_tail_size, payload_size};
   std::memcpy(frame.data(), &header, sizeof header);
   return frame;
 }

@@ -29,7 +29,11 @@ std::array<char, kFrameHeaderBytes> encode_frame_header(size_t message_size) {
 }
 
 Result<std::optional<std::string_view>> FrameDecoder::decode_message(std::string_view& input) {
-  if (std::exchange(is_buffer_consumed_, false)) std::string().swap(buffer_);
+  if (std::exchange(is_buffer_consumed_, false)) {
+    std::string().swap(buffer_);
+    memory_.force_size(0);
+    skipped_size_.reset();
+  }
   if (input.empty()) return std::nullopt;
   if (buffer_.empty() && input.size() >= kFrameHeaderBytes && input.size() >= decode_frame_size(input)) {
     const std::string_view frame = input.substr(0, decode_frame_size(input));
@@ -41,9 +45,29 @@ Result<std::optional<std::string_view>> FrameDecoder::decode_message(std::string
   if (const Status status = check_message_size(frame_size - kFrameHeaderBytes); !status) {
     return forward_error(status);
   }
-  if (!fill_buffer(input, frame_size)) return std::nullopt;
+  if (!(frame_size > kMaxSmallMessageBytes ? receive_large_frame(input, frame_size)
+                                           : fill_buffer(input, frame_size)))
+    return std::nullopt;
   is_buffer_consumed_ = true;
   return std::string_view(buffer_).substr(kFrameHeaderBytes);
+}
+
+bool FrameDecoder::receive_large_frame(std::string_view& input, size_t frame_size) {
+  if (memory_.size() == 0 && !skipped_size_) {
+    if (!fill_buffer(input, kMaxSmallMessageBytes)) return false;
+    const uint64_t byte_count = 2 * frame_size;  // With the decoded copy.
+    if (const auto replacement = replace_refused_message(
+            replace_message_, std::string_view(buffer_).substr(kFrameHeaderBytes), byte_count)) {
+      skipped_size_ = frame_size - buffer_.size();
+      buffer_.replace(kFrameHeaderBytes, std::string::npos, *replacement);
+    } else {
+      memory_.force_size(byte_count);
+    }
+  }
+  if (!skipped_size_) return fill_buffer(input, frame_size);
+  const size_t size = std::min(*skipped_size_, input.size());
+  input.remove_prefix(size);
+  return (*skipped_size_ -= size) == 0;
 }
 
 bool FrameDecoder::fill_buffer(std::string_view& input, size_t size) {

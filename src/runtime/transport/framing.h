@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/common/error.h"
+#include "runtime/transport/large_message.h"
 
 namespace tgfs {
 
@@ -18,6 +19,8 @@ std::array<char, kFrameHeaderBytes> encode_frame_header(size_t message_size);
 
 class FrameDecoder {
  public:
+  explicit FrameDecoder(MessageReplacer replace_message = nullptr) : replace_message_(replace_message) {}
+
   // Consumes `input` up to the end of the next frame and returns its message, or consumes all of it and
   // returns nothing. The message is valid until the next call, and as long as the bytes of `input`.
   Result<std::optional<std::string_view>> decode_message(std::string_view& input);
@@ -25,9 +28,15 @@ class FrameDecoder {
  private:
   // Moves bytes from `input` until the buffer has `size` bytes. Returns whether it has.
   bool fill_buffer(std::string_view& input, size_t size);
+  // Reserves the frame's memory, or replaces the message in the buffer. Returns whether all of it has
+  // arrived.
+  bool receive_large_frame(std::string_view& input, size_t frame_size);
 
   std::string buffer_;  // Holds only a frame that spans several inputs.
   bool is_buffer_consumed_ = false;
+  std::optional<size_t> skipped_size_;  // What is still to come of a message that has been replaced.
+  MessageReplacer replace_message_;
+  MemoryReservation memory_{get_process_budget()};
 };
 
 }  // namespace tgfs

@@ -7,8 +7,8 @@
 
 namespace tgfs {
 
-Link::Link(LinkId id, EventLoop& loop, size_t max_queued_bytes, LinkObserver& observer)
-    : id_(id), loop_(loop), max_queued_bytes_(max_queued_bytes), observer_(observer) {}
+Link::Link(LinkId id, EventLoop& loop, const LinkConfig& config, LinkObserver& observer)
+    : id_(id), loop_(loop), config_(config), observer_(observer) {}
 
 void Link::attach_stream(TlsStream stream) {
   if (!is_open_) return;
@@ -23,9 +23,9 @@ void Link::send_message(std::string_view message) {
   if (!is_open_ || is_finishing_output_) return;
   if (const Status status = check_message_size(message.size()); !status)
     return schedule_failure(status.error());
-  if (queue_memory_.size() > max_queued_bytes_) {
-    return schedule_failure(
-        {ENOBUFS, fmt::format("the peer has not read {} queued bytes", queue_memory_.size())});
+  if (message.size() > kMaxSmallMessageBytes) {
+    const auto replacement = replace_refused_message(config_.replace_message, message, message.size());
+    if (replacement) return send_message(*replacement);
   }
   // The header shares a record with the start of the message. A larger buffer on the stack would move
   // libssl's frames to cold pages.
@@ -54,6 +54,7 @@ void Link::close() {
   is_open_ = false;
   watch_.reset();
   failure_timer_.reset();
+  stall_timer_.reset();
 }
 
 void Link::report_failure(const Error& error) {
@@ -103,6 +104,19 @@ void Link::send_bytes(std::string_view data) {
   send_queue_.emplace_back(data);
   queue_memory_.force_size(queue_memory_.size() + data.size());
   if (stream_) watch_->set_interest(true, true);
+  if (!stall_timer_) start_stall_timer();
+}
+
+// The queue of a paused peer would otherwise keep its part of the budget from all clients.
+void Link::start_stall_timer() {
+  if (queue_memory_.size() <= kMaxSmallMessageBytes) return stall_timer_.reset();
+  has_flushed_bytes_ = false;
+  stall_timer_ = loop_.create_timer([this] {
+    if (stream_) flush_queue();  // This process may be the one that was paused.
+    if (has_flushed_bytes_) return start_stall_timer();
+    schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queue_memory_.size())});
+  });
+  stall_timer_->set_expiry(Clock::now() + config_.stall_timeout);
 }
 
 void Link::flush_queue() {
@@ -111,6 +125,7 @@ void Link::flush_queue() {
     const size_t sent_size = data.size() - write_bytes(data).size();
     queue_memory_.force_size(queue_memory_.size() - sent_size);
     sent_prefix_bytes_ += sent_size;
+    has_flushed_bytes_ |= sent_size > 0;
     if (sent_size < data.size()) break;
     send_queue_.pop_front();
     sent_prefix_bytes_ = 0;

@@ -23,11 +23,17 @@ class LinkObserver {
   virtual void handle_failure(LinkId id, const Error& error) = 0;
 };
 
+struct LinkConfig {
+  // A link fails with ENOBUFS if its peer reads nothing of a long send queue for this long.
+  Duration stall_timeout = std::chrono::seconds(10);
+  MessageReplacer replace_message = nullptr;
+};
+
 // Must be owned by a shared_ptr, which keeps it alive while an observer closes and drops it.
 class Link : public std::enable_shared_from_this<Link> {
  public:
-  // A message that finds more than `max_queued_bytes` in the send queue fails the link with ENOBUFS.
-  Link(LinkId id, EventLoop& loop, size_t max_queued_bytes, LinkObserver& observer);
+  // `config` outlives the link.
+  Link(LinkId id, EventLoop& loop, const LinkConfig& config, LinkObserver& observer);
 
   // `stream` has completed its handshake. Until this call, messages are queued.
   void attach_stream(TlsStream stream);
@@ -49,22 +55,25 @@ class Link : public std::enable_shared_from_this<Link> {
   std::string_view write_bytes(std::string_view data);
   void send_bytes(std::string_view data);
   void flush_queue();
+  void start_stall_timer();
   void report_failure(const Error& error);
 
   LinkId id_;
   EventLoop& loop_;
-  size_t max_queued_bytes_;
+  const LinkConfig& config_;
   LinkObserver& observer_;
   bool is_open_ = true;
   bool is_finishing_output_ = false;
   bool has_write_failed_ = false;
   std::optional<TlsStream> stream_;
-  FrameDecoder decoder_;
+  FrameDecoder decoder_{config_.replace_message};
   std::list<std::string> send_queue_;
   size_t sent_prefix_bytes_ = 0;                          // Of the queue's first element.
   MemoryReservation queue_memory_{get_process_budget()};  // Its size is that of the unsent bytes.
   std::unique_ptr<DescriptorWatch> watch_;
   std::unique_ptr<Timer> failure_timer_;
+  std::unique_ptr<Timer> stall_timer_;
+  bool has_flushed_bytes_ = false;  // Since the start of `stall_timer_`.
 };
 
 }  // namespace tgfs

@@ -109,7 +109,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
  private:
   Link& add_link(LinkId id) {
     LinkObserver& observer = *this;
-    return *(links_[id] = std::make_shared<Link>(id, loop_, config_.max_queued_bytes, observer));
+    return *(links_[id] = std::make_shared<Link>(id, loop_, config_.link, observer));
   }
 
   void finish_connecting(LinkId id, Result<TlsStream> stream) {

@@ -6,6 +6,7 @@
 
 #include "base/common/environment.h"
 #include "runtime/transport/acceptor.h"
+#include "runtime/transport/link.h"
 #include "runtime/transport/socket_address.h"
 #include "runtime/transport/worker_pool.h"
 
@@ -15,8 +16,7 @@ struct TransportConfig {
   SocketAddress listen_address;
   HandshakeConfig handshake;
   WorkerPoolLimits worker_limits;
-  // A message that finds more than this in its link's send queue closes the link with ENOBUFS.
-  size_t max_queued_bytes = kMaxMessageBytes;
+  LinkConfig link;
   // How long request_exit waits for the peers to take the remaining messages.
   Duration exit_timeout = std::chrono::seconds(1);
   // Optional. Called when a link from open_link is authenticated or cannot be, possibly inside open_link.

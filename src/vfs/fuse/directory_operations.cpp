@@ -12,7 +12,7 @@ constexpr double kListedAttributesTimeoutSeconds = 1.0;
 
 struct ListRequest {
   fuse_req_t request;
-  fuse_ino_t directory;
+  InodePointer directory;
   size_t size;
   size_t offset;
   bool has_attributes;  // READDIRPLUS.
@@ -24,7 +24,7 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   MountState& state = get_state(list.request);
   const char* name = entry.name.c_str();
   const FileStatus status{entry.attributes};
-  std::string path = state.inodes.get_child_path(list.directory, entry.name);
+  std::string path = list.directory->get_child_path(entry.name);
   fuse_entry_param parameters{};
   parameters.attr.st_ino = get_serial_number(path);
   parameters.attr.st_mode = is_directory(status) ? S_IFDIR : S_IFREG;
@@ -34,8 +34,8 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   const size_t entry_size = fuse_add_direntry_plus(list.request, nullptr, 0, name, nullptr, 0);
   if (entry_size > buffer.size()) return entry_size;
   // A file is left to its own lookup, which gives it a new inode and its size.
-  if (is_directory(status) && entry.name != "." && entry.name != ".." && !state.inodes.is_full()) {
-    parameters = add_entry(state, std::move(path), status);
+  if (is_directory(status) && entry.name != "." && entry.name != "..") {
+    parameters = add_entry(state, list.directory, std::move(path), status);
     parameters.attr_timeout = kListedAttributesTimeoutSeconds;
   }
   return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
@@ -64,45 +64,45 @@ Listing add_partial_entry(Listing listing) {
 
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
 // does not pass FUSE_CAP_PARALLEL_DIROPS on.
-void open_directory(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
   // An entry that may be a file is a directory only so that a walk can reach its nodes.
-  if ((info->flags & O_DIRECTORY) == 0 && !state.inodes.get_inode(id).status.undecided.empty()) {
+  if ((info->flags & O_DIRECTORY) == 0 && !inode->status.undecided.empty()) {
     fuse_reply_err(request, EHOSTUNREACH);
     return;
   }
-  const auto reply = [&state, request, id, thread = fuse_req_ctx(request)->pid](Listing listing) {
+  const auto reply = [&state, request, inode, thread = fuse_req_ctx(request)->pid](Listing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
-    if (fuse_reply_open(request, &opened) == 0)
-      state.directories[opened.fh] = {add_partial_entry(std::move(listing)), id, thread};
+    if (fuse_reply_open(request, &opened) != 0) return;
+    state.directories[opened.fh] = {add_partial_entry(std::move(listing)), inode, thread};
+    ++inode->open_count;
   };
-  state.file_system.list_directory(state.inodes.get_inode(id).path,
-                                   make_callback<Listing>(request, OnInterrupt::kFail, reply));
+  state.file_system.list_directory(inode->path, make_callback<Listing>(request, OnInterrupt::kFail, reply));
 }
 
 template <bool kHasAttributes>
-void read_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
+void read_directory(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
-  const ListRequest list{request, id, size, static_cast<size_t>(offset), kHasAttributes};
   DirectoryHandle& directory = state.directories.at(info->fh);
+  const ListRequest list{request, directory.inode, size, static_cast<size_t>(offset), kHasAttributes};
   const bool is_rewound = std::exchange(directory.has_been_read, true) && offset == 0;
   if (!is_rewound) return reply_entries(list, directory.listing);
   const auto reply = [&state, list, handle = info->fh](Listing listing) {
     reply_entries(list, state.directories.at(handle).listing = add_partial_entry(std::move(listing)));
   };
-  state.file_system.list_directory(state.inodes.get_inode(id).path,
+  state.file_system.list_directory(directory.inode->path,
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));
 }
 
 void release_directory(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
-  get_state(request).directories.erase(info->fh);
+  --get_state(request).directories.extract(info->fh).mapped().inode->open_count;
   fuse_reply_err(request, 0);
 }
 
 }  // namespace
 
 void add_directory_operations(fuse_lowlevel_ops& operations) {
-  operations.opendir = open_directory;
+  operations.opendir = pass_inode<open_directory>;
   operations.readdir = read_directory<false>;
   operations.readdirplus = read_directory<true>;
   operations.releasedir = release_directory;

@@ -7,12 +7,9 @@
 namespace tgfs::fuse {
 namespace {
 
-// An open file holds a reference to its inode, so that the order of RELEASE and FORGET does not matter.
-fuse_file_info add_file(MountState& state, fuse_ino_t id, int flags, OpenFilePointer file) {
-  Inode& inode = state.inodes.get_inode(id);
-  ++inode.open_count;
-  ++inode.lookup_count;
-  state.files[++state.last_handle] = {std::move(file)};
+fuse_file_info add_file(MountState& state, const InodePointer& inode, int flags, OpenFilePointer file) {
+  ++inode->open_count;
+  state.files[++state.last_handle] = {std::move(file), inode};
   fuse_file_info info{};
   info.fh = state.last_handle;
   info.direct_io = 1;
@@ -20,10 +17,8 @@ fuse_file_info add_file(MountState& state, fuse_ino_t id, int flags, OpenFilePoi
   return info;
 }
 
-void remove_file(MountState& state, fuse_ino_t id, uint64_t handle) {
-  state.files.erase(handle);
-  --state.inodes.get_inode(id).open_count;
-  state.inodes.forget_lookups(id, 1);
+void remove_file(MountState& state, uint64_t handle) {
+  --state.files.extract(handle).mapped().inode->open_count;
 }
 
 void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t permissions,
@@ -46,36 +41,37 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
                               lookup_duration);
 }
 
-void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
   // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
   const int flags = info->flags | ((info->flags & (O_TRUNC | O_APPEND)) != 0 ? O_CREAT : 0);
-  const auto reply = [&state, request, id, flags](OpenFilePointer file) {
-    const fuse_file_info opened = add_file(state, id, flags, std::move(file));
-    if (fuse_reply_open(request, &opened) != 0) remove_file(state, id, opened.fh);
+  const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
+    const fuse_file_info opened = add_file(state, inode, flags, std::move(file));
+    if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
-  start_open(request, state.inodes.get_inode(id).path, flags, kDefaultPermissions, reply);
+  start_open(request, inode->path, flags, kDefaultPermissions, reply);
 }
 
-void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
+void create_file(fuse_req_t request, const InodePointer& parent, const char* name, mode_t mode,
+                 fuse_file_info* info) {
   MountState& state = get_state(request);
-  const std::string path = state.inodes.get_child_path(parent, name);
+  const std::string path = parent->get_child_path(name);
   const int flags = info->flags;
-  const auto reply = [&state, request, path, flags](OpenFilePointer file) {
-    const fuse_entry_param entry = add_entry(state, path, {{FileType::kFile, true}, 0});
-    const fuse_file_info opened = add_file(state, entry.ino, flags, std::move(file));
+  const auto reply = [&state, request, parent, path, flags](OpenFilePointer file) {
+    const fuse_entry_param entry = add_entry(state, parent, path, {{FileType::kFile, true}, 0});
+    const fuse_file_info opened = add_file(state, state.inodes.get_inode(entry.ino), flags, std::move(file));
     if (fuse_reply_create(request, &entry, &opened) == 0) return;
-    remove_file(state, entry.ino, opened.fh);
+    remove_file(state, opened.fh);
     state.inodes.forget_lookups(entry.ino, 1);
   };
   // The kernel has applied the caller's umask. A node server opens the file again for each write.
   start_open(request, path, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
-void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* info) {
+void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
   // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
-  if (info->lock_owner == 0 && is_generated_file(state.inodes.get_inode(id).status)) {
+  if (info->lock_owner == 0 && is_generated_file(state.files.at(info->fh).inode->status)) {
     fuse_reply_err(request, EINVAL);
     return;
   }
@@ -113,15 +109,15 @@ void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
 }
 
 // close has returned already, so only `results/` reports a failure here.
-void release_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   MountState& state = get_state(request);
   state.files.at(info->fh).file->finish([](const Status&) {});
-  remove_file(state, id, info->fh);
+  remove_file(state, info->fh);
   fuse_reply_err(request, 0);
 }
 
 // Supports the size, and ignores times.
-void set_attributes(fuse_req_t request, fuse_ino_t id, struct stat* attributes, int fields,
+void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* attributes, int fields,
                     fuse_file_info* info) {
   MountState& state = get_state(request);
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
@@ -129,26 +125,26 @@ void set_attributes(fuse_req_t request, fuse_ino_t id, struct stat* attributes, 
     fuse_reply_err(request, EOPNOTSUPP);
     return;
   }
-  if (!has_size) return reply_attributes(request, id);
-  const auto truncate = [request, id, size = attributes->st_size](const OpenFilePointer& file) {
+  if (!has_size) return reply_attributes(request, *inode);
+  const auto truncate = [request, inode, size = attributes->st_size](const OpenFilePointer& file) {
     file->truncate(size, make_callback<void>(request, OnInterrupt::kContinue,
-                                             [request, id] { reply_attributes(request, id); }));
+                                             [request, inode] { reply_attributes(request, *inode); }));
   };
   if (info != nullptr) return truncate(state.files.at(info->fh).file);
-  state.file_system.open_file(state.inodes.get_inode(id).path, O_WRONLY,
+  state.file_system.open_file(inode->path, O_WRONLY,
                               make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, truncate));
 }
 
 }  // namespace
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.open = open_file;
-  operations.create = create_file;
+  operations.open = pass_inode<open_file>;
+  operations.create = pass_inode<create_file>;
   operations.read = read_file;
   operations.write = write_file;
   operations.flush = flush_file;
   operations.release = release_file;
-  operations.setattr = set_attributes;
+  operations.setattr = pass_inode<set_attributes>;
 }
 
 }  // namespace tgfs::fuse

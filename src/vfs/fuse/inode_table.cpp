@@ -2,53 +2,78 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
+#include <vector>
 
 namespace tgfs::fuse {
+namespace {
 
-constexpr uint64_t kInodeOverheadBytes = 256;
+uint64_t count_inode_bytes(std::string_view path) {
+  constexpr uint64_t kTableEntryBytes = 128;
+  return sizeof(Inode) + kTableEntryBytes + path.size();
+}
+
+}  // namespace
 
 InodeTable::InodeTable(const std::shared_ptr<MemoryBudget>& budget)
-    : max_cached_bytes_(budget->get_limit_bytes() / 32), memory_(budget) {
-  add_lookup("", {{FileType::kDirectory}});
+    : memory_(budget),
+      max_byte_count_(budget->get_limit_bytes() / 32),
+      root_(add_lookup(nullptr, "", {{FileType::kDirectory}})) {}
+
+InodePointer InodeTable::get_inode(fuse_ino_t id) {
+  const InodePointer& inode = inodes_.at(id);
+  inode->last_use = ++use_count_;
+  return inode;
 }
 
-// The excess is not counted: no client could free it, and it would make their calls fail.
-void InodeTable::set_byte_count(uint64_t byte_count) {
-  byte_count_ = byte_count;
-  memory_.force_size(std::min(byte_count, max_cached_bytes_));
-}
-
-std::string InodeTable::get_child_path(fuse_ino_t parent, std::string_view name) {
-  return fmt::format("{}/{}", get_inode(parent).path, name);
-}
-
-fuse_ino_t InodeTable::add_lookup(std::string path, const FileStatus& status) {
-  // A top-level directory then gets a new inode, which makes the kernel forget all unused inodes below the
-  // old one. A notification would do so too, but needs a lock that a lookup holds while it waits for this
-  // thread.
-  if (is_full() && path.rfind('/') == 0) unlink_directory(path);
-  if (const auto found = directories_.find(path); found != directories_.end() && is_directory(status)) {
-    Inode& inode = get_inode(found->second);
-    ++inode.lookup_count;
-    inode.status = status;
-    return found->second;
+InodePointer InodeTable::add_lookup(const InodePointer& parent, std::string path, const FileStatus& status) {
+  const auto found = is_directory(status) ? directories_.find(path) : directories_.end();
+  const fuse_ino_t id = found != directories_.end() ? found->second : ++last_id_;
+  if (!contains(id)) {
+    if (memory_.size() > eviction_byte_count_) evict_inodes();
+    // Never refused, so that a client can still reach `ctl` or remove a group.
+    memory_.force_size(memory_.size() + count_inode_bytes(path));
+    const InodePointer& created = inodes_[id] =
+        std::make_shared<Inode>(Inode{.id = id, .parent = parent, .path = std::move(path)});
+    if (is_directory(status)) directories_.emplace(created->path, id);
   }
-  set_byte_count(byte_count_ + kInodeOverheadBytes + path.size());
-  const Inode& inode = inodes_[++last_id_] = {std::move(path), status, 1};
-  if (is_directory(status)) directories_.emplace(inode.path, last_id_);
-  return last_id_;
+  InodePointer inode = get_inode(id);
+  ++inode->lookup_count;
+  inode->status = status;
+  if (is_directory(status) && parent && parent->open_count == 0)
+    inode->retention = std::max(inode->retention, Retention::kNamed);
+  return inode;
 }
 
 void InodeTable::forget_lookups(fuse_ino_t id, uint64_t lookup_count) {
-  Inode& inode = get_inode(id);
-  inode.lookup_count -= lookup_count;
-  if (inode.lookup_count > 0) return;
-  if (const auto found = directories_.find(inode.path); found != directories_.end() && found->second == id) {
+  const auto found = inodes_.find(id);
+  if (found != inodes_.end() && (found->second->lookup_count -= lookup_count) == 0)
+    erase_inode(*found->second);
+}
+
+void InodeTable::erase_inode(const Inode& inode) {
+  const fuse_ino_t id = inode.id;
+  if (const auto found = directories_.find(inode.path); found != directories_.end() && found->second == id)
     directories_.erase(found);
-  }
-  set_byte_count(byte_count_ - kInodeOverheadBytes - inode.path.size());
+  memory_.force_size(memory_.size() - count_inode_bytes(inode.path));
   inodes_.erase(id);
+}
+
+void InodeTable::evict_inodes() {
+  std::vector<const Inode*> unused;
+  for (const auto& [id, inode] : inodes_) {
+    // The latest ones may be between a lookup and its open.
+    if (inode.use_count() == 1 && use_count_ - inode->last_use > inodes_.size() / 8)
+      unused.push_back(inode.get());
+  }
+  std::ranges::sort(unused, {},
+                    [](const Inode* inode) { return std::pair(inode->retention, inode->last_use); });
+  const uint64_t step_bytes = max_byte_count_ / 4;
+  for (const Inode* inode : unused) {
+    if (memory_.size() > max_byte_count_ - step_bytes) erase_inode(*inode);
+  }
+  eviction_byte_count_ = std::max(memory_.size() + step_bytes, max_byte_count_);
 }
 
 struct stat make_stat(const Inode& inode) {

@@ -2,46 +2,65 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 #include <fuse_lowlevel.h>
 
 #include "protocol/front_end/group_service.h"
 
 namespace tgfs::fuse {
 
+// In the order of eviction. The kernel can't look up a working directory or an O_PATH descriptor again.
+enum class Retention : uint8_t {
+  kTransient,  // A file, or a directory that only walks such as `find` have visited.
+  kNamed,      // A directory that was looked up while its parent was not open.
+  kEntered,    // A directory that may be a working directory.
+};
+
+struct Inode;
+using InodePointer = std::shared_ptr<Inode>;
+
 struct Inode {
+  fuse_ino_t id = 0;
+  InodePointer parent;
   std::string path;  // Empty for the root; otherwise it starts with `/`.
   FileStatus status;
   uint64_t lookup_count = 0;
+  uint64_t last_use = 0;
   uint32_t open_count = 0;
+  Retention retention = Retention::kTransient;
+
+  std::string get_child_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
 };
 
 // A directory keeps its inode. A file gets a new one at each lookup, because the kernel serializes the writes
 // on an inode, and one tool's slow write must not block another's.
+//
+// The kernel keeps unused inodes until it needs the memory, and no notification evicts them safely (see
+// journal/memory-budgets.md). So the table evicts those to which it has the only pointer. A request for one
+// fails with ESTALE, and the kernel then looks its path up again.
 class InodeTable {
  public:
   explicit InodeTable(const std::shared_ptr<MemoryBudget>& budget);
 
-  Inode& get_inode(fuse_ino_t id) { return inodes_.at(id); }
-  std::string get_child_path(fuse_ino_t parent, std::string_view name);
-  // Counts one reference by the kernel.
-  fuse_ino_t add_lookup(std::string path, const FileStatus& status);
+  bool contains(fuse_ino_t id) const { return inodes_.contains(id); }
+  InodePointer get_inode(fuse_ino_t id);
+  // Counts one reference by the kernel to the child of `parent` at `path`.
+  InodePointer add_lookup(const InodePointer& parent, std::string path, const FileStatus& status);
   void forget_lookups(fuse_ino_t id, uint64_t lookup_count);
   // Makes the next lookup of `path` create an inode: the kernel refuses to reuse that of a removed directory.
   void unlink_directory(const std::string& path) { directories_.erase(path); }
 
-  bool is_full() const { return byte_count_ > max_cached_bytes_; }
-
  private:
-  void set_byte_count(uint64_t byte_count);
+  void erase_inode(const Inode& inode);
+  void evict_inodes();
 
-  absl::node_hash_map<fuse_ino_t, Inode> inodes_;
+  absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
   absl::flat_hash_map<std::string_view, fuse_ino_t> directories_;  // The keys point into `inodes_`.
-  // The kernel keeps unused inodes until it needs the memory. Beyond this size, they are evicted.
-  uint64_t max_cached_bytes_;
-  uint64_t byte_count_ = 0;
   MemoryReservation memory_;
+  uint64_t max_byte_count_;
+  uint64_t eviction_byte_count_ = max_byte_count_;  // Higher while the inodes in use exceed that.
   fuse_ino_t last_id_ = FUSE_ROOT_ID - 1;
+  uint64_t use_count_ = 0;
+  InodePointer root_;
 };
 
 inline bool is_directory(const FileStatus& status) { return status.attributes.type == FileType::kDirectory; }

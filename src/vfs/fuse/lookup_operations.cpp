@@ -20,14 +20,15 @@ constexpr Duration kListedLookupTimeout = std::chrono::milliseconds(2);
 // read.
 constexpr off_t kGeneratedInodeSize = 4096;
 
-void reply_entry(fuse_req_t request, const std::string& path, const FileStatus& status) {
+void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
+                 const FileStatus& status) {
   MountState& state = get_state(request);
-  fuse_entry_param entry = add_entry(state, path, status);
+  fuse_entry_param entry = add_entry(state, parent, path, status);
   if (status.size) entry.attr_timeout = kSizeTimeoutSeconds;
   if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
 }
 
-void record_listed_lookup(fuse_req_t request, fuse_ino_t parent, const std::string& path,
+void record_listed_lookup(fuse_req_t request, const InodePointer& parent, const std::string& path,
                           const FileStatus& status) {
   MountState& state = get_state(request);
   const pid_t thread = fuse_req_ctx(request)->pid;
@@ -38,20 +39,20 @@ void record_listed_lookup(fuse_req_t request, fuse_ino_t parent, const std::stri
   state.listed_lookup = {thread, path, status, std::chrono::steady_clock::now() + kListedLookupTimeout};
 }
 
-void look_up_entry(fuse_req_t request, fuse_ino_t parent, const char* name) {
+void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
-  const std::string path = state.inodes.get_child_path(parent, name);
+  const std::string path = parent->get_child_path(name);
   if (const auto attributes = state.file_system.predict_attributes(path))
-    return reply_entry(request, path, {*attributes});
+    return reply_entry(request, parent, path, {*attributes});
   if (const ListedLookup& listed = state.listed_lookup; listed.thread == fuse_req_ctx(request)->pid &&
                                                         listed.path == path &&
                                                         std::chrono::steady_clock::now() < listed.expiry) {
-    return reply_entry(request, path, listed.status);
+    return reply_entry(request, parent, path, listed.status);
   }
   const auto reply = make_callback<FileStatus>(request, OnInterrupt::kFail,
                                                [request, parent, path](const FileStatus& status) {
                                                  record_listed_lookup(request, parent, path, status);
-                                                 reply_entry(request, path, status);
+                                                 reply_entry(request, parent, path, status);
                                                });
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
                                  thread = fuse_req_ctx(request)->pid,
@@ -67,51 +68,50 @@ void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
   fuse_reply_none(request);
 }
 
-void get_attributes(fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
-  Inode& inode = state.inodes.get_inode(id);
-  const bool is_open = inode.open_count > 0;
-  if (is_open && is_generated_file(inode.status)) {
-    if (info == nullptr) return reply_attributes(request, id);
+  const bool is_open = inode->open_count > 0 && !is_directory(inode->status);
+  if (is_open && is_generated_file(inode->status)) {
+    if (info == nullptr) return reply_attributes(request, *inode);
     // SEEK_END uses the size of the kernel's inode, and tail relies on that being 0.
-    const struct stat attributes = make_stat(inode);
+    const struct stat attributes = make_stat(*inode);
     fuse_reply_attr(request, &attributes, 0);
     return;
   }
   const auto reply =
-      make_callback<FileStatus>(request, OnInterrupt::kFail, [request, id, &inode](const FileStatus& status) {
-        if (status.attributes.type != inode.status.attributes.type)
+      make_callback<FileStatus>(request, OnInterrupt::kFail, [request, inode](const FileStatus& status) {
+        if (status.attributes.type != inode->status.attributes.type)
           return reply_status(request, make_error(ESTALE, ""));
-        inode.status = status;
-        reply_attributes(request, id);
+        inode->status = status;
+        reply_attributes(request, *inode);
       });
   // An open file may have been unlinked, or await its creation by the first write.
-  state.file_system.stat_path(inode.path,
-                              [reply, is_open, last_status = inode.status](const Result<FileStatus>& status) {
-                                reply(status || !is_open ? status : last_status);
-                              });
+  state.file_system.stat_path(
+      inode->path, [reply, is_open, last_status = inode->status](const Result<FileStatus>& status) {
+        reply(status || !is_open ? status : last_status);
+      });
 }
 
-void check_access(fuse_req_t request, fuse_ino_t id, int mask) {
+void check_access(fuse_req_t request, const InodePointer& inode, int mask) {
   MountState& state = get_state(request);
+  if (is_directory(inode->status)) inode->retention = Retention::kEntered;  // chdir sends this request.
   const auto reply = [request, mask](const FileStatus& status) {
     const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_directory(status) ? X_OK : 0);
     fuse_reply_err(request, (mask & ~allowed) == 0 ? 0 : EACCES);
   };
-  state.file_system.stat_path(state.inodes.get_inode(id).path,
-                              make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
+  state.file_system.stat_path(inode->path, make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
 }
 
-void make_directory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/) {
+void make_directory(fuse_req_t request, const InodePointer& parent, const char* name, mode_t /*mode*/) {
   MountState& state = get_state(request);
-  const Status status = state.file_system.make_directory(state.inodes.get_child_path(parent, name));
+  const Status status = state.file_system.make_directory(parent->get_child_path(name));
   if (!status) return reply_status(request, status);
   look_up_entry(request, parent, name);
 }
 
-void remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
+void remove_directory(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
-  const std::string path = state.inodes.get_child_path(parent, name);
+  const std::string path = parent->get_child_path(name);
   const Status status = state.file_system.remove_directory(path);
   if (status) state.inodes.unlink_directory(path);
   reply_status(request, status);
@@ -119,30 +119,30 @@ void remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
 
 }  // namespace
 
-fuse_entry_param add_entry(MountState& state, std::string path, const FileStatus& status) {
-  fuse_entry_param entry{.ino = state.inodes.add_lookup(std::move(path), status)};
-  entry.attr = make_stat(state.inodes.get_inode(entry.ino));
+fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
+                           const FileStatus& status) {
+  const InodePointer inode = state.inodes.add_lookup(parent, std::move(path), status);
+  fuse_entry_param entry{.ino = inode->id, .attr = make_stat(*inode)};
   if (state.may_splice_from_cache && is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
   if (is_directory(status)) entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
   return entry;
 }
 
-void reply_attributes(fuse_req_t request, fuse_ino_t id) {
+void reply_attributes(fuse_req_t request, const Inode& inode) {
   MountState& state = get_state(request);
-  const Inode& inode = state.inodes.get_inode(id);
   // The kernel returns a reply that an invalidation overtook to the caller, but keeps kGeneratedInodeSize.
-  if (is_generated_file(inode.status)) fuse_lowlevel_notify_inval_inode(state.session, id, -1, 0);
+  if (is_generated_file(inode.status)) fuse_lowlevel_notify_inval_inode(state.session, inode.id, -1, 0);
   const struct stat attributes = make_stat(inode);
   fuse_reply_attr(request, &attributes, 0);
 }
 
 void add_lookup_operations(fuse_lowlevel_ops& operations) {
-  operations.lookup = look_up_entry;
+  operations.lookup = pass_inode<look_up_entry>;
   operations.forget = forget_inode;
-  operations.getattr = get_attributes;
-  operations.access = check_access;
-  operations.mkdir = make_directory;
-  operations.rmdir = remove_directory;
+  operations.getattr = pass_inode<get_attributes>;
+  operations.access = pass_inode<check_access>;
+  operations.mkdir = pass_inode<make_directory>;
+  operations.rmdir = pass_inode<remove_directory>;
 }
 
 }  // namespace tgfs::fuse

@@ -11,6 +11,7 @@ namespace tgfs::fuse {
 
 struct FileHandle {
   OpenFilePointer file;
+  InodePointer inode;
   // Reading a report advances the kernel's file position too. A write at `position` continues at `write_end`.
   uint64_t position = 0;
   uint64_t write_end = 0;
@@ -18,7 +19,7 @@ struct FileHandle {
 
 struct DirectoryHandle {
   Listing listing;
-  fuse_ino_t inode = 0;
+  InodePointer inode;
   pid_t thread = 0;  // That opened it.
   bool has_been_read = false;
 };
@@ -81,11 +82,20 @@ Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Hand
   };
 }
 
+// Runs `kHandler` with the request's inode, unless that has been evicted.
+template <auto kHandler, typename... Arguments>
+void pass_inode(fuse_req_t request, fuse_ino_t id, Arguments... arguments) {
+  InodeTable& inodes = get_state(request).inodes;
+  if (inodes.contains(id)) return kHandler(request, inodes.get_inode(id), arguments...);
+  fuse_reply_err(request, ESTALE);
+}
+
 // Counts a lookup of `path`, and returns its entry. The kernel does not cache the attributes.
-fuse_entry_param add_entry(MountState& state, std::string path, const FileStatus& status);
+fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
+                           const FileStatus& status);
 
 // Answers with the attributes that the inode has now.
-void reply_attributes(fuse_req_t request, fuse_ino_t id);
+void reply_attributes(fuse_req_t request, const Inode& inode);
 
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);

@@ -3,6 +3,7 @@
 #include "base/common/chunked_content.h"
 #include "runtime/client_protocol/frame.h"
 #include "vfs/namespace/scoped_group.h"
+#include "vfs/socket/encoded_listing.h"
 
 namespace tgfs {
 
@@ -35,21 +36,12 @@ void ClientConnection::send_reply(Reply reply, const ChunkedContent& payload) {
   stream_.send_reply(std::move(frame), payload);
 }
 
-// Encodes a ListRequest::Reply without its vector, which is several times as large as the frame.
-void ClientConnection::send_listing(const Listing& listing) {
-  struct Entries {
-    const Listing* listing;
-    void encode(ByteWriter& writer) const {
-      writer.write(listing->size());
-      for (size_t index = 0; index < listing->size(); ++index) writer.write(listing->get_entry(index));
-      writer.write(listing->undecided.missing_nodes.names);
-    }
-  };
-  constexpr uint64_t kEntryOverheadBytes = 4;
-  // A string that grows holds its bytes twice.
-  const uint64_t byte_count = 2 * (listing.count_name_bytes() + listing.size() * kEntryOverheadBytes);
-  const Status status = MemoryReservation(context_.file_system.get_budget()).reserve(byte_count);
-  status ? send_reply(Entries{&listing}) : send_status(status);
+void ClientConnection::send_listing(Listing listing) {
+  const ChunkedContent reply = encode_listing(std::move(listing));
+  // An empty reply encodes as the tag of a success alone.
+  stream_.send_reply(protocol::encode_frame(protocol::ReplyBody<protocol::EmptyReply>(protocol::EmptyReply{}),
+                                            0, reply.size()),
+                     reply);
 }
 
 void ClientConnection::send_status(const Status& status) {
@@ -93,7 +85,7 @@ void ClientConnection::handle_request(const protocol::StatRequest& request) {
 
 void ClientConnection::handle_request(const protocol::ListRequest& request) {
   context_.file_system.list_directory(
-      request.path, make_callback<Listing>([this](const Listing& listing) { send_listing(listing); }));
+      request.path, make_callback<Listing>([this](Listing listing) { send_listing(std::move(listing)); }));
 }
 
 void ClientConnection::handle_request(const protocol::OpenRequest& request) {
@@ -164,7 +156,7 @@ void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& requ
 
 void ClientConnection::handle_request(const protocol::GuessJobsRequest& /*request*/) {
   context_.file_system.guess_jobs(
-      make_callback<Listing>([this](const Listing& listing) { send_listing(listing); }));
+      make_callback<Listing>([this](Listing listing) { send_listing(std::move(listing)); }));
 }
 
 void ClientConnection::handle_request(const protocol::SurveyRequest& /*request*/,

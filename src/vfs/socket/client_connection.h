@@ -46,7 +46,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   template <typename Reply>
   void send_reply(Reply reply, const ChunkedContent& payload = {});
-  void send_listing(const Listing& listing);
+  void send_listing(Listing listing);
   void send_status(const Status& status);
   // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has
   // ended.

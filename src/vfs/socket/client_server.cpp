@@ -1,5 +1,6 @@
 #include "vfs/socket/client_server.h"
 
+#include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "vfs/socket/client_connection.h"
 
@@ -8,6 +9,16 @@ namespace {
 
 // While the process has no free descriptor, the listener stays readable; it is polled at this interval.
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
+
+// Less than a named group takes, so that a client can connect to remove one.
+constexpr uint64_t kConnectionBytes = 2 << 10;
+
+// The client takes the error for the reply to its first request.
+void refuse_connection(int descriptor, const Error& error) {
+  const std::string frame =
+      client_protocol::encode_frame(client_protocol::ReplyBody<client_protocol::EmptyReply>(error));
+  ::send(descriptor, frame.data(), frame.size(), MSG_NOSIGNAL);
+}
 
 class SocketServer final : public ClientServer {
  public:
@@ -31,8 +42,12 @@ class SocketServer final : public ClientServer {
     const int descriptor = socket.get();
     const Result<ucred> peer = client_protocol::get_peer_credentials(descriptor);
     if (!peer || (peer->uid != ::geteuid() && peer->uid != 0)) return;
-    connections_[descriptor] = std::make_shared<ClientConnection>(
-        context_, std::move(socket), [this, descriptor] { connections_.erase(descriptor); });
+    auto memory = reserve_memory(context_.file_system.get_budget(), kConnectionBytes);
+    if (!memory) return refuse_connection(descriptor, memory.error());
+    connections_[descriptor] = attach_reservation(
+        std::make_shared<ClientConnection>(context_, std::move(socket),
+                                           [this, descriptor] { connections_.erase(descriptor); }),
+        std::move(*memory));
   }
 
   ServerContext context_;

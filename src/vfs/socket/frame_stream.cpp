@@ -49,6 +49,7 @@ bool FrameStream::receive_input() {
     if (admission_status_ && !*admission_status_) {
       discarded_size_ += input_.size() - sizeof(FrameHeader);
       input_.resize(sizeof(FrameHeader));
+      input_.shrink_to_fit();
     }
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size <= 0) return size < 0 && errno == EAGAIN;
@@ -64,7 +65,11 @@ bool FrameStream::admit_request() {
   if (admission_status_ || input_.size() < sizeof header) return true;
   std::memcpy(&header, input_.data(), sizeof header);
   const uint64_t size = std::min(header.body_size, client_protocol::kMaxRequestBytes);
-  if (size <= kMaxSmallRequestBytes) return true;
+  if (size <= kMaxSmallRequestBytes) {
+    // A whole request is delivered in this turn of the loop.
+    if (input_.size() < sizeof header + size) admission_status_ = memory_.resize(2 * size);
+    return true;
+  }
   // A write copies its data, and then needs room in the write window. So further requests wait in their
   // sockets, where they cost nothing, long before the budget would refuse them.
   const MemoryBudget& budget = *admission_->budget;

@@ -146,13 +146,38 @@ TEST_F(TlsEnvironmentTest, ClosedLinkDeliversNoFurtherEvent) {
   EXPECT_TRUE(server_.error_codes.empty());
 }
 
-TEST_F(TlsEnvironmentTest, OversizedMessageOrFullQueueClosesTheLink) {
-  Peer client(*loop_, {.max_queued_bytes = 1 << 20});
-  const LinkId link = establish_link(client);
-  for (int index = 0; index < 64; ++index) client.environment->send_message(link, std::string(1 << 20, 'x'));
-  EXPECT_EQ(wait_for_error_code(client, link), ENOBUFS);
+TEST_F(TlsEnvironmentTest, OversizedMessageClosesTheLink) {
   const std::string oversized_message(kMaxMessageBytes + 1, 'x');
-  EXPECT_EQ(wait_for_error_code(client, client.send_to(server_.get_address(), oversized_message)), EMSGSIZE);
+  EXPECT_EQ(wait_for_error_code(client_, client_.send_to(server_.get_address(), oversized_message)),
+            EMSGSIZE);
+}
+
+TEST_F(TlsEnvironmentTest, StalledQueueClosesTheLinkAndReturnsItsMemory) {
+  Peer client(*loop_, {.link = {.stall_timeout = 50ms}});
+  const FileDescriptor listener = create_listening_socket(get_loopback()).value();
+  const uint64_t initial_bytes = get_process_budget()->get_used_bytes();
+  const LinkId link = client.send_to(get_local_address(listener.get()), std::string(1 << 20, 'x'));
+  EXPECT_GE(get_process_budget()->get_used_bytes(), initial_bytes + (1 << 20));
+  EXPECT_EQ(wait_for_error_code(client, link), ENOBUFS);
+  EXPECT_EQ(get_process_budget()->get_used_bytes(), initial_bytes);
+}
+
+TEST_F(TlsEnvironmentTest, MessageBeyondTheBudgetIsReplacedBySenderOrReceiver) {
+  const auto replace_message = [](std::string_view prefix, const Error& error) -> std::optional<std::string> {
+    if (prefix.front() != 'x') return std::nullopt;
+    return std::string(get_error_name(error.code));
+  };
+  Peer peer(*loop_, {.link = {.replace_message = replace_message}});
+  MemoryReservation all_memory(get_process_budget());
+  all_memory.force_size(get_process_budget()->get_limit_bytes());
+  const std::string irreplaceable_message(1 << 20, 'y');
+  for (const auto& [sender, receiver] : {std::pair(&client_, &peer), std::pair(&peer, &server_)}) {
+    const LinkId link = sender->send_to(receiver->get_address(), std::string(1 << 20, 'x'));
+    sender->environment->send_message(link, irreplaceable_message);
+    sender->environment->send_message(link, "x");
+    ASSERT_TRUE(wait_for_messages(*receiver, 3));
+    EXPECT_THAT(receiver->messages, ElementsAre("ENOMEM", irreplaceable_message, "x"));
+  }
 }
 
 TEST_F(TlsEnvironmentTest, ExitDeliversQueuedMessages) {
