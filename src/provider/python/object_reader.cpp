@@ -18,31 +18,12 @@ void append_code_point(std::string& text, uint32_t code_point) {
 
 }  // namespace
 
-const ObjectReader::Page* ObjectReader::find_page(uint64_t page_address, bool is_in_any_file) {
-  if (const auto known = pages_.find(page_address); known != pages_.end()) return known->second.get();
-  if (pages_.size() >= kMaxPageCount) return nullptr;
-  auto page = std::make_unique_for_overwrite<Page>();
-  const bool is_in_file = is_in_any_file || (page_address >= interpreter_.file_start_address &&
-                                             page_address < interpreter_.file_end_address);
-  if ((is_in_file ? file_memory_ : memory_).read_bytes(page_address, *page) != kPageBytes) page.reset();
-  return (pages_[page_address] = std::move(page)).get();
-}
-
 bool ObjectReader::copy_bytes(uint64_t address, std::span<std::byte> buffer) {
   copied_byte_count_ += buffer.size();
-  while (!buffer.empty()) {
-    const size_t offset = address % kPageBytes;
-    const Page* page = copied_byte_count_ <= kMaxCopiedBytes ? find_page(address - offset) : nullptr;
-    if (!page) {
-      set_failed();
-      return false;
-    }
-    const size_t size = std::min(buffer.size(), kPageBytes - offset);
-    std::memcpy(buffer.data(), page->data() + offset, size);
-    buffer = buffer.subspan(size);
-    address += size;
-  }
-  return true;
+  const bool is_copied =
+      copied_byte_count_ <= kMaxCopiedBytes && memory_.read_bytes(address, buffer) == buffer.size();
+  if (!is_copied) set_failed();
+  return is_copied;
 }
 
 std::string ObjectReader::read_block(uint64_t address, uint64_t size) {
@@ -57,10 +38,7 @@ std::string ObjectReader::read_block(uint64_t address, uint64_t size) {
 std::string ObjectReader::read_c_string(uint64_t address) {
   std::string text;
   while (text.size() < kMaxCStringLength) {
-    const uint64_t position = address + text.size();
-    // The name of a type is a constant of whichever library defines it.
-    if (text.empty() || position % kPageBytes == 0) find_page(position - position % kPageBytes, true);
-    const auto character = read_value<char>(position);
+    const auto character = read_value<char>(address + text.size());
     if (character == '\0') break;
     text.push_back(character);
   }

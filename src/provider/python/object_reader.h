@@ -32,20 +32,17 @@ struct TypeInfo {
   }
 };
 
-// Keeps each page that it reads, so it must not outlive the snapshot that it serves. The memory is untrusted.
+// Keeps each type that it reads, so it must not outlive the snapshot that it serves. The memory is untrusted.
 // A failed read returns zero or empty text and sets a flag, so callers check once after a series of reads.
 class ObjectReader {
  public:
   static constexpr size_t kPageBytes = 4096;
-  static constexpr size_t kMaxPageCount = 4096;
-  // The limit on the bytes that all calls copy out of the pages.
+  // The limit on the bytes that all calls copy.
   static constexpr size_t kMaxCopiedBytes = size_t{16} << 20;
 
-  // `file_memory` reads the pages that a file may back, and must time out if its file system hangs.
-  ObjectReader(const Interpreter& interpreter, unwind::Memory& memory, unwind::Memory& file_memory)
-      : interpreter_(interpreter), memory_(memory), file_memory_(file_memory) {}
+  // `memory` gets many small reads.
   ObjectReader(const Interpreter& interpreter, unwind::Memory& memory)
-      : ObjectReader(interpreter, memory, memory) {}
+      : interpreter_(interpreter), memory_(memory) {}
 
   const Layout& get_layout() const { return interpreter_.layout; }
   unsigned get_minor_version() const { return interpreter_.version.minor; }
@@ -76,16 +73,11 @@ class ObjectReader {
   std::vector<uint64_t> read_items(uint64_t object, size_t max_count);
 
  private:
-  using Page = std::array<std::byte, kPageBytes>;
-
   bool copy_bytes(uint64_t address, std::span<std::byte> buffer);
-  const Page* find_page(uint64_t page_address, bool is_in_any_file = false);
   std::string read_block(uint64_t address, uint64_t size);
 
   const Interpreter& interpreter_;
   unwind::Memory& memory_;
-  unwind::Memory& file_memory_;
-  std::unordered_map<uint64_t, std::unique_ptr<Page>> pages_;  // Null for an unreadable page.
   std::unordered_map<uint64_t, TypeInfo> types_;
   size_t copied_byte_count_ = 0;
   bool has_failed_ = false;

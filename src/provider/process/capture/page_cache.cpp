@@ -3,38 +3,56 @@
 namespace tgfs::process {
 
 constexpr uint64_t kPageBytes = RemoteMemory::kPageBytes;
-constexpr size_t kMaxPageCount = 256;
+constexpr size_t kMaxPageCount = 512;
+constexpr size_t kMaxExpectedRangeCount = 256;
 
-PageCache::PageCache(RemoteMemory& source, std::span<const uint64_t> expected_pages) : source_(&source) {
-  const std::string bytes = expected_pages.empty() ? "" : source.read_pages(expected_pages);
-  for (size_t index = 0; index < bytes.size() / kPageBytes; ++index)
-    pages_[expected_pages[index]] = {bytes.substr(index * kPageBytes, kPageBytes)};
+PageCache::PageCache(RemoteMemory& source, std::span<const Range> expected_ranges) : source_(&source) {
+  if (expected_ranges.empty()) return;
+  std::string_view bytes = buffers_.emplace_front(source.read_ranges(expected_ranges));
+  pages_.reserve(expected_ranges.size());
+  for (const Range& range : expected_ranges) {
+    if (bytes.size() < range.end - range.begin) break;
+    pages_[range.begin - range.begin % kPageBytes] = {range, bytes.substr(0, range.end - range.begin)};
+    bytes.remove_prefix(range.end - range.begin);
+  }
 }
 
 size_t PageCache::read_bytes(uint64_t address, std::span<std::byte> buffer) {
   for (size_t done = 0; done < buffer.size();) {
-    const uint64_t offset = (address + done) % kPageBytes;
-    if (pages_.size() >= kMaxPageCount) pages_.clear();
-    const auto [position, is_new] = pages_.try_emplace(address + done - offset);
-    Page& page = position->second;
-    if (is_new) page.bytes = source_->read_with_timeout(position->first, kPageBytes);
-    miss_count_ += is_new ? 1 : 0;
-    if (page.bytes.size() != kPageBytes) {
+    const uint64_t start = (address + done) / kPageBytes * kPageBytes;
+    const Range range{address + done, std::min(address + buffer.size(), start + kPageBytes)};
+    if (pages_.size() == kMaxPageCount) clear_pages();
+    Page& page = pages_[start];
+    // A thread's next snapshot is likely to need what the earlier ones have needed.
+    if (page.used_range.end == 0 && !page.bytes.empty()) page.used_range = page.copied_range;
+    if (range.begin < page.copied_range.begin || range.end > page.copied_range.end) {
+      ++miss_count_;
+      page.copied_range = {start, start + kPageBytes};
+      page.bytes = buffers_.emplace_front(source_->read_with_timeout(start, kPageBytes));
+    }
+    if (page.bytes.empty()) {
       ++failed_read_count_;
       return done;
     }
-    page.is_used = true;
-    done += page.bytes.copy(reinterpret_cast<char*>(&buffer[done]), buffer.size() - done, offset);
+    page.used_range = {std::min(page.used_range.begin, range.begin),
+                       std::max(page.used_range.end, range.end)};
+    done += page.bytes.copy(reinterpret_cast<char*>(&buffer[done]), range.end - range.begin,
+                            range.begin - page.copied_range.begin);
   }
   return buffer.size();
 }
 
-std::vector<uint64_t> PageCache::list_used_pages() const {
-  std::vector<uint64_t> addresses;
+void PageCache::clear_pages() {
+  pages_.clear();
+  buffers_.clear();
+}
+
+std::vector<Range> PageCache::list_used_ranges() const {
+  std::vector<Range> ranges;
   for (const auto& [address, page] : pages_) {
-    if (page.is_used) addresses.push_back(address);
+    if (page.used_range.end != 0 && ranges.size() < kMaxExpectedRangeCount) ranges.push_back(page.used_range);
   }
-  return addresses;
+  return ranges;
 }
 
 }  // namespace tgfs::process

@@ -3,29 +3,33 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <forward_list>
+
 #include "provider/process/capture/remote_memory.h"
 
 namespace tgfs::process {
 
-// Reads each page once, with the timeout of `source`.
+// Reads each page once, with the timeout of `source`. Holds at most 2 MiB.
 class PageCache : public unwind::Memory {
  public:
-  // Reads `expected_pages`, from `list_used_pages` of an earlier cache, in one system call.
-  explicit PageCache(RemoteMemory& source, std::span<const uint64_t> expected_pages = {});
+  // Reads `expected_ranges`, from `list_used_ranges` of an earlier cache, in one system call.
+  explicit PageCache(RemoteMemory& source, std::span<const Range> expected_ranges = {});
 
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
-  void clear_pages() { pages_.clear(); }
-  std::vector<uint64_t> list_used_pages() const;
+  void clear_pages();
+  std::vector<Range> list_used_ranges() const;
   size_t get_miss_count() const { return miss_count_; }
   size_t get_failed_read_count() const { return failed_read_count_; }
 
  private:
   struct Page {
-    std::string bytes;  // Empty if the page is unreadable.
-    bool is_used = false;
+    Range copied_range{};
+    std::string_view bytes;  // Of that range, in `buffers_`. Empty if it is unreadable.
+    Range used_range{UINT64_MAX, 0};
   };
 
   RemoteMemory* source_;
+  std::forward_list<std::string> buffers_;
   absl::flat_hash_map<uint64_t, Page> pages_;
   size_t miss_count_ = 0;
   size_t failed_read_count_ = 0;

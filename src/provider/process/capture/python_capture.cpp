@@ -76,11 +76,11 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
   const python::Interpreter* interpreter = find_interpreter();
   if (!interpreter) return;
   const auto record = address_space_.get_target().get_thread_record(thread_id);
-  const auto exchange_pages = [&](std::vector<uint64_t> pages) {
+  const auto exchange_ranges = [&](std::vector<Range> ranges) {
     const std::lock_guard lock(record->mutex);
-    return std::exchange(record->python_pages, std::move(pages));
+    return std::exchange(record->python_ranges, std::move(ranges));
   };
-  PageCache memory(address_space_.get_memory(), exchange_pages({}));
+  PageCache memory(address_space_.get_memory(), exchange_ranges({}));
   if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
   const pid_t namespace_id = get_namespace_thread_id(thread_id);
   python::ObjectReader reader(*interpreter, memory);
@@ -97,11 +97,8 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
     append_stack(*stack, std::move(*frames));
   }
   if (!gil_) gil_ = python::read_gil(*interpreter, memory);
-  exchange_pages(memory.list_used_pages());
-  if (!hook) return;
-  // A hook may read thousands of pages of the heap, which need no timeout.
-  python::ObjectReader heap_reader(*interpreter, address_space_.get_memory(), memory);
-  hook(thread_id, heap_reader, *stack);
+  exchange_ranges(memory.list_used_ranges());
+  if (hook) hook(thread_id, reader, *stack);
 }
 
 const python::Stack* PythonCapture::find_frames(pid_t thread_id) const {

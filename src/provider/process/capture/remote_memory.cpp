@@ -46,12 +46,17 @@ size_t RemoteMemory::read_bytes(uint64_t address, std::span<std::byte> buffer) {
 }
 
 // Unlike /proc/PID/mem, process_vm_readv releases the target's mmap lock while it waits for the file system.
-std::string RemoteMemory::read_pages(std::span<const uint64_t> addresses) const {
-  std::string bytes(addresses.size() * kPageBytes, '\0');
-  const iovec local{bytes.data(), bytes.size()};
+std::string RemoteMemory::read_ranges(std::span<const Range> ranges) const {
   std::vector<iovec> remote;
-  for (const uint64_t address : addresses)
-    remote.push_back({reinterpret_cast<void*>(address), kPageBytes});  // NOLINT(performance-no-int-to-ptr)
+  remote.reserve(ranges.size());
+  size_t size = 0;
+  for (const Range& range : ranges) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    remote.push_back({reinterpret_cast<void*>(range.begin), range.end - range.begin});
+    size += range.end - range.begin;
+  }
+  std::string bytes(size, '\0');
+  const iovec local{bytes.data(), size};
   bytes.resize(
       std::max<ssize_t>(0, process_vm_readv(get_thread_id(), &local, 1, remote.data(), remote.size(), 0)));
   return bytes;
@@ -69,7 +74,7 @@ std::string RemoteMemory::read_with_timeout(uint64_t address, size_t size) {
   const uint64_t start = address - offset;
   const std::string page =
       wait_for_file_system(readers->calls.start_call({files_->process_key, start}, [*this, start] {
-        return read_pages({&start, 1});
+        return read_ranges(std::array{Range{start, start + kPageBytes}});
       }));
   // process_vm_readv follows an execve.
   return page.empty() || is_released() ? "" : page.substr(offset, size);

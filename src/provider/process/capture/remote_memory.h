@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/common/blocking_calls.h"
+#include "base/sets/range_set.h"
 #include "provider/process/process.h"
 #include "provider/unwind/machine_state.h"
 
@@ -25,8 +26,8 @@ class RemoteMemory : public unwind::Memory {
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
   // Reads up to the end of the page at most. Returns no bytes if the page does not arrive in time.
   std::string read_with_timeout(uint64_t address, size_t size);
-  // Reads kPageBytes at each address in one system call. Returns the pages before the first unreadable one.
-  std::string read_pages(std::span<const uint64_t> addresses) const;
+  // Returns the concatenated `ranges`, up to the first unreadable byte. Makes one system call.
+  std::string read_ranges(std::span<const Range> ranges) const;
 
   // Returns how many of the `size` bytes at `address` precede the first page that is not in memory. Examines
   // 32 pages at most.

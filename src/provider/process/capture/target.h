@@ -30,7 +30,7 @@ struct ThreadRecord {
   std::mutex mutex;                      // Guards the members below.
   std::unique_ptr<UserModeTimer> timer;  // Not armed. A capture takes it, and returns it after it has fired.
   InterruptPolicy interrupts;
-  std::vector<uint64_t> python_pages;  // Those that held its Python frames in the last snapshot.
+  std::vector<Range> python_ranges;  // Those that held its Python frames in the last snapshot.
 };
 
 // Which frames show a Python program.
