@@ -22,6 +22,7 @@ class FrameWalker {
   // `cframes` has the _PyCFrame of each native evaluation frame, innermost first, in 3.11 and 3.12.
   std::optional<Stack> walk_frames(uint64_t innermost_frame, std::span<const uint64_t> cframes) {
     Stack stack;
+    stack.frames.reserve(64);
     size_t step_count = 0;
     uint64_t checkpoint = 0;  // Brent's cycle detection.
     size_t located_count = 0;

@@ -8,8 +8,12 @@ namespace {
 
 unwind::Frame convert_frame(const Frame& frame) {
   const std::string_view path = frame.code->file;
-  std::string source_text = fmt::format("{} at {}", frame.code->name, path.substr(path.rfind('/') + 1));
-  if (frame.line) source_text += fmt::format(":{}", *frame.line);
+  const std::string_view file_name = path.substr(path.rfind('/') + 1);
+  const fmt::format_int line(frame.line.value_or(0));
+  std::string source_text;
+  source_text.reserve(frame.code->name.size() + file_name.size() + line.size() + sizeof " at ");
+  source_text.append(frame.code->name).append(" at ").append(file_name);
+  if (frame.line) source_text.append(":").append(line.data(), line.size());
   return {.text = frame.code->name.empty() ? "[unnamed]" : frame.code->name,
           .source_text = std::move(source_text)};
 }

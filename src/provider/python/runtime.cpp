@@ -1,8 +1,7 @@
 #include "provider/python/runtime.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <pthread.h>
-
-#include <unordered_set>
 
 #include "provider/arch/abi.h"
 
@@ -20,7 +19,7 @@ uint64_t read_pointer(unwind::Memory& memory, uint64_t address) {
 std::vector<uint64_t> read_list(unwind::Memory& memory, uint64_t head_address, uint64_t next_offset,
                                 size_t max_count) {
   std::vector<uint64_t> nodes;
-  std::unordered_set<uint64_t> visited;
+  absl::flat_hash_set<uint64_t> visited;
   for (uint64_t node = read_pointer(memory, head_address);
        node != 0 && nodes.size() < max_count && visited.insert(node).second;
        node = read_pointer(memory, node + next_offset)) {
