@@ -39,13 +39,69 @@ class PlainReader final : public SectionReader {
   Source source_;
 };
 
+// Keeps its recent output, because libdw jumps to a unit and then visits the headers of all earlier ones.
+class CompressedReader : public SectionReader {
+ public:
+  static constexpr size_t kBlockBytes = size_t{64} << 10;
+
+  CompressedReader(Source source, uint64_t size, size_t max_kept_bytes)
+      : SectionReader(size), source_(std::move(source)), max_block_count_(max_kept_bytes / kBlockBytes) {}
+
+  uint64_t get_block_size() const final { return kBlockBytes; }
+
+  void read_bytes(uint64_t offset, std::span<char> buffer) final {
+    while (!buffer.empty()) {
+      const uint64_t restart_offset = find_restart_offset(offset);
+      if (blocks_.empty() || offset < start_ || restart_offset > get_end()) {
+        blocks_.clear();
+        start_ = restart_offset;
+      }
+      while (offset >= get_end()) {
+        std::string block(std::min(kBlockBytes, get_size() - get_end()), '\0');
+        if ((blocks_.empty() && !restart_stream(start_)) || !decompress_block(source_, block)) {
+          blocks_.clear();
+          return source_.file->invalidate();
+        }
+        blocks_.push_back(std::move(block));
+        drop_blocks(max_block_count_);
+      }
+      const size_t count =
+          blocks_[(offset - start_) / kBlockBytes].copy(buffer.data(), buffer.size(), offset % kBlockBytes);
+      offset += count;
+      buffer = buffer.subspan(count);
+    }
+  }
+
+  void release_memory() final { drop_blocks(kMaxIdleBlockCount); }
+
+ protected:
+  // Returns the last multiple of kBlockBytes up to `offset` at which the decompression can restart.
+  virtual uint64_t find_restart_offset(uint64_t /*offset*/) const { return 0; }
+  // Each returns false after an error.
+  virtual bool restart_stream(uint64_t offset) = 0;
+  virtual bool decompress_block(const Source& source, std::span<char> block) = 0;
+
+ private:
+  static constexpr size_t kMaxIdleBlockCount = 16;
+
+  uint64_t get_end() const { return start_ + blocks_.size() * kBlockBytes; }
+  void drop_blocks(size_t kept_count) {
+    for (; blocks_.size() > kept_count; start_ += kBlockBytes) blocks_.pop_front();
+  }
+
+  Source source_;
+  size_t max_block_count_;
+  uint64_t start_ = 0;  // Of `blocks_`.
+  std::deque<std::string> blocks_;
+};
+
 // Keeps a copy of the decompressor, about 40 KB, at regular distances, and restarts from the nearest.
-class ZlibReader final : public SectionReader {
+class ZlibReader final : public CompressedReader {
  public:
   ZlibReader(Source source, uint64_t size)
-      : SectionReader(size),
-        source_(std::move(source)),
-        checkpoint_distance_(std::max(kMinCheckpointDistance, size / kMaxCheckpointCount)) {
+      : CompressedReader(std::move(source), size, size_t{8} << 20),
+        checkpoint_distance_(
+            std::max(kMinCheckpointDistance, size / kMaxCheckpointCount / kBlockBytes * kBlockBytes)) {
     inflateInit(&checkpoints_.emplace_back());
   }
   ~ZlibReader() override {
@@ -53,95 +109,60 @@ class ZlibReader final : public SectionReader {
     for (z_stream& checkpoint : checkpoints_) inflateEnd(&checkpoint);
   }
 
-  void read_bytes(uint64_t offset, std::span<char> buffer) override {
-    z_stream& checkpoint = checkpoints_[std::min(offset / checkpoint_distance_, checkpoints_.size() - 1)];
-    if (stream_.state == nullptr || stream_.total_out > offset || stream_.total_out < checkpoint.total_out) {
-      inflateEnd(&stream_);
-      if (inflateCopy(&stream_, &checkpoint) != Z_OK) return source_.file->invalidate();
-      stream_.avail_in = 0;
-    }
-    skipped_.resize(kInputBytes);
-    while (stream_.total_out < offset) {
-      if (!inflate_into({skipped_.data(), std::min(skipped_.size(), offset - stream_.total_out)}))
-        return source_.file->invalidate();
-    }
-    while (stream_.total_out < offset + buffer.size()) {
-      if (!inflate_into(buffer.subspan(stream_.total_out - offset))) return source_.file->invalidate();
-    }
-  }
-
  private:
   static constexpr uint64_t kMinCheckpointDistance = uint64_t{1} << 20;
   static constexpr uint64_t kMaxCheckpointCount = 512;
 
-  // Fills a prefix of `output`. Returns false if the data is corrupt.
-  bool inflate_into(std::span<char> output) {
-    if (stream_.avail_in == 0) {
-      source_.read_chunk(stream_.total_in, input_);
-      stream_.next_in = reinterpret_cast<Bytef*>(input_.data());
-      stream_.avail_in = input_.size();
+  uint64_t find_restart_offset(uint64_t offset) const override {
+    return std::min(offset / checkpoint_distance_, checkpoints_.size() - 1) * checkpoint_distance_;
+  }
+
+  bool restart_stream(uint64_t offset) override {
+    inflateEnd(&stream_);
+    const int result = inflateCopy(&stream_, &checkpoints_[offset / checkpoint_distance_]);
+    stream_.avail_in = 0;
+    return result == Z_OK;
+  }
+
+  bool decompress_block(const Source& source, std::span<char> block) override {
+    stream_.next_out = reinterpret_cast<Bytef*>(block.data());
+    for (stream_.avail_out = block.size(); stream_.avail_out > 0;) {
+      if (stream_.avail_in == 0) {
+        source.read_chunk(stream_.total_in, input_);
+        stream_.next_in = reinterpret_cast<Bytef*>(input_.data());
+        stream_.avail_in = input_.size();
+      }
+      const int result = inflate(&stream_, Z_NO_FLUSH);
+      if (result != Z_OK) return result == Z_STREAM_END && stream_.total_out == get_size();
     }
-    const uint64_t next_checkpoint = checkpoints_.size() * checkpoint_distance_;
-    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
-    stream_.avail_out = std::min(output.size(), next_checkpoint - stream_.total_out);
-    const int result = inflate(&stream_, Z_NO_FLUSH);
-    if (result != Z_OK) return result == Z_STREAM_END && stream_.total_out == get_size();
-    if (stream_.total_out == next_checkpoint) inflateCopy(&checkpoints_.emplace_back(), &stream_);
+    if (stream_.total_out == checkpoints_.size() * checkpoint_distance_)
+      inflateCopy(&checkpoints_.emplace_back(), &stream_);
     return true;
   }
 
-  Source source_;
   uint64_t checkpoint_distance_;
   std::deque<z_stream> checkpoints_;  // zlib's state points back to its z_stream, which thus must not move.
   z_stream stream_{};
   std::string input_;
-  std::string skipped_;
 };
 
-// zstd cannot copy a decompressor, so this one keeps its recent output, and else restarts from the beginning.
-class ZstdReader final : public SectionReader {
+// zstd cannot copy a decompressor, so this one keeps much output, and else restarts from the beginning.
+class ZstdReader final : public CompressedReader {
  public:
-  ZstdReader(Source source, uint64_t size) : SectionReader(size), source_(std::move(source)) {}
-
-  void read_bytes(uint64_t offset, std::span<char> buffer) override {
-    while (!buffer.empty()) {
-      const uint64_t index = offset / kBlockBytes;
-      if (index < first_block_index_) restart_stream();
-      while (index >= first_block_index_ + blocks_.size()) {
-        if (!append_block()) return source_.file->invalidate();
-      }
-      const size_t count =
-          blocks_[index - first_block_index_].copy(buffer.data(), buffer.size(), offset % kBlockBytes);
-      offset += count;
-      buffer = buffer.subspan(count);
-    }
-  }
-
-  void release_memory() override {
-    if (blocks_.size() > kMaxIdleBlockCount) restart_stream();
-  }
+  ZstdReader(Source source, uint64_t size) : CompressedReader(std::move(source), size, size_t{256} << 20) {}
 
  private:
-  static constexpr size_t kBlockBytes = size_t{256} << 10;
-  static constexpr size_t kMaxBlockCount = 1024;
-  static constexpr size_t kMaxIdleBlockCount = 16;
-
-  void restart_stream() {
-    stream_.reset();
-    blocks_.clear();
-    first_block_index_ = 0;
+  bool restart_stream(uint64_t /*offset*/) override {
+    stream_.reset(ZSTD_createDStream());
     input_position_ = 0;
     input_ = {};
+    return stream_ != nullptr;
   }
 
-  // Returns false if the data is corrupt.
-  bool append_block() {
-    if (!stream_) stream_.reset(ZSTD_createDStream());
-    const uint64_t start = (first_block_index_ + blocks_.size()) * kBlockBytes;
-    std::string block(std::min(kBlockBytes, get_size() - start), '\0');
+  bool decompress_block(const Source& source, std::span<char> block) override {
     for (ZSTD_outBuffer output{block.data(), block.size(), 0}; output.pos < output.size;) {
       if (input_.pos == input_.size) {
-        source_.read_chunk(input_position_, input_bytes_);
+        source.read_chunk(input_position_, input_bytes_);
         input_position_ += input_bytes_.size();
         input_ = {input_bytes_.data(), input_bytes_.size(), 0};
       }
@@ -149,18 +170,10 @@ class ZstdReader final : public SectionReader {
       if (ZSTD_isError(ZSTD_decompressStream(stream_.get(), &output, &input_)) != 0) return false;
       if (input_.size == 0 && output.pos == previous_size) return false;
     }
-    blocks_.push_back(std::move(block));
-    if (blocks_.size() > kMaxBlockCount) {
-      blocks_.pop_front();
-      ++first_block_index_;
-    }
     return true;
   }
 
-  Source source_;
   std::unique_ptr<ZSTD_DStream, decltype(&ZSTD_freeDStream)> stream_{nullptr, ZSTD_freeDStream};
-  std::deque<std::string> blocks_;
-  uint64_t first_block_index_ = 0;
   uint64_t input_position_ = 0;
   std::string input_bytes_;
   ZSTD_inBuffer input_{};

@@ -15,6 +15,8 @@ class SectionReader {
 
   // After decompression.
   uint64_t get_size() const { return size_; }
+  // A smaller read would cost as much.
+  virtual uint64_t get_block_size() const { return uint64_t{8} << 10; }
   // The range is within the section. A failed read or corrupt data invalidates the file.
   virtual void read_bytes(uint64_t offset, std::span<char> buffer) = 0;
   // Frees any large buffer.
