@@ -12,7 +12,6 @@
 namespace tgfs::symbols {
 namespace {
 
-constexpr size_t kMinWindowBytes = size_t{8} << 10;
 // Beyond these limits of one section, its pages are discarded and read again as needed. Each load may add two
 // of the process's 65,530 mappings.
 constexpr size_t kMaxLoadedBytes = size_t{64} << 20;
@@ -42,11 +41,12 @@ char* reserve_pages(void* address, size_t size) {
 class PagedSection {
  public:
   // At least one zero follows the contents, and ends a string that a corrupt section does not.
-  PagedSection(int socket, size_t index, size_t size)
+  PagedSection(int socket, size_t index, const SectionReader& reader)
       : socket_(socket),
         index_(index),
-        size_(size),
-        is_page_loaded_(size / page_size_ + 1),
+        size_(reader.get_size()),
+        block_size_(reader.get_block_size()),
+        is_page_loaded_(size_ / page_size_ + 1),
         pages_(reserve_pages(nullptr, is_page_loaded_.size() * page_size_)) {}
 
   std::span<char> get_bytes() const { return {pages_, size_}; }
@@ -58,9 +58,10 @@ class PagedSection {
     if (first >= is_page_loaded_.size() || is_page_loaded_[first]) return false;
     if (loaded_byte_count_ >= kMaxLoadedBytes || load_count_ >= kMaxLoadCount) discard_pages();
 
-    const size_t window_bytes = first == window_end_ ? 2 * window_page_count_ * page_size_ : 0;
+    const bool is_sequential = first - window_end_ <= (block_size_ - 1) / 2 / page_size_;
+    const size_t window_bytes = is_sequential ? 2 * window_page_count_ * page_size_ : 0;
     window_page_count_ =
-        std::max<size_t>(std::clamp(window_bytes, kMinWindowBytes, kMaxPageRequestBytes) / page_size_, 1);
+        std::max<size_t>(std::clamp(window_bytes, block_size_, kMaxPageRequestBytes) / page_size_, 1);
     const size_t max_end = std::min(first + window_page_count_, is_page_loaded_.size());
     for (window_end_ = first; window_end_ < max_end && !is_page_loaded_[window_end_]; ++window_end_) {
       is_page_loaded_[window_end_] = true;
@@ -97,6 +98,7 @@ class PagedSection {
   int socket_;
   size_t index_;
   size_t size_;
+  size_t block_size_;
   size_t page_size_ = getpagesize();
   std::vector<bool> is_page_loaded_;
   char* pages_;
@@ -118,10 +120,11 @@ void handle_fault(int /*number*/, siginfo_t* info, void* /*context*/) {
 
 }  // namespace
 
-std::vector<std::span<char>> map_paged_sections(int socket, std::span<const uint64_t> sizes) {
+std::vector<std::span<char>> map_paged_sections(int socket,
+                                                std::span<const std::unique_ptr<SectionReader>> readers) {
   std::vector<std::span<char>> arrays;
-  for (const uint64_t size : sizes)
-    arrays.push_back(sections.emplace_back(socket, arrays.size(), size).get_bytes());
+  for (const auto& reader : readers)
+    arrays.push_back(sections.emplace_back(socket, arrays.size(), *reader).get_bytes());
   struct sigaction action {};
   action.sa_sigaction = handle_fault;
   action.sa_flags = SA_SIGINFO;

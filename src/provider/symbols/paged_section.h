@@ -10,6 +10,8 @@
 #include <span>
 #include <vector>
 
+#include "provider/symbols/section_reader.h"
+
 namespace tgfs::symbols {
 
 inline constexpr size_t kMaxPageRequestBytes = size_t{512} << 10;
@@ -22,9 +24,10 @@ struct PageRequest {
   uint64_t size = 0;
 };
 
-// Returns an array for each of `sizes`, and installs the handler. The process has one thread. It exits after
-// any failure to get a page, and after any other fault.
-std::vector<std::span<char>> map_paged_sections(int socket, std::span<const uint64_t> sizes);
+// Returns an array for each of `readers`, and installs the handler. The process has one thread. It exits
+// after any failure to get a page, and after any other fault.
+std::vector<std::span<char>> map_paged_sections(int socket,
+                                                std::span<const std::unique_ptr<SectionReader>> readers);
 
 // Frees the pages of each section, unless they are few.
 void release_section_pages();

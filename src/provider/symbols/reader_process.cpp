@@ -49,8 +49,6 @@ void ReaderProcess::run_child(int socket) const noexcept try {
   const rlimit no_core_files{};
   setrlimit(RLIMIT_CORE, &no_core_files);
   close_inherited_descriptors(socket);
-  std::vector<uint64_t> sizes(sections_.size());
-  std::ranges::transform(sections_, sizes.begin(), &SectionReader::get_size);
   Answerer answer_question;
   std::string buffer;
   Duration idle_timeout = kMinIdleTimeout;
@@ -58,7 +56,7 @@ void ReaderProcess::run_child(int socket) const noexcept try {
                           .and_then(decode_value<std::vector<std::string>>)) {
     const TimePoint start_time = Clock::now();
     // The daemon serves pages only after it has sent its questions.
-    if (!answer_question) answer_question = initialize_(map_paged_sections(socket, sizes));
+    if (!answer_question) answer_question = initialize_(map_paged_sections(socket, sections_));
     for (std::string& text : *texts) text = answer_question(text);
     if (!send_socket_message(socket, kAnswerMarker + encode_value(*texts))) break;
     release_section_pages();
