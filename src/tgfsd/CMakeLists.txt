@@ -6,3 +6,10 @@ list(REMOVE_ITEM sources options.cpp simulation_plan.cpp)
 add_executable(tgfsd ${sources})
 target_link_libraries(tgfsd PRIVATE tgfs_anchor tgfs_daemon_options tgfs_exports tgfs_fuse tgfs_plugin tgfs_process tgfs_roles
                                     tgfs_socket tgfs_transport)
+
+# With lazy binding, each forked daemon would have its own copy of the table of library functions.
+target_link_options(tgfsd PRIVATE LINKER:-z,now LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.ld)
+set_property(TARGET tgfsd APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.ld)
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set_source_files_properties(working_set.cpp PROPERTIES COMPILE_DEFINITIONS TGFS_HAS_SANITIZER)
+endif()

@@ -11,6 +11,7 @@
 #include "tgfsd/joining_daemon.h"
 #include "tgfsd/node_name_lock.h"
 #include "tgfsd/simulation.h"
+#include "tgfsd/working_set.h"
 
 namespace tgfs {
 namespace {
@@ -45,6 +46,7 @@ Status run_daemon(const DaemonOptions& options) {
   const auto report_readiness = [&startup](const Result<std::string>& address) {
     address ? startup.report_ready(*address) : print_error(address.error().message);
   };
+  enable_compact_heap(settings->config.identity.role);
   if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
   request_short_time_slice();
   const auto files = load_node_files(options);

@@ -6,6 +6,7 @@
 
 #include "runtime/transport/tls_environment.h"
 #include "tgfsd/settings.h"
+#include "tgfsd/working_set.h"
 
 namespace tgfs {
 
@@ -26,7 +27,7 @@ class DaemonRuntime {
   Status run(StateMachine& machine, const std::function<void(StopCause)>& on_stop);
 
  private:
-  std::unique_ptr<EventLoop> loop_ = create_event_loop();
+  std::unique_ptr<EventLoop> loop_ = create_event_loop(prefetch_working_set);
   std::unique_ptr<TlsEnvironment> environment_;
   const SessionDirectory* session_ = nullptr;
   FileDescriptor signal_descriptor_;

@@ -9,6 +9,7 @@
 #include "tgfsd/allocator.h"
 #include "tgfsd/simulation_plan.h"
 #include "tgfsd/supervisor.h"
+#include "tgfsd/working_set.h"
 
 namespace tgfs {
 namespace {
@@ -82,6 +83,7 @@ struct Simulation {
     own_settings.worker_limits.idle_timeout = {};
     // A node server's log stays in memory: a file and a thread for each would slow the launch.
     own_settings.log = &DaemonLog::install(daemon.name);
+    enable_compact_heap(daemon.role);
     if (daemon.role == Role::kRelay) {
       start_relay_log(own_settings);
       run_relay(own_settings, on_readiness);

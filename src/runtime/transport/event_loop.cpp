@@ -28,7 +28,7 @@ int check_system_call(int return_value, const char* name) {
 
 class EpollLoop final : public EventLoop {
  public:
-  EpollLoop() = default;
+  explicit EpollLoop(void (*on_wakeup)()) : on_wakeup_(on_wakeup) {}
   ~EpollLoop() override { tasks_.clear(); }  // A task may own a timer or a watch.
 
   std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor,
@@ -145,7 +145,9 @@ class EpollLoop final : public EventLoop {
 
   void handle_events(int timeout_ms) {
     std::array<epoll_event, kMaxEventCount> events;
+    const auto on_wakeup = on_wakeup_;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    if (timeout_ms != 0) on_wakeup();
     if (event_count < 0 && errno == EINTR) return;
     events_ = std::span(events).first(check_system_call(event_count, "epoll_wait"));
     for (const epoll_event& event : events_) __builtin_prefetch(event.data.ptr);
@@ -174,6 +176,7 @@ class EpollLoop final : public EventLoop {
   }
 
   const FileDescriptor epoll_{check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  void (*on_wakeup_)();
   bool is_stopped_ = false;
   std::span<epoll_event> events_;  // Those that are being handled. A destroyed watch clears its own.
   TimePoint armed_time_;           // Of `timer_descriptor_`.
@@ -191,6 +194,8 @@ class EpollLoop final : public EventLoop {
 
 }  // namespace
 
-std::unique_ptr<EventLoop> create_event_loop() { return std::make_unique<EpollLoop>(); }
+std::unique_ptr<EventLoop> create_event_loop(void (*on_wakeup)()) {
+  return std::make_unique<EpollLoop>(on_wakeup);
+}
 
 }  // namespace tgfs

@@ -38,6 +38,7 @@ class EventLoop {
   virtual void stop() = 0;
 };
 
-std::unique_ptr<EventLoop> create_event_loop();
+// `on_wakeup` runs after each wait, before the loop accesses any of its own memory.
+std::unique_ptr<EventLoop> create_event_loop(void (*on_wakeup)() = [] {});
 
 }  // namespace tgfs

@@ -70,8 +70,9 @@ void Link::handle_readiness(bool is_readable, bool is_writable) {
 
 // Reads once, so that a large message does not delay the other links.
 void Link::receive_messages() {
-  TlsStream::ReadBuffer buffer;
-  const auto input = stream_->read(buffer);
+  // On the stack, it would separate the handler's frames from those that are prefetched at a wakeup.
+  thread_local const auto buffer = std::make_unique_for_overwrite<TlsStream::ReadBuffer>();
+  const auto input = stream_->read(*buffer);
   if (!input) return report_failure(input.error());
   deliver_messages(*input);
 }

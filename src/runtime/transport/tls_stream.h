@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/common/file_descriptor.h"
+#include "runtime/transport/tls_allocations.h"
 
 namespace tgfs {
 
@@ -22,7 +23,7 @@ class TlsStream {
   using ReadBuffer = std::array<char, 7 * kMaxPlaintextBytes>;
 
   // `connection` has completed its handshake over `socket`, without read-ahead.
-  TlsStream(FileDescriptor socket, SslPointer connection);
+  TlsStream(FileDescriptor socket, SslPointer connection, TlsAllocations allocations);
 
   int get_descriptor() const { return socket_.get(); }
 
@@ -35,6 +36,7 @@ class TlsStream {
  private:
   FileDescriptor socket_;
   SslPointer connection_;
+  TlsAllocations allocations_;
 };
 
 }  // namespace tgfs
