@@ -47,6 +47,7 @@ class CallScheduler {
                  std::function<void(Results)> on_done);
   void advance_time();
   TimePoint get_wakeup() const;
+  bool is_idle() const { return queues_.empty(); }
 
  private:
   struct PendingBatch {

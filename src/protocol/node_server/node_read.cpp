@@ -179,10 +179,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
                           : filter_->map_transformed(context_.node, contents, result.retained);
     if (!state) return forward_error(state);
     result.state = std::move(*state);
-    // The node keeps all retained contents until the read ends, so one of them can hold the reservation.
-    if (memory && !result.retained.empty()) {
-      result.retained.back().bytes = attach_reservation(std::move(result.retained.back().bytes), memory);
-    }
+    result.hold_reservation(memory);
     result.failures = collect_failures(context_.node, contents, /*is_write=*/false);
     for (const auto& [index, cause] : undecided_causes_) {
       add_failure(result.failures,

@@ -2,7 +2,7 @@
 
 namespace tgfs {
 
-std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results& results, bool is_write) {
+std::vector<Failure> collect_failures(NodeId node, std::span<const Result<Bytes>> results, bool is_write) {
   std::vector<Failure> failures;
   for (uint32_t index = 0; index < results.size(); ++index) {
     if (results[index]) continue;

@@ -1,6 +1,9 @@
 // An operation's parameters and result on one node.
 #pragma once
 
+#include <span>
+
+#include "base/common/memory_budget.h"
 #include "filter/filter.h"
 #include "protocol/node_server/call_scheduler.h"
 #include "protocol/overlay/partial_result.h"
@@ -19,6 +22,12 @@ struct NodeResult {
   std::vector<Failure> failures;  // Of single members.
   std::optional<std::string> state;
   std::vector<RetainedContent> retained;
+
+  // The node keeps all retained contents until the read ends, so one of them can hold `memory`, if any.
+  void hold_reservation(SharedReservation memory) {
+    if (memory && !retained.empty())
+      retained.back().bytes = attach_reservation(std::move(retained.back().bytes), std::move(memory));
+  }
 };
 
 class NodeResultHandler {
@@ -29,6 +38,6 @@ class NodeResultHandler {
   virtual void finish_operation(const OperationContext& context, Result<NodeResult>&& result) = 0;
 };
 
-std::vector<Failure> collect_failures(NodeId node, const CallScheduler::Results& results, bool is_write);
+std::vector<Failure> collect_failures(NodeId node, std::span<const Result<Bytes>> results, bool is_write);
 
 }  // namespace tgfs

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "filter/predicate.h"
+#include "protocol/node_server/direct_read.h"
 #include "protocol/node_server/member_calls.h"
 #include "protocol/node_server/node_survey.h"
+#include "protocol/overlay/layout.h"
 #include "protocol/overlay/open_state.h"
 
 namespace tgfs {
@@ -133,6 +135,8 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   if (!path) return resources_.handler.finish_operation(context, forward_error(path));
   const auto item = std::make_shared<ExpansionCache::Item>(
       ExpansionCache::Item{context.node, std::string(path_text), options});
+  item->has_stacks = path->components.size() == 4 && has_literal_component(*path, 0, kJobsDirectory) &&
+                     !path->components.back().is_selector && is_stack_file_name(path->components.back().text);
   auto walk = [tree = tree_, path = std::move(*path), item, list_jobs](Blocking blocking) {
     return expand_path(*tree, path, item->options, blocking).and_then([&](Expansion&& expansion) {
       if (expansion.job_version != 0) item->job_name = path.components[1].text;
@@ -142,16 +146,17 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
       });
     });
   };
-  const auto placeholder = groups_[context.number] = std::make_shared<Members>();
+  const auto placeholder = std::make_shared<Members>();
+  groups_[context.number] = {placeholder};
   run_walk<JobNames>(
       scheduler_, compute_digest(operation.path).low, context.deadline, std::move(walk),
       [this, context, item, placeholder, predicate = std::move(*predicate)](Result<JobNames> names) {
         // The operation has ended if the group was closed or replaced meanwhile.
         const auto group = groups_.find(context.number);
-        if (group == groups_.end() || group->second != placeholder)
+        if (group == groups_.end() || group->second.members != placeholder)
           names = make_error(ESTALE, "the group was closed during its open");
         if (!names) return resources_.handler.finish_operation(context, forward_error(names));
-        expansions_.set_item(item);
+        expansions_.add_item(item);
         finish_open(context, item, predicate, std::move(*names));
       });
 }
@@ -159,7 +164,7 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
 void OperationRunner::finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
                                   const Predicate& predicate, std::vector<std::string> job_names) {
   const Expansion& expansion = item->expansion;
-  auto& group = groups_[context.number] = {item, &expansion.matches};
+  auto& group = (groups_[context.number] = {{item, &expansion.matches}, item->has_stacks}).members;
   if (predicate.file_name.empty() && job_names.empty()) {
     if (item->state.empty()) item->state = encode_members(context.node, *group, expansion.record);
     return resources_.handler.finish_operation(context, NodeResult{.state = item->state});
@@ -203,7 +208,14 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return resources_.handler.finish_operation(context, forward_error(filter));
   if (operation.files.file_group != 0) keep_generated_files(operation.files, *members);
+  const bool has_stacks =
+      groups_.at(operation.files.group).has_stacks && operation.files.relative_path.empty();
+  if (has_stacks && were_stacks_at_hand_ &&
+      try_direct_read(resources_, context, operation.range, **members, **filter)) {
+    return;
+  }
   start_node_read(resources_, context, std::move(operation), std::move(*members), std::move(*filter));
+  if (has_stacks) were_stacks_at_hand_ = scheduler_.is_idle();
 }
 
 void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation) {
@@ -229,10 +241,10 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
   // later.
   if (position == groups_.end())
     return make_error(ESTALE, "the node server restarted after the group was opened");
-  if (argument.empty()) return position->second;
+  if (argument.empty()) return position->second.members;
   const auto indexes = decode_value<RangeSet>(argument);
   if (!indexes) return forward_error(indexes);
-  const Members& members = *position->second;
+  const Members& members = *position->second.members;
   if (!RangeSet::from_range(0, members.size()).includes(*indexes)) {
     return make_error(EBADMSG, "a selected index is beyond the node's {} members", members.size());
   }
@@ -251,22 +263,22 @@ void OperationRunner::keep_generated_files(MemberFiles& files, std::shared_ptr<c
       }
       if (entry->get_size()) return;
     }
-    groups_[files.file_group] = std::move(entries);
+    groups_[files.file_group] = {std::move(entries)};
   }
-  members = groups_[files.file_group];
+  members = groups_[files.file_group].members;
   files.relative_path.clear();
 }
 
 bool OperationRunner::has_members(uint64_t group) const {
   const auto position = groups_.find(group);
-  return position != groups_.end() && !position->second->empty();
+  return position != groups_.end() && !position->second.members->empty();
 }
 
 void OperationRunner::release_idle_resources(TimePoint now) {
   if (now < next_release_time_) return;
   next_release_time_ = now + kReleaseInterval;
   filters_.stop_idle_plugins(now);
-  expansions_.drop_unused_item();
+  expansions_.drop_unused_items();
 }
 
 void OperationRunner::retain_groups(const RangeSet& open_groups) {

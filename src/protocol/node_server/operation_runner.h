@@ -32,6 +32,11 @@ class OperationRunner {
  private:
   using Members = std::vector<EntryPointer>;
 
+  struct Group {
+    std::shared_ptr<const Members> members;
+    bool has_stacks = false;
+  };
+
   void finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
                    const Predicate& predicate, std::vector<std::string> job_names);
   // Replaces `members` with the generated files that the first read of `files` found, if there are such.
@@ -42,7 +47,8 @@ class OperationRunner {
   NodeResources resources_;
   std::shared_ptr<const NodeTree> tree_;
   FilterFactory filters_;
-  std::map<uint64_t, std::shared_ptr<const Members>> groups_;
+  std::map<uint64_t, Group> groups_;
+  bool were_stacks_at_hand_ = false;  // The last read of stacks needed no worker thread.
   ExpansionCache expansions_;
   TimePoint next_release_time_;
 };

@@ -79,6 +79,23 @@ void QueryClient::run_batch(QueryingBatch batch) {
   if (!advance_batch(pending)) batches_.push_back(pending);
 }
 
+bool QueryClient::read_at_once(std::span<const EntryPointer> files, const ByteRange& range,
+                               uint64_t operation_number, ImmediateContents& contents) {
+  // Invariant: no read overtakes a queued call, or has the answers of a later generation than its own.
+  if (!scheduler_.is_idle() || operation_number < generation_) return false;
+  QueryContext queries(*cache_, {.start_time = environment_.get_time()});
+  contents.reserve(files.size());
+  for (const EntryPointer& file : files) {
+    if (file->get_delay() > Duration{} ||
+        !contents.emplace_back(file->read_with_queries(range, Blocking::kForbidden, queries)) ||
+        !queries.is_decided()) {
+      return false;
+    }
+  }
+  if (queries.has_used_answers()) searches_.repeat_searches();
+  return true;
+}
+
 TimePoint QueryClient::finish_event() {
   TimePoint wakeup = kNever;
   for (auto position = batches_.begin(); position != batches_.end();) {

@@ -43,6 +43,8 @@ class SuspendedReads {
   std::atomic<bool> has_used_answers_ = false;
 };
 
+using ImmediateContents = absl::InlinedVector<Result<Bytes>, 32>;
+
 struct QueryingBatch {
   NodeId node = kNoNode;
   uint64_t operation_number = 0;
@@ -70,6 +72,10 @@ class QueryClient {
   const std::shared_ptr<AnswerCache>& get_cache() const { return cache_; }
   // As CallScheduler::run_batch.
   void run_batch(QueryingBatch batch);
+  // Appends the contents of `files` without a batch. Returns false unless all are decided at once, so a read
+  // whose content is discarded must change no later one.
+  bool read_at_once(std::span<const EntryPointer> files, const ByteRange& range, uint64_t operation_number,
+                    ImmediateContents& contents);
   // Sends the open questions of an operation again, because its request has arrived by another path.
   void repeat_questions(uint64_t operation_number);
   void handle_reply(LinkId link, const QueryReply& reply);

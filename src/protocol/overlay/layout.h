@@ -36,4 +36,7 @@ std::optional<Attributes> get_implied_attributes(PathKind kind);
 // True for a path in `nodes/`, `jobs/` or `views/`.
 bool is_distributed_path(const Path& path);
 
+// For a file of a rank. A read of a stack that nobody uses changes no later one.
+inline bool is_stack_file_name(std::string_view name) { return name.find("stack") != std::string_view::npos; }
+
 }  // namespace tgfs

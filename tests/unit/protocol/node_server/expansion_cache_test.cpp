@@ -12,7 +12,7 @@ class ExpansionCacheTest : public testing::Test {
   ExpansionCache::ItemPointer open_path(const std::string& path, const ExpansionOptions& options = {}) {
     auto item = std::make_shared<ExpansionCache::Item>(ExpansionCache::Item{0, path, options, "sim"});
     item->expansion = expand_path(tree_, parse_path(path).value(), options, Blocking::kAllowed).value();
-    cache_.set_item(item);
+    cache_.add_item(item);
     return item;
   }
 
@@ -34,6 +34,15 @@ TEST_F(ExpansionCacheTest, ServesOnlyAnEqualOpen) {
   EXPECT_FALSE(is_cached("jobs/sim/@all/stack", {}, 1));
 }
 
+TEST_F(ExpansionCacheTest, EvictsTheLeastRecentlyUsedItem) {
+  const std::string directory = "jobs/sim/@all/";
+  for (const char* name : {"stack", "ctl", "status", "wait"}) open_path(directory + name);
+  EXPECT_TRUE(is_cached(directory + "stack"));
+  open_path(directory + "registers");
+  EXPECT_FALSE(is_cached(directory + "ctl"));
+  for (const char* name : {"stack", "status", "wait", "registers"}) EXPECT_TRUE(is_cached(directory + name));
+}
+
 TEST_F(ExpansionCacheTest, NoticesTheExitOfARank) {
   const auto item = open_path("jobs/sim/@all/ctl");
   ASSERT_TRUE(is_cached(item->path));
@@ -51,9 +60,9 @@ TEST_F(ExpansionCacheTest, SharesNoEntryThatHasState) {
 
 TEST_F(ExpansionCacheTest, ReleasesAnUnusedItem) {
   const std::weak_ptr item = open_path("jobs/sim/@all/stack");
-  cache_.drop_unused_item();
+  cache_.drop_unused_items();
   EXPECT_FALSE(item.expired());
-  cache_.drop_unused_item();
+  cache_.drop_unused_items();
   EXPECT_TRUE(item.expired());
 }
 

@@ -1,0 +1,34 @@
+#include "protocol/node_server/direct_read.h"
+
+#include <utility>
+
+namespace tgfs {
+namespace {
+
+// The general path decides whether more than this needs a worker thread.
+constexpr uint64_t kMaxDirectBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+bool try_direct_read(NodeResources& resources, const OperationContext& context, const ByteRange& range,
+                     std::span<const EntryPointer> members, Filter& filter) {
+  ImmediateContents contents;
+  if (filter.may_block() || !resources.queries.read_at_once(members, range, context.number, contents))
+    return false;
+  uint64_t byte_count = 0;
+  for (const Result<Bytes>& content : contents) byte_count += content->owner ? content->view.size() : 0;
+  if (byte_count > kMaxDirectBytes) return false;
+  auto memory = byte_count > 0 ? reserve_memory(resources.budget, byte_count) : nullptr;
+  if (!memory) return false;
+
+  Result<NodeResult> result;
+  auto state = filter.map_members(context.node, contents, result->retained);
+  if (!state) return false;
+  result->state = std::move(*state);
+  result->hold_reservation(std::move(*memory));
+  result->failures = collect_failures(context.node, contents, /*is_write=*/false);
+  resources.handler.finish_operation(context, std::move(result));
+  return true;
+}
+
+}  // namespace tgfs
