@@ -1,10 +1,12 @@
 """The diagnosis of real jobs whose state is known."""
 
 import contextlib
+import functools
 import os
 import re
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -96,6 +98,19 @@ def diagnose_job(session, has_perf):
     return report["diagnosis"]
 
 
+@functools.cache
+def compile_executable(*command):
+    """Return the executable's bytes. An emulated machine runs many scenarios in one pytest process."""
+    with tempfile.TemporaryDirectory() as directory:
+        subprocess.run([*command, "-o", f"{directory}/program"], check=True)
+        return Path(directory, "program").read_bytes()
+
+
+def build_program(program, *command):
+    program.write_bytes(compile_executable(*command))
+    program.chmod(0o755)
+
+
 def check_diagnosis(session, directory, source, scenario, expected, has_perf=True):
     (directory / "started").touch()
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
@@ -113,7 +128,7 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
 def check_mpi_job(session, tmp_path, scenario, implementation, has_perf):
     source, program = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios"
     options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-pthread"]
-    subprocess.run([f"mpicc.{implementation}", *options, "-o", program, source, "-lm"], check=True)
+    build_program(program, f"mpicc.{implementation}", *options, source, "-lm")
     with run_mpi_job(implementation, RANK_COUNT, program, [str(program), scenario, str(tmp_path)]):
         check_diagnosis(session, tmp_path, source, scenario, MPI_SCENARIOS[scenario], has_perf)
 
@@ -149,9 +164,7 @@ def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
 @run_in_pid_namespace
 def test_mock_transport(session, tmp_path, scenario, has_perf, verdict):
     source, program = PROGRAM_DIRECTORY / "mock_transport.cpp", tmp_path / "rank"
-    subprocess.run(
-        ["g++", "-std=c++20", "-g", "-O2", "-fno-optimize-sibling-calls", "-o", program, source], check=True
-    )
+    build_program(program, "g++", "-std=c++20", "-g", "-O2", "-fno-optimize-sibling-calls", source)
     with run_target(program, scenario, job="job"):
         assert re.fullmatch(verdict, diagnose_job(session, has_perf)["verdict"])
 
