@@ -11,8 +11,7 @@ import tempfile
 from pathlib import Path
 
 NODE_COUNT = 1024
-PROFILE_SECONDS = 8
-MIN_SAMPLE_COUNT = 3
+PROFILE_SECONDS = 12
 # Debian builds these without a section for each function, so their object files move as a whole.
 ARCHIVE_NAMES = ("libssl.a", "libcrypto.a")
 HEADER = """\
@@ -39,11 +38,13 @@ def record_profile(tgfs: str, directory: str) -> list[str]:
         pids = ",".join(str(daemon["pid"]) for daemon in daemons if daemon["role"] != "front_end")
         path = f"jobs/{run_command(tgfs, 'ls', 'jobs').split()[0].rstrip('/')}/@all/stack"
         run_command(tgfs, "read", path)
-        command = ["perf", "record", "-q", "-e", "cpu-clock:u", "-F", "20000", "-o", f"{directory}/profile"]
+        run_command(tgfs, "stacks", "--format", "folded")
+        command = ["perf", "record", "-q", "-e", "cpu-clock:u", "-F", "20000", "-m", "16M", "-o", f"{directory}/profile"]
         cores = ",".join(map(str, os.sched_getaffinity(0)))
         with subprocess.Popen([*command, "-C", cores, "sleep", str(PROFILE_SECONDS)]) as recorder:
             while recorder.poll() is None:
                 run_command(tgfs, "read", path)
+                run_command(tgfs, "stacks", "--format", "folded")
     finally:
         run_command(tgfs, "down")
     samples = run_command(
@@ -69,7 +70,7 @@ def main() -> None:
     parser.add_argument("program_directory", type=Path, nargs="?", default="build/bin")
     program_directory = parser.parse_args().program_directory
     with tempfile.TemporaryDirectory() as directory:
-        sample_counts = collections.Counter(record_profile(str(program_directory / "tgfs"), directory))
+        sampled_names = set(record_profile(str(program_directory / "tgfs"), directory))
     # A constructor or destructor has aliases, and any one of them names the section.
     names_by_address = collections.defaultdict(list)
     for address, name in re.findall(
@@ -80,7 +81,7 @@ def main() -> None:
     patterns = {
         members.get(name, f"*(.text.{name})")
         for names in names_by_address.values()
-        if sum(sample_counts[name] for name in names) >= MIN_SAMPLE_COUNT
+        if not sampled_names.isdisjoint(names)
         for name in names
     }
     print(HEADER, *(f"    {pattern}" for pattern in sorted(patterns)), FOOTER, sep="\n")
