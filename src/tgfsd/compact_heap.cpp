@@ -22,6 +22,11 @@ constexpr uint32_t count_units(uint32_t size_class) {
 
 }  // namespace
 
+void CompactHeap::reserve_storage(uint32_t byte_count) {
+  capacity_ = byte_count;
+  std::fill_n(storage_.begin(), byte_count, std::byte{0});  // Spares the first read the page faults.
+}
+
 void* CompactHeap::allocate(size_t size) {
   static_assert(find_size_class(kMaxAllocationBytes / kAlignment + 1) < kSizeClassCount);
   if (size > kMaxAllocationBytes) return nullptr;

@@ -14,8 +14,8 @@ class CompactHeap {
   static constexpr size_t kMaxCapacityBytes = size_t{128} << 10;
   static constexpr size_t kMaxAllocationBytes = size_t{12} << 10;
 
-  // `byte_count` is at most kMaxCapacityBytes. The initial capacity is 0.
-  void set_capacity(uint32_t byte_count) { capacity_ = byte_count; }
+  // `byte_count` is at most kMaxCapacityBytes. Until this call, which is made once, the heap has no room.
+  void reserve_storage(uint32_t byte_count);
   // Returns memory that is aligned as that of operator new, or null if the heap has no room for `size` bytes.
   void* allocate(size_t size);
   void deallocate(void* pointer);

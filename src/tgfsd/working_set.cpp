@@ -9,7 +9,7 @@
 namespace tgfs {
 namespace {
 
-constexpr size_t kNodeHeapBytes = size_t{48} << 10;
+constexpr size_t kNodeHeapBytes = size_t{40} << 10;
 // The depth of the calls that handle a request, and of the event loop above them.
 constexpr size_t kHandlerStackBytes = size_t{12} << 10;
 constexpr size_t kLoopStackBytes = size_t{1} << 10;
@@ -20,7 +20,7 @@ constinit thread_local bool owns_compact_heap = false;
 }  // namespace
 
 void enable_compact_heap(Role role) {
-  compact_heap.set_capacity(role == Role::kNode ? kNodeHeapBytes : CompactHeap::kMaxCapacityBytes);
+  compact_heap.reserve_storage(role == Role::kNode ? kNodeHeapBytes : CompactHeap::kMaxCapacityBytes);
   owns_compact_heap = true;
 }
 
@@ -28,7 +28,7 @@ void prefetch_working_set() {
   const auto heap_address = std::bit_cast<uintptr_t>(&compact_heap);
   const AddressRange stack{std::bit_cast<uintptr_t>(__builtin_frame_address(0)) - kHandlerStackBytes,
                            kHandlerStackBytes + kLoopStackBytes};
-  prefetch_page_tables({heap_address, kNodeHeapBytes / 2});
+  prefetch_page_tables({heap_address, kNodeHeapBytes});
   prefetch_page_tables(stack);
   prefetch_range({heap_address, compact_heap.get_used_size()});
   prefetch_range(stack);

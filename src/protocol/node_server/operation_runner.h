@@ -48,7 +48,7 @@ class OperationRunner {
   std::shared_ptr<const NodeTree> tree_;
   FilterFactory filters_;
   std::map<uint64_t, Group> groups_;
-  bool were_stacks_at_hand_ = false;  // The last read of stacks needed no worker thread.
+  bool were_stacks_at_hand_ = true;  // False if the last read of stacks needed a worker thread.
   ExpansionCache expansions_;
   TimePoint next_release_time_;
 };

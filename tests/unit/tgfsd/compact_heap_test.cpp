@@ -15,7 +15,7 @@ namespace {
 
 class CompactHeapTest : public testing::Test {
  protected:
-  CompactHeapTest() { heap_.set_capacity(CompactHeap::kMaxCapacityBytes); }
+  CompactHeapTest() { heap_.reserve_storage(CompactHeap::kMaxCapacityBytes); }
 
   std::vector<void*> allocate_until_full(size_t size) {
     std::vector<void*> pointers;
@@ -30,7 +30,7 @@ class CompactHeapTest : public testing::Test {
 TEST_F(CompactHeapTest, EverySizeGetsAlignedBlocksThatDoNotOverlap) {
   for (size_t size = 0; size <= CompactHeap::kMaxAllocationBytes; ++size) {
     const auto heap = std::make_unique<CompactHeap>();
-    heap->set_capacity(CompactHeap::kMaxCapacityBytes);
+    heap->reserve_storage(CompactHeap::kMaxCapacityBytes);
     const auto first = std::bit_cast<uintptr_t>(heap->allocate(size));
     const auto second = std::bit_cast<uintptr_t>(heap->allocate(size));
     ASSERT_EQ((first | second) % alignof(std::max_align_t), 0) << size;
@@ -59,8 +59,7 @@ TEST_F(CompactHeapTest, RefusesWhatExceedsItsLimits) {
   EXPECT_EQ(heap_.allocate(CompactHeap::kMaxAllocationBytes + 1), nullptr);
   EXPECT_EQ(heap_.allocate(SIZE_MAX), nullptr);
   EXPECT_FALSE(heap_.contains(nullptr));
-  heap_.set_capacity(640);
-  EXPECT_EQ(allocate_until_full(56).size(), 10);
+  EXPECT_EQ(allocate_until_full(56).size(), CompactHeap::kMaxCapacityBytes / 64);
 }
 
 TEST_F(CompactHeapTest, ReusesEachBlockThatOtherThreadsFreeOnce) {
