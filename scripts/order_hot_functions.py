@@ -39,7 +39,19 @@ def record_profile(tgfs: str, directory: str) -> list[str]:
         path = f"jobs/{run_command(tgfs, 'ls', 'jobs').split()[0].rstrip('/')}/@all/stack"
         run_command(tgfs, "read", path)
         run_command(tgfs, "stacks", "--format", "folded")
-        command = ["perf", "record", "-q", "-e", "cpu-clock:u", "-F", "20000", "-m", "16M", "-o", f"{directory}/profile"]
+        command = [
+            "perf",
+            "record",
+            "-q",
+            "-e",
+            "cpu-clock:u",
+            "-F",
+            "20000",
+            "-m",
+            "16M",
+            "-o",
+            f"{directory}/profile",
+        ]
         cores = ",".join(map(str, os.sched_getaffinity(0)))
         with subprocess.Popen([*command, "-C", cores, "sleep", str(PROFILE_SECONDS)]) as recorder:
             while recorder.poll() is None:

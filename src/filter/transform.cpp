@@ -41,12 +41,17 @@ class CommunicationCut {
   // A digest takes a tenth of the time of a search, and a node has few distinct stacks.
   std::optional<size_t> find_cached_end(std::string_view stack) {
     const Digest digest = compute_digest(stack);
-    auto& entry = ends_[digest.low % ends_.size()];
-    if (entry.first != digest) entry = {digest, find_end(stack)};
-    return entry.second;
+    auto& entries = ends_[digest.low % ends_.size()];
+    const auto* entry = std::ranges::find(entries, digest, &CacheEntry::first);
+    if (entry != entries.end()) return entry->second;
+    std::shift_right(entries.begin(), entries.end(), 1);
+    entries.front() = {digest, find_end(stack)};
+    return entries.front().second;
   }
 
-  std::array<std::pair<Digest, std::optional<uint32_t>>, 128> ends_;
+  using CacheEntry = std::pair<Digest, std::optional<uint32_t>>;
+  // Four-way associative. With one way, a quarter of 40 stacks would evict each other.
+  std::array<std::array<CacheEntry, 4>, 32> ends_;
 };
 
 struct GrepTransform {
