@@ -103,6 +103,7 @@ void NodeServer::start_operation(const OperationContext& context, OperationBody&
                                         }));
                                       });
         } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
+                             !std::is_same_v<Body, HealthCheckOperation> &&
                              !std::is_same_v<Body, ShutdownOperation>) {
           runner_.run_operation(context, std::move(operation));
         }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "base/common/event_log.h"
+#include "protocol/overlay/route.h"
 
 namespace tgfs {
 
@@ -30,7 +31,6 @@ void ChildDaemon::handle_join_reply(const JoinReply& reply) {
     if (!has_been_admitted_) generation_ = std::max(generation_, reply.offered_generation);
     return send_join();
   }
-  close_join_link();
   if (reply.refusal) return exit_with_error(*reply.refusal);
   if (has_been_admitted_) log_event("joined the front end at {} again", config_.join_address);
   record_contact();
@@ -42,13 +42,17 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     auto operation = decode_value<Operation>(request->operation);
     if (!operation) return reject_link(link, operation.error());
     if (!accept_session(operation->session)) return;
+    if (std::holds_alternative<HealthCheckOperation>(operation->body) && config_.identity.role == Role::kNode)
+      return send_message(environment_, link, Reply{request->attempt, {.covered = request->targets}});
     // Invariant: a request runs only while its operation is pending in the newest session state. A paused
     // relay can deliver a write after its caller has the result and a later write has taken effect here.
     const bool is_in_order = session_.is_pending(operation->session.epoch, operation->number);
     if (is_in_order) handle_request(link, *request, *operation);
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
-    if (accept_session(heartbeat->session) && heartbeat->plan.version >= plan_.version) {
+    if (heartbeat->is_orphaned) {
+      join_suppression_time_ = environment_.get_time() + config_.timing.rejoin_timeout / 2;
+    } else if (accept_session(heartbeat->session) && heartbeat->plan.version >= plan_.version) {
       plan_ = heartbeat->plan;
       front_end_link_ = plan_.is_relayed ? kNoLink : link;
     }
@@ -63,7 +67,7 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     const std::string cause = fmt::format("the address to join is that of '{}'; the front end's is {}",
                                           config_.identity.name, config_.join_address);
     send_message(environment_, link, JoinReply{Error{EINVAL, cause}});
-  } else {
+  } else if (!std::holds_alternative<JoinReplyBatch>(message)) {
     reject_link(link, {EPROTO, "unexpected message"});
   }
 }
@@ -117,6 +121,9 @@ void ChildDaemon::update_wakeup() { environment_.set_wakeup(std::min(finish_even
 
 void ChildDaemon::record_contact() {
   // A parent's message also proves the admission, and can overtake the reply to the join.
+  if (is_joining_through_relay_ && !has_been_admitted_)
+    log_event("joined through the relay at {}", config_.join_relay_address);
+  if (should_keep_join_link()) join_link_ = kNoLink;
   close_join_link();
   if (!std::exchange(has_been_admitted_, true) && config_.on_join) config_.on_join();
   parent_loss_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
@@ -142,11 +149,11 @@ void ChildDaemon::try_join() {
     close_join_link();
   if (join_link_age_ > (is_joining_through_relay_ ? timing.relayed_join_timeout : 2 * timing.rejoin_timeout))
     close_join_link();
-  if (join_link_ == kNoLink) {
+  if (join_link_ == kNoLink && (is_top_level || environment_.get_time() >= join_suppression_time_)) {
     // Only the first attempt goes through the relay.
-    const std::string relay_address = std::exchange(config_.join_relay_address, {});
-    is_joining_through_relay_ = !relay_address.empty();
-    join_link_ = environment_.open_link(is_joining_through_relay_ ? relay_address : config_.join_address);
+    is_joining_through_relay_ = !config_.join_relay_address.empty() && next_join_time_ == TimePoint{};
+    join_link_ =
+        environment_.open_link(is_joining_through_relay_ ? config_.join_relay_address : config_.join_address);
     join_link_age_ = {};
     send_join();
   }
@@ -158,10 +165,18 @@ void ChildDaemon::try_join() {
   next_join_time_ = environment_.get_time() + join_interval_;
 }
 
+// A parent on another host connects by itself, which shows at the launch whether a firewall prevents that.
+bool ChildDaemon::should_keep_join_link() const {
+  return is_joining_through_relay_ && config_.identity.role == Role::kNode &&
+         !config_.identity.preferred_parent.empty() &&
+         get_host(config_.join_relay_address) == get_host(config_.identity.address);
+}
+
 void ChildDaemon::send_join() {
   const Join join{config_.identity, generation_,        has_been_admitted_,
                   session_.epoch,   session_.roster_id, plan_};
-  send_message(environment_, join_link_, is_joining_through_relay_ ? Message(JoinBatch{{join}}) : join);
+  send_message(environment_, join_link_,
+               is_joining_through_relay_ ? Message(JoinBatch{{join}, should_keep_join_link()}) : join);
 }
 
 void ChildDaemon::close_join_link() {

@@ -51,6 +51,7 @@ class ChildDaemon : public StateMachine {
   bool accept_session(const SessionState& session);
   void record_contact();
   void try_join();
+  bool should_keep_join_link() const;
   void send_join();
   void close_join_link();
   void exit_with_error(Error error);
@@ -62,6 +63,7 @@ class ChildDaemon : public StateMachine {
   Duration orphaned_time_{};  // The sum of the join intervals, which leaves out this daemon's own pauses.
   Duration join_link_age_{};
   TimePoint parent_loss_time_{};
+  TimePoint join_suppression_time_{};  // Until then, an orphaned parent joins for its whole subtree.
   LinkId join_link_ = kNoLink;
   LinkId front_end_link_ =
       kNoLink;  // Set, even after its close, if the last heartbeat came from the front end.

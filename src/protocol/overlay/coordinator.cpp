@@ -5,6 +5,7 @@
 #include "base/common/event_log.h"
 
 namespace tgfs {
+namespace {
 
 using namespace std::chrono_literals;
 
@@ -14,6 +15,17 @@ constexpr uint64_t kEpochMargin = 1000;
 // waits for a repair, so that is later, when the operation that met the failure has ended.
 constexpr Duration kJoinPlanDelayPerDaemon = 1us;
 constexpr Duration kRepairPlanDelayPerDaemon = 6us;
+// Each of these costs a new link, so a lost rack is checked piece by piece.
+constexpr uint64_t kMaxUnmonitoredCheckCount = 16;
+
+// Returns whether the front end has adopted several times its fan-out of children, and all are silent.
+bool is_isolated(const HealthReport& report, const Route& route, uint32_t fan_out) {
+  constexpr size_t kMinLoadFactor = 4;
+  return report.up.empty() && route.children.size() >= kMinLoadFactor * fan_out &&
+         std::ranges::count(report.faults, Health::kDown, &Fault::health) == 0;
+}
+
+}  // namespace
 
 Coverage make_violated_coverage(const RangeSet& targets, const Error& violation) {
   return {.covered = targets,
@@ -90,7 +102,31 @@ void Coordinator::deliver_results() {
 }
 
 void Coordinator::apply_health_report() {
-  if (roster_.apply_report(router_.get_peers().build_report())) schedule_plan(kRepairPlanDelayPerDaemon);
+  const HealthReport report = router_.get_peers().build_report();
+  needs_repair_ |= roster_.apply_report(report);
+  // Repairs by a front end that is cut off would take apart a tree that works.
+  if (!is_isolated(report, *route_, fan_out_) && std::exchange(needs_repair_, false))
+    schedule_plan(kRepairPlanDelayPerDaemon);
+  if (!roster_.get_failed_daemons().empty()) schedule_health_check();
+}
+
+void Coordinator::schedule_health_check() {
+  if (std::exchange(has_health_check_timer_, true)) return;
+  start_timer(get_time() + timing_.heartbeat_interval / 2, [this] { check_suspect_nodes(); });
+}
+
+// A report of a node's recovery waits for each hung relay above it to be replaced, whereas an operation
+// bypasses them.
+void Coordinator::check_suspect_nodes() {
+  has_health_check_timer_ = false;
+  RangeSet targets = roster_.choose_health_check_targets(kMaxUnmonitoredCheckCount);
+  if (targets.empty() || is_exiting_) return;
+  start_exchange({.operation_number = kUnorderedOperationNumber,
+                  .body = HealthCheckOperation{},
+                  .targets = std::move(targets),
+                  .deadlines = compute_deadlines(timing_.suspect_timeout),
+                  .on_done = [](const Coverage& /*coverage*/) {}});
+  schedule_health_check();
 }
 
 void Coordinator::update_wakeup() {
@@ -206,6 +242,7 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
     results_.push_back({id, std::move(result)});
   }
   RangeSet skipped = has_expired ? targets : targets & roster_.get_failed_daemons();
+  if (exchange.is_health_check()) skipped = {};
   targets -= skipped;
   if (targets.empty()) {
     results_.push_back({.id = id, .is_last = true});
@@ -216,7 +253,8 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
                               .route = route_,
                               .targets = std::move(targets),
                               .arguments = std::move(exchange.arguments),
-                              .node_deadline = exchange.deadlines.node});
+                              .node_deadline = exchange.deadlines.node,
+                              .is_health_check = exchange.is_health_check()});
   }
   const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });
   exchanges_[id] = std::make_shared<ActiveExchange>(
@@ -240,7 +278,9 @@ void Coordinator::apply_result(ResultEvent event) {
   coverage.unreachable |= event.result.unreachable;
   coverage.unreachable |= event.declined;
   roster_.record_replies(event.result.covered);
-  if (!event.result.unreachable.empty()) {
+  if (active->exchange.is_health_check()) roster_.record_recovery(event.result.covered, active->plan_number);
+  if (!event.result.unreachable.empty() &&
+      !is_isolated(router_.get_peers().build_report(), *route_, fan_out_)) {
     roster_.record_unreachable(event.result.unreachable, active->plan_number);
     apply_health_report();
   }

@@ -48,6 +48,8 @@ struct Exchange {
   // Replaces `on_state` for a receiver that needs the nodes of each state.
   std::function<Status(const RangeSet& nodes, std::string_view state)> on_covered_state;
   std::function<void(Coverage)> on_done;
+
+  bool is_health_check() const { return operation_number == kUnorderedOperationNumber; }
 };
 
 struct ExchangeProgress {
@@ -120,6 +122,8 @@ class Coordinator final : public StateMachine {
   void save_changed_roster();
   void schedule_plan(Duration delay_per_daemon);
   void update_plan();
+  void schedule_health_check();
+  void check_suspect_nodes();
   void apply_result(ResultEvent event);
   void deliver_results();
   void apply_health_report();
@@ -143,6 +147,8 @@ class Coordinator final : public StateMachine {
   uint64_t operation_count_ = 0;
   uint64_t received_byte_count_ = 0;
   std::optional<TimerId> plan_timer_;
+  bool has_health_check_timer_ = false;
+  bool needs_repair_ = false;
   bool is_exiting_ = false;
 };
 

@@ -1,5 +1,5 @@
-// Decides when a silent relay is bypassed: from the measured lateness of relays' replies, and at a bounded
-// rate. See journal/hedge-delay.md and journal/hedge-rate.md.
+// Decides when a silent relay is bypassed: from the measured lateness of relays' replies, and from its
+// recent hedges. See journal/hedge-delay.md and journal/hedge-rate.md.
 #pragma once
 
 #include <algorithm>
@@ -30,19 +30,30 @@ class HedgePolicy {
 
   // A new link costs a TLS handshake on the event loop. When many relays are late at once, hedging them all
   // would take seconds, and delay their replies and every deadline.
-  bool can_hedge(TimePoint now) const { return rate_limit_time_ < now + keepalive_interval_ / 4; }
+  bool can_hedge(TimePoint now) const {
+    return rate_limit_time_ < now + keepalive_interval_ / 4 && now >= hedge_time_ + backoff_;
+  }
+  // Under load, hedges cause more hedges. So each one doubles the wait for the next, until one succeeds.
   void record_hedge(TimePoint now, size_t link_count) {
     rate_limit_time_ = std::max(rate_limit_time_, now) +
                        keepalive_interval_ * static_cast<int64_t>(link_count) / kLinksPerInterval;
+    backoff_ -= std::min(backoff_, (now - std::exchange(hedge_time_, now)) / kBackoffDecayDivisor);
+    backoff_ = std::min(2 * (backoff_ + keepalive_interval_), kMaxBackoffFactor * keepalive_interval_);
   }
+  // A hedge has delivered all nodes of its relay, which is still silent.
+  void record_success() { backoff_ = {}; }
 
  private:
   static constexpr int64_t kLinksPerInterval = 32;
+  static constexpr int kBackoffDecayDivisor = 10;
+  static constexpr int kMaxBackoffFactor = 20;
 
   Duration keepalive_interval_;
   Duration max_lateness_;
   Duration peak_lateness_;
   TimePoint rate_limit_time_;
+  TimePoint hedge_time_;
+  Duration backoff_{};
 };
 
 }  // namespace tgfs

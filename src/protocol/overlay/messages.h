@@ -61,8 +61,10 @@ struct JoinReply {
 // A daemon to the relay through which it joins, or a relay to its parent.
 struct JoinBatch {
   std::vector<Join> joins;
+  bool should_keep_link =
+      false;  // The batch is the sender's own join, and the receiver its preferred parent.
 
-  TGFS_FIELDS(joins)
+  TGFS_FIELDS(joins, should_keep_link)
 };
 
 struct JoinReplyBatch {
@@ -86,17 +88,18 @@ struct Heartbeat {
   SessionState session;
   std::optional<RouteReference> route;  // The subtree that a relay is to monitor.
   PlanSummary plan;
+  bool is_orphaned = false;  // The sender has lost its own parent, and is trying to join.
 
-  TGFS_FIELDS(incarnation, session, route, plan)
+  TGFS_FIELDS(incarnation, session, route, plan, is_orphaned)
 };
 
 struct Fault {
-  NodeId daemon = kNoNode;
+  RangeSet daemons;
   Health health = Health::kDown;
   std::string reason;
 
   bool operator==(const Fault&) const = default;
-  TGFS_FIELDS(daemon, health, reason)
+  TGFS_FIELDS(daemons, health, reason)
 };
 
 // The sender's descendants. One that is in neither list has not answered or failed yet. A relay also sends a
@@ -130,8 +133,9 @@ struct Request {
   std::string_view operation;  // An encoded Operation.
   // If not 0, the receiver is a proxy: it bypasses the root of `route`. Counts the proxies so far.
   uint32_t proxy_depth = 0;
+  Duration host_silence{};  // For a proxy: how long the host of that root has been silent.
 
-  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation, proxy_depth)
+  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation, proxy_depth, host_silence)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is

@@ -16,6 +16,9 @@
 
 namespace tgfs {
 
+// The number of an operation that has no effect, and so needs no order. It is always pending.
+inline constexpr uint64_t kUnorderedOperationNumber = UINT64_MAX;
+
 // Travels with every operation and heartbeat; a daemon keeps the newest that it has seen. A node runs only an
 // operation that is pending in that state, so nothing takes effect after a later operation has reached the
 // node.
@@ -38,7 +41,8 @@ struct SessionState {
     return true;
   }
   bool is_pending(uint64_t operation_epoch, uint64_t number) const {
-    return operation_epoch == epoch && pending_operations.contains(number);
+    return operation_epoch == epoch &&
+           (pending_operations.contains(number) || number == kUnorderedOperationNumber);
   }
 
   TGFS_FIELDS(epoch, roster_id, version, open_groups, pending_operations, answer_generation)
@@ -180,8 +184,11 @@ struct ShutdownOperation {
   TGFS_FIELDS(should_resume)
 };
 
+// No state. Finds out whether nodes that the front end skips have recovered.
+struct HealthCheckOperation {};
+
 using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
-                                   FetchOperation, ShutdownOperation, ResolveOperation>;
+                                   FetchOperation, ShutdownOperation, ResolveOperation, HealthCheckOperation>;
 
 struct Operation {
   SessionState session;

@@ -14,6 +14,19 @@ constexpr int kSilentHostReconnectIntervalCount = 2;
 constexpr int kUnusedIntervalCount = 10;
 // Unlike a refusal, a reset does not show that nothing listens.
 constexpr int kMaxResetCount = 4;
+// A message from any peer shows for twice this many intervals of `advance_probes` that the network works.
+constexpr uint32_t kWitnessIntervalCount = 3;
+
+void record_recovery(Peer& peer, const Timing& timing) {
+  if (peer.daemon->role == Role::kRelay && (peer.silence >= timing.get_max_regular_silence() ||
+                                            peer.probe_age >= timing.get_min_probe_timeout() / 2)) {
+    peer.recovery_time_left = timing.suspect_timeout;
+  }
+  peer.clear_silence();
+  peer.is_slow = false;
+}
+
+}  // namespace
 
 LinkFault classify_link_error(int code) {
   switch (code) {
@@ -39,10 +52,9 @@ LinkFault classify_link_error(int code) {
   }
 }
 
-}  // namespace
-
 void PeerTable::set_route(RoutePointer route, const PlanSummary& plan) {
   plan_ = plan;
+  is_orphaned_ = false;
   if (route == route_ || (route && route_ && route->digest == route_->digest)) return;
   route_ = std::move(route);
   std::map<uint64_t, RoutePointer> monitored;
@@ -52,6 +64,8 @@ void PeerTable::set_route(RoutePointer route, const PlanSummary& plan) {
   }
   for (auto& [incarnation, peer] : peers_) {
     const RoutePointer previous = std::exchange(peer.monitored_route, monitored[incarnation]);
+    // Its last answer may be old.
+    if (peer.monitored_route && !previous && std::exchange(peer.has_answered, false)) --connected_count_;
     if (peer.monitored_route && (!previous || previous->digest != peer.monitored_route->digest)) {
       send_heartbeat(peer);
     }
@@ -99,15 +113,16 @@ bool PeerTable::reserve_peers(const Route& route, const RangeSet& targets, size_
 // Rendezvous hashing spreads the relays over the proxies, and lets successive operations use the same links.
 Peer* PeerTable::choose_proxy(const Route& route) {
   Peer* proxy = nullptr;
-  Digest max_weight;
+  std::pair<bool, Digest> max_weight;
   for (auto& [incarnation, peer] : peers_) {
     const bool is_responsive = peer.health == Health::kUp && peer.has_answered && !peer.is_slow &&
                                !peer.probe_age && !peer.is_recovering();
-    if (!peer.monitored_route || peer.daemon->role != Role::kRelay || incarnation == route.incarnation ||
-        !is_responsive || peer.overload_time_left > Duration{}) {
+    if (peer.daemon->role != Role::kRelay || incarnation == route.incarnation || !is_responsive ||
+        peer.overload_time_left > Duration{}) {
       continue;
     }
-    const Digest weight = compute_digest(encode_value(std::pair(incarnation, route.incarnation)));
+    const std::pair weight(peer.monitored_route != nullptr,
+                           compute_digest(encode_value(std::pair(incarnation, route.incarnation))));
     if (weight < max_weight) continue;
     max_weight = weight;
     proxy = &peer;
@@ -115,9 +130,14 @@ Peer* PeerTable::choose_proxy(const Route& route) {
   return proxy;
 }
 
+void PeerTable::adopt_link(const DaemonIdentity& identity, LinkId link) {
+  join_links_.try_emplace(identity.incarnation, link, environment_.get_time() + timing_.relayed_join_timeout);
+}
+
 LinkId PeerTable::connect_peer(Peer& peer) {
   if (peer.link == kNoLink) {
-    peer.link = environment_.open_link(peer.daemon->address);
+    const auto join_link = join_links_.extract(peer.daemon->incarnation);
+    peer.link = join_link ? join_link.mapped().first : environment_.open_link(peer.daemon->address);
     peer.link_age = {};
     peers_by_link_[peer.link] = &peer;
   }
@@ -129,7 +149,7 @@ void PeerTable::disconnect_peer(Peer& peer) {
   environment_.close_link(peer.link);
   peers_by_link_.erase(std::exchange(peer.link, kNoLink));
   peer.link_fault = LinkFault::kNone;
-  peer.has_answered = false;
+  if (std::exchange(peer.has_answered, false)) --connected_count_;
   peer.sent_route = {};
   has_new_failure_ = true;
 }
@@ -148,8 +168,13 @@ std::optional<RouteReference> PeerTable::reference_route(Peer& peer, const Route
 
 void PeerTable::send_heartbeat(Peer& peer) {
   const LinkId link = connect_peer(peer);
-  Heartbeat heartbeat{.incarnation = peer.daemon->incarnation, .session = session_, .plan = plan_};
+  Heartbeat heartbeat{.incarnation = peer.daemon->incarnation,
+                      .session = session_,
+                      .plan = plan_,
+                      .is_orphaned = is_orphaned_};
   if (peer.monitored_route) heartbeat.route = reference_route(peer, peer.monitored_route);
+  // The receiver of a mere probe must not take itself for a child of the front end.
+  heartbeat.plan.is_relayed |= !peer.monitored_route;
   send_message(environment_, link, std::move(heartbeat));
   peer.time_since_heartbeat = {};
 }
@@ -168,25 +193,42 @@ void PeerTable::probe_peer(Peer& peer) {
   send_heartbeat(peer);
 }
 
-// Invariant: a daemon that is itself cut off or starved suspects no peer early. A probe ages only in
-// intervals in which another peer has answered, and a heartbeat to one of them provides those answers.
+// Invariant: a daemon that is itself cut off or starved suspects no peer early. A probe ages only shortly
+// after another peer has answered, and a heartbeat to one of them provides those answers.
 void PeerTable::advance_probes(Duration interval) {
-  const Duration increment = std::exchange(has_new_message_, false) ? interval : Duration{};
+  const bool has_witness = ++idle_interval_count_ <= 2 * kWitnessIntervalCount;
   bool has_probe = false;
   Peer* witness = nullptr;
   for (auto& [incarnation, peer] : peers_) {
     if (peer.health != Health::kUp) continue;
     if (peer.probe_age) {
-      *peer.probe_age += increment;
       has_probe = true;
-      // Invariant: no operation's timeout decides a peer's health, which all operations share.
-      if (*peer.probe_age > timing_.get_min_probe_timeout() && is_host_silent(peer))
-        suspect_peer(peer, "no answer from its host during an operation");
+      if (has_witness) advance_probe(peer, *peer.probe_age, interval);
     } else if (peer.has_answered && (witness == nullptr || peer.silence < witness->silence)) {
       witness = &peer;
     }
   }
-  if (has_probe && witness != nullptr) send_heartbeat(*witness);
+  if (has_probe && witness != nullptr && idle_interval_count_ % kWitnessIntervalCount == 0)
+    send_heartbeat(*witness);
+}
+
+void PeerTable::advance_probe(Peer& peer, Duration previous_age, Duration interval) {
+  const Duration timeout = timing_.get_min_probe_timeout();
+  const Duration age = previous_age + interval;
+  peer.probe_age = age;
+  // Invariant: no operation's timeout decides a peer's health, which all operations share.
+  if (age + std::min(peer.prior_host_silence, timeout / 2) > timeout && is_host_silent(peer))
+    return suspect_peer(peer, "no answer from its host during an operation");
+  // TCP repeats a SYN only after 1 s, so a single lost packet would cost the peer.
+  const bool is_retry_due = !peer.has_answered && previous_age < timeout / 4 && age >= timeout / 4;
+  if (is_retry_due && is_host_silent(peer)) reconnect_peer(peer);
+}
+
+Duration PeerTable::get_host_silence(const Route& route) const {
+  const auto position = peers_.find(route.incarnation);
+  if (position == peers_.end()) return {};
+  const Peer& peer = position->second;
+  return peer.prior_host_silence + (is_host_silent(peer) ? peer.probe_age.value_or(Duration{}) : Duration{});
 }
 
 bool PeerTable::is_host_silent(const Peer& peer) const {
@@ -197,15 +239,16 @@ void PeerTable::drop_stale_suspicion(Peer& peer) {
   if (peer.health != Health::kSuspect || environment_.get_time() < peer.suspicion_expiry) return;
   disconnect_peer(peer);
   peer.health = Health::kUp;
-  peer.silence = {};
-  peer.probe_age.reset();
+  peer.clear_silence();
 }
 
 void PeerTable::discard_silence() {
   for (auto& [incarnation, peer] : peers_) {
-    peer.silence = {};
-    peer.probe_age.reset();
-    if (is_host_silent(peer)) reconnect_peer(peer);
+    if (peer.has_answered && peer.silence == Duration{}) continue;
+    record_recovery(peer, timing_);
+    if (!is_host_silent(peer)) continue;
+    if (peer.health == Health::kSuspect) set_health(peer, Health::kUp, {});
+    reconnect_peer(peer);
   }
 }
 
@@ -231,17 +274,17 @@ Peer* PeerTable::record_message(LinkId link) {
   const auto position = peers_by_link_.find(link);
   if (position == peers_by_link_.end()) return nullptr;
   Peer& peer = *position->second;
-  if (peer.daemon->role == Role::kRelay && (peer.silence >= timing_.get_max_regular_silence() ||
-                                            peer.probe_age >= timing_.get_min_probe_timeout() / 2)) {
-    peer.recovery_time_left = timing_.suspect_timeout;
-  }
-  peer.silence = {};
+  // The first answer after all children were silent shows that this daemon may have been the one cut off.
+  const bool was_isolated = std::exchange(idle_time_, {}) >= timing_.suspect_timeout;
+  record_recovery(peer, timing_);
   peer.reset_count = 0;
-  peer.probe_age.reset();
-  peer.is_slow = false;
-  has_new_message_ = true;
-  has_new_report_ |= !std::exchange(peer.has_answered, true);
+  idle_interval_count_ = 0;
+  if (!std::exchange(peer.has_answered, true)) {
+    ++connected_count_;
+    has_new_report_ = true;
+  }
   if (peer.health != Health::kUp) set_health(peer, Health::kUp, {});
+  if (was_isolated) discard_silence();
   return &peer;
 }
 
@@ -253,6 +296,7 @@ void PeerTable::handle_report(Peer& peer, HealthReport report) {
 }
 
 void PeerTable::handle_link_closed(LinkId link, const Error& error) {
+  std::erase_if(join_links_, [link](const auto& entry) { return entry.second.first == link; });
   const auto position = peers_by_link_.find(link);
   if (position == peers_by_link_.end()) return;
   Peer& peer = *position->second;
@@ -267,8 +311,7 @@ void PeerTable::handle_link_closed(LinkId link, const Error& error) {
   } else if (peer.link_fault == LinkFault::kNoResources) {
     // Invariant: a daemon's own failure is no evidence about a peer.
     if (peer.reason != error.message) log_event("no link to {}: {}", peer.daemon->address, error.message);
-    peer.silence = {};
-    peer.probe_age.reset();
+    peer.clear_silence();
     has_new_failure_ = true;
   }
   if (peer.health == Health::kUp) peer.reason = error.message;
@@ -300,7 +343,11 @@ void PeerTable::check_peer(Peer& peer) {
 
 void PeerTable::remove_unused_peers(Duration min_unused_time) {
   for (auto position = peers_.begin(); position != peers_.end();) {
-    const bool is_unused = position->second.unused_time >= min_unused_time;
+    const Peer& peer = position->second;
+    // An unused peer gets no heartbeats, so nothing would end a doubt about it.
+    const bool is_in_doubt =
+        peer.health != Health::kUp || peer.probe_age || peer.is_slow || !peer.has_answered;
+    const bool is_unused = peer.unused_time >= (is_in_doubt ? timing_.heartbeat_interval : min_unused_time);
     if (is_unused) disconnect_peer(position->second);
     position = is_unused ? peers_.erase(position) : std::next(position);
   }
@@ -309,11 +356,18 @@ void PeerTable::remove_unused_peers(Duration min_unused_time) {
 void PeerTable::advance_time() {
   const TimePoint now = environment_.get_time();
   if (now < next_tick_) return;
+  idle_time_ += get_tick_interval();
   for (auto& [incarnation, peer] : peers_) {
     peer.unused_time = peer.monitored_route ? Duration{} : peer.unused_time + get_tick_interval();
-    check_peer(peer);
+    // Heartbeats on the links of past bypasses would load a machine that has just returned.
+    if (peer.unused_time < timing_.heartbeat_interval) check_peer(peer);
   }
   remove_unused_peers(kUnusedIntervalCount * timing_.heartbeat_interval);
+  std::erase_if(join_links_, [&](const auto& entry) {
+    const auto [link, expiry] = entry.second;
+    if (now >= expiry) environment_.close_link(link);
+    return now >= expiry;
+  });
   has_aged_peers_ = true;
   next_tick_ = peers_.empty() ? kNever : now + get_tick_interval();
 }
@@ -321,19 +375,23 @@ void PeerTable::advance_time() {
 HealthReport PeerTable::build_report() const {
   HealthReport report;
   if (route_) report.route_digest = route_->digest;
+  std::map<std::pair<Health, std::string_view>, RangeSet> failed_daemons;  // By reason.
   for (const auto& [incarnation, peer] : peers_) {
     if (!peer.monitored_route) continue;
     const NodeId id = peer.monitored_route->id;
     if (peer.health != Health::kUp) {
-      report.faults.push_back({id, peer.health, peer.reason});
+      failed_daemons[{peer.health, peer.reason}].insert(id);
     } else if (peer.has_answered) {
       report.up.insert(id);
       // A report for an earlier route may describe daemons that have since moved or been replaced.
       if (peer.report.route_digest != peer.monitored_route->digest) continue;
       report.up |= peer.report.up;
-      report.faults.insert(report.faults.end(), peer.report.faults.begin(), peer.report.faults.end());
+      for (const Fault& fault : peer.report.faults)
+        failed_daemons[{fault.health, fault.reason}] |= fault.daemons;
     }
   }
+  for (auto& [cause, daemons] : failed_daemons)
+    report.faults.push_back({std::move(daemons), cause.first, std::string(cause.second)});
   return report;
 }
 

@@ -23,6 +23,8 @@ enum class LinkFault : uint8_t {
   kNoResources,  // This daemon lacks a descriptor, a port or memory.
 };
 
+LinkFault classify_link_error(int code);
+
 struct Peer {
   LinkId link = kNoLink;
   Health health = Health::kUp;  // A new peer is presumed up.
@@ -31,10 +33,12 @@ struct Peer {
   bool is_slow = false;               // A relay that has been silent since an operation was hedged around it.
   uint8_t reset_count = 0;            // Connections reset since the last message, while the peer was up.
   std::optional<Duration> probe_age;  // Set while a probe is unanswered.
+  Duration prior_host_silence{};      // How long a relay on the peer's host had been silent before the probe.
   Duration silence{};                 // Since the last message from the peer.
   Duration unused_time{};             // Since an operation or the monitored route last needed the peer.
   Duration time_since_heartbeat{};
   Duration link_age{};
+  Duration last_reply_time{};  // To any request; a value of Router::get_running_time.
   // Positive for a while after a long silence. A relay that was cut off may still suspect healthy daemons, so
   // neither its faults nor its unreachable nodes are believed.
   Duration recovery_time_left{};
@@ -47,6 +51,10 @@ struct Peer {
   std::string reason;
   HealthReport report;
 
+  void clear_silence() {
+    silence = prior_host_silence = {};
+    probe_age.reset();
+  }
   bool is_recovering() const { return recovery_time_left > Duration{}; }
 };
 
@@ -60,13 +68,21 @@ class PeerTable {
   void set_route(RoutePointer route, const PlanSummary& plan);
   const PlanSummary& get_plan() const { return plan_; }
   void send_heartbeats();
+  // Keeps the link of a joining daemon, which saves a handshake. It ends unless a route names the daemon in
+  // time.
+  void adopt_link(const DaemonIdentity& identity, LinkId link);
+  // Until the next `set_route`, heartbeats say that this daemon has lost its parent.
+  void mark_orphaned() { is_orphaned_ = true; }
 
   // Returns the peer for the root of `route`. The reference is valid until `advance_time`.
   Peer& use_peer(const RoutePointer& route);
   // Adds the children of `route` that have `targets`. Returns false instead if the peers that are not
   // monitored would exceed both `max_count` and the number of children of `route`.
   bool reserve_peers(const Route& route, const RangeSet& targets, size_t max_count);
-  // Returns a responsive child relay that can act for the root of `route`, or null. The choice is stable.
+  // Counts the peers that have answered on their current link.
+  size_t get_connected_count() const { return connected_count_; }
+  // Returns a responsive relay, preferably a child, that can act for the root of `route`, or null. The choice
+  // is stable.
   Peer* choose_proxy(const Route& route);
   // Returns the link to `peer`, opening one if there is none.
   LinkId connect_peer(Peer& peer);
@@ -79,6 +95,8 @@ class PeerTable {
   void probe_peer(Peer& peer);
   void advance_probes(Duration interval);
   bool is_host_silent(const Peer& peer) const;
+  // Returns how long the host of the root of `route` may have been silent.
+  Duration get_host_silence(const Route& route) const;
   // The front end skips the nodes whose failure it has accepted. If it targets one that has long been suspect
   // here, this daemon may have been the one that was cut off, so it presumes the node up again.
   void drop_stale_suspicion(Peer& peer);
@@ -102,6 +120,7 @@ class PeerTable {
   Duration get_tick_interval() const { return timing_.heartbeat_interval / 4; }
   void set_health(Peer& peer, Health health, std::string reason);
   void suspect_peer(Peer& peer, std::string reason);
+  void advance_probe(Peer& peer, Duration previous_age, Duration interval);
   void check_peer(Peer& peer);
   void remove_unused_peers(Duration min_unused_time);
   void send_heartbeat(Peer& peer);
@@ -115,9 +134,13 @@ class PeerTable {
   PlanSummary plan_;
   std::map<uint64_t, Peer> peers_;  // By incarnation.
   std::unordered_map<LinkId, Peer*> peers_by_link_;
+  std::map<uint64_t, std::pair<LinkId, TimePoint>> join_links_;  // By incarnation, each with its expiry.
   TimePoint next_tick_ = kNever;
-  bool has_new_message_ = false;  // Since the last `advance_probes`.
-  bool has_aged_peers_ = false;   // Since `reserve_peers` last looked for unused ones.
+  size_t connected_count_ = 0;
+  Duration idle_time_{};              // Since the last message of any peer.
+  uint32_t idle_interval_count_ = 0;  // Calls of `advance_probes` since the last message.
+  bool is_orphaned_ = false;
+  bool has_aged_peers_ = false;  // Since `reserve_peers` last looked for unused ones.
   bool has_new_failure_ = false;
   bool has_new_report_ = false;
 };

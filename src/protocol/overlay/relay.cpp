@@ -60,12 +60,15 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .keepalive_time = now + get_config().timing.get_keepalive_interval(),
                .deadline = now + request.budget + kMaxFilterJobWait};
   forwarded.results.reserve(route->children.size());
-  router_.start_gather(gather, {.operation = std::string(request.operation),
-                                .route = std::move(route),
-                                .targets = std::move(request.targets),
-                                .arguments = std::move(request.arguments),
-                                .node_deadline = now + request.budget,
-                                .proxy_depth = request.proxy_depth});
+  router_.start_gather(
+      gather, {.operation = std::string(request.operation),
+               .route = std::move(route),
+               .targets = std::move(request.targets),
+               .arguments = std::move(request.arguments),
+               .node_deadline = now + request.budget,
+               .proxy_depth = request.proxy_depth,
+               .host_silence = request.host_silence,
+               .is_health_check = std::holds_alternative<HealthCheckOperation>(forwarded.operation.body)});
 }
 
 void Relay::refuse_request(LinkId link, const Request& request, const Operation& operation,
@@ -108,6 +111,21 @@ void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet&
   if (is_last && request.running_merge_count == 0) requests_.erase(gather);
 }
 
+// One reply renews the keepalive of all confirmed requests of its link, so their cost does not grow with the
+// load.
+void Relay::send_reply(ForwardedRequest& request, PartialResult result) {
+  send_message(get_environment(), request.link,
+               Reply{.attempt = request.attempt,
+                     .result = std::move(result),
+                     .is_admitted = std::holds_alternative<FetchOperation>(request.operation.body)});
+  request.has_replied = true;
+  const TimePoint keepalive_time =
+      get_environment().get_time() + get_config().timing.get_keepalive_interval();
+  for (auto& [gather, other] : requests_) {
+    if (other.link == request.link && other.has_replied) other.keepalive_time = keepalive_time;
+  }
+}
+
 void Relay::start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter) {
   const auto results = std::make_shared<std::vector<PartialResult>>(std::exchange(request.results, {}));
   const auto& read = std::get<ReadOperation>(request.operation.body);
@@ -130,28 +148,23 @@ void Relay::finish_merge(GatherId gather, PartialResult merged) {
   // The request may have been canceled during the merge.
   if (position == requests_.end()) return;
   ForwardedRequest& request = position->second;
-  send_message(get_environment(), request.link, Reply{request.attempt, std::move(merged)});
+  send_reply(request, std::move(merged));
   if (--request.running_merge_count == 0 && request.has_last_result) requests_.erase(position);
 }
 
-// While a plug-in merges, the flushes go on, so the parent sees progress and does not bypass this relay.
 void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
   const FilterSpec* filter_spec = find_filter(request.operation.body);
   auto filter = filter_spec != nullptr ? filters_.get_filter(*filter_spec) : nullptr;
   const bool is_read = std::holds_alternative<ReadOperation>(request.operation.body);
   if (is_read && request.results.size() > 1 && filter && *filter && (*filter)->may_block()) {
     start_merge(gather, request, std::move(*filter));
-  } else {
+  } else if (!request.results.empty()) {
     PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filter);
-    send_message(get_environment(), request.link,
-                 Reply{.attempt = request.attempt,
-                       .result = std::move(merged),
-                       .is_admitted = std::holds_alternative<FetchOperation>(request.operation.body)});
+    send_reply(request, std::move(merged));
   }
   request.memory->force_size(request.memory->size() - std::exchange(request.buffered_bytes, 0));
   request.has_flushed = true;
   request.flush_time = get_environment().get_time() + get_config().timing.progress_interval;
-  request.keepalive_time = get_environment().get_time() + get_config().timing.get_keepalive_interval();
 }
 
 void Relay::cancel_requests(const std::function<bool(const ForwardedRequest&)>& should_cancel) {
@@ -168,7 +181,7 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
     RoutePointer route = resolve_route(link, heartbeat.route, parents_[link].route);
     if (!route) return;
     // A delayed heartbeat of a previous parent must not restore an older plan.
-    if (heartbeat.plan.version >= peers.get_plan().version) {
+    if (!heartbeat.is_orphaned && heartbeat.plan.version >= peers.get_plan().version) {
       peers.set_route(std::move(route), {heartbeat.plan.version, heartbeat.plan.roster, /*is_relayed=*/true});
       joins_.set_parent(link);
     }
@@ -182,6 +195,8 @@ bool Relay::handle_child_message(LinkId link, Message& message) {
   if (now >= isolation_time_) router_.get_peers().discard_silence();
   isolation_time_ = now + get_config().timing.get_max_regular_silence();
   if (auto* joins = std::get_if<JoinBatch>(&message)) {
+    if (joins->should_keep_link && !joins->joins.empty())
+      router_.get_peers().adopt_link(joins->joins.front().identity, link);
     joins_.add_joins(link, std::move(*joins));
   } else if (auto* replies = std::get_if<JoinReplyBatch>(&message)) {
     joins_.forward_replies(std::move(*replies));
@@ -207,10 +222,10 @@ void Relay::reconcile_session() {
   });
 }
 
-// Stops the heartbeats, so that the children also notice that the session is gone.
+// The subtree keeps its links. After a partition it thus returns whole, without a join of each daemon.
 void Relay::handle_parent_loss() {
   cancel_requests([](const ForwardedRequest& /*request*/) { return true; });
-  router_.get_peers().set_route(nullptr, router_.get_peers().get_plan());
+  router_.get_peers().mark_orphaned();
 }
 
 void Relay::prepare_exit(const Exit* request) {
@@ -225,9 +240,7 @@ void Relay::run_timers() {
   joins_.advance_time();
   for (auto& [gather, request] : requests_) {
     if (now >= request.flush_time) flush_results(gather, request);
-    if (now < request.keepalive_time) continue;
-    request.keepalive_time = now + get_config().timing.get_keepalive_interval();
-    send_message(get_environment(), request.link, Reply{request.attempt});
+    if (now >= request.keepalive_time) send_reply(request, {});
   }
   if (now < report_time_) return;
   report_time_ = kNever;

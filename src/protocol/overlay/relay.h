@@ -35,6 +35,7 @@ class Relay final : public ChildDaemon {
     TimePoint flush_time;
     TimePoint keepalive_time;
     TimePoint deadline;
+    bool has_replied = false;
     bool has_flushed = false;
     bool has_last_result = false;  // Set after the flush of that result.
     size_t running_merge_count = 0;
@@ -58,6 +59,7 @@ class Relay final : public ChildDaemon {
   void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
   std::optional<QuerySource> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last);
+  void send_reply(ForwardedRequest& request, PartialResult result);
   void flush_results(GatherId gather, ForwardedRequest& request);
   void start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter);
   void finish_merge(GatherId gather, PartialResult merged);

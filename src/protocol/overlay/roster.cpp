@@ -64,7 +64,8 @@ Status Roster::restore_daemons(std::string_view saved) {
 
 std::optional<RosterUpdate> Roster::take_update() {
   if (!std::exchange(has_unsaved_header_, false) && unsaved_daemons_.empty()) return std::nullopt;
-  RosterUpdate update{.is_snapshot = saved_record_count_ == 0 || saved_record_count_ > 4 * entries_.size()};
+  RosterUpdate update{.is_snapshot = saved_record_count_ == 0 || saved_record_count_ > 4 * entries_.size(),
+                      .summary = {{header_.epoch, plan_number_ + 1}, get_summary()}};
   RangeSet ids = std::exchange(unsaved_daemons_, {});
   if (update.is_snapshot) {
     update.bytes = kFormatHeader;
@@ -209,30 +210,59 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
 }
 
 void Roster::record_unreachable(const RangeSet& nodes, uint32_t plan_number) {
+  refuted_faults_ -= nodes;
   ((nodes & nodes_) - failed_daemons_).for_each([&](uint64_t id) {
     // The failure of one incarnation is no evidence about its successor.
     if (entries_[id].first_plan_number <= plan_number) unreachable_nodes_.insert(id);
   });
 }
 
+RangeSet Roster::choose_health_check_targets(uint64_t max_unmonitored_count) {
+  const RangeSet suspects = (failed_daemons_ - down_daemons_) & nodes_;
+  const RangeSet unmonitored = suspects - reported_faults_;
+  unchecked_nodes_ = unchecked_nodes_ & unmonitored;
+  if (unchecked_nodes_.empty()) unchecked_nodes_ = unmonitored;
+  RangeSet targets = (suspects & reported_faults_) | refuted_faults_;
+  for (uint64_t count = 0; count < max_unmonitored_count && !unchecked_nodes_.empty(); ++count) {
+    targets.insert(unchecked_nodes_.front());
+    unchecked_nodes_.erase(unchecked_nodes_.front());
+  }
+  return targets;
+}
+
+void Roster::record_recovery(const RangeSet& nodes, uint32_t plan_number) {
+  (nodes - down_daemons_).for_each([&](uint64_t id) {
+    if (update_health(id, Health::kUp, {}, plan_number) && reported_faults_.contains(id))
+      refuted_faults_.insert(id);
+  });
+}
+
+bool Roster::update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number) {
+  // A route names a daemon by its ID, so an earlier one describes the previous incarnation.
+  if (id >= entries_.size() || entries_[id].health == health || entries_[id].first_plan_number > plan_number)
+    return false;
+  if (health != Health::kUp || entries_[id].has_failed())
+    log_event("{} is {}{}{}", entries_[id].identity.name, get_health_name(health), reason.empty() ? "" : ": ",
+              reason);
+  set_health(static_cast<NodeId>(id), health, reason);
+  return true;
+}
+
 bool Roster::apply_report(const HealthReport& report) {
   bool has_relay_changed = false;
   const auto apply_health = [&](uint64_t id, Health health, const std::string& reason) {
-    // A report names a daemon by its ID, so until the next plan it describes the previous incarnation.
-    if (id >= entries_.size() || entries_[id].health == health ||
-        entries_[id].first_plan_number > plan_number_)
-      return;
-    if (health != Health::kUp || entries_[id].has_failed())
-      log_event("{} is {}{}{}", entries_[id].identity.name, get_health_name(health),
-                reason.empty() ? "" : ": ", reason);
-    has_relay_changed |= entries_[id].identity.role == Role::kRelay;
-    set_health(static_cast<NodeId>(id), health, reason);
+    has_relay_changed |=
+        update_health(id, health, reason, plan_number_) && entries_[id].identity.role == Role::kRelay;
   };
   (report.up - up_daemons_).for_each([&](uint64_t id) { apply_health(id, Health::kUp, {}); });
+  reported_faults_ = {};
   for (const Fault& fault : report.faults) {
-    apply_health(fault.daemon, fault.health == Health::kSuspect ? Health::kSuspect : Health::kDown,
-                 fault.reason);
+    reported_faults_ |= fault.daemons;
+    const RangeSet daemons =
+        fault.health == Health::kSuspect ? fault.daemons - refuted_faults_ : fault.daemons;
+    daemons.for_each([&](uint64_t id) { apply_health(id, fault.health, fault.reason); });
   }
+  refuted_faults_ = refuted_faults_ & reported_faults_;
   // The parents of these nodes have failed too, as on one hung machine. Each new parent presumes its children
   // up, so operations would otherwise wait for them once for each level.
   (unreachable_nodes_ - report.up).for_each([&](uint64_t id) {

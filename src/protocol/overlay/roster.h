@@ -45,6 +45,7 @@ struct Admission {
 struct RosterUpdate {
   std::string bytes;
   bool is_snapshot = false;
+  PlanSummary summary;  // For a copy outside the session directory.
 };
 
 class Roster {
@@ -65,12 +66,20 @@ class Roster {
   // While set, the roster has unknown nodes, because daemons of a lost roster may be about to join.
   void set_awaiting_lost_daemons(bool is_awaiting);
   bool is_awaiting_lost_daemons() const { return is_awaiting_lost_daemons_; }
+  // The roster has unknown nodes until those of `plan` have joined.
+  void record_lost_plan(const PlanSummary& plan);
   Result<Admission> join_daemon(const Join& join);
   // Records nodes that no path of an operation could reach. `apply_report` makes each one suspect as soon as
   // no parent reports it as up, unless `record_replies` names it first. The operation used the route of
   // `plan_number`.
   void record_unreachable(const RangeSet& nodes, uint32_t plan_number);
   void record_replies(const RangeSet& nodes) { unreachable_nodes_ -= nodes; }
+  // Returns the nodes for the next health check: the suspect ones that a parent monitors, which answers for
+  // them at once, and the next `max_unmonitored_count` of the others.
+  RangeSet choose_health_check_targets(uint64_t max_unmonitored_count);
+  // Records nodes that have answered a health check. They are up, although a parent that hangs still reports
+  // them.
+  void record_recovery(const RangeSet& nodes, uint32_t plan_number);
   // Returns whether the tree must be planned again.
   bool apply_report(const HealthReport& report);
   Status remove_daemons(const NameSet& names);
@@ -108,8 +117,9 @@ class Roster {
   NodeId add_daemon(const std::string& name, Role role);
   void set_listed(NodeId id, bool is_listed);
   void set_health(NodeId id, std::optional<Health> health, std::string reason);
+  // Returns whether the health has changed. `plan_number` is that of the route on which it was observed.
+  bool update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number);
   Admission readmit_daemon(RosterEntry& entry);
-  void record_lost_plan(const PlanSummary& plan);
   void resolve_unknown_nodes();
 
   Header header_;
@@ -122,6 +132,9 @@ class Roster {
   RangeSet failed_daemons_;
   RangeSet down_daemons_;
   RangeSet unreachable_nodes_;
+  RangeSet reported_faults_;
+  RangeSet refuted_faults_;
+  RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.
   RangeSet unsaved_daemons_;
   uint64_t name_checksum_ = 0;
   uint64_t recovered_node_count_ = 0;  // Those with `is_from_lost_roster`.

@@ -28,6 +28,8 @@ struct Route {
   Digest digest;   // Identifies the whole subtree.
 };
 
+inline std::string_view get_host(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
 // Computes `nodes` and `digest` from the other fields.
 RoutePointer seal_route(Route route);
 

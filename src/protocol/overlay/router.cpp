@@ -8,10 +8,7 @@ namespace {
 
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kBudgetMarginDivisor = 256;
-// The front end has no parent to leave targets to. Without a proxy it bypasses every relay that has crashed
-// or hangs. For relays that are only late, or whose hosts are silent, it opens this many links at most: the
-// whole cluster may be overloaded, or the front end cut off.
-constexpr size_t kMaxFrontEndBypassLinkCount = 1024;
+constexpr uint64_t kMaxStragglerCount = 128;
 
 NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& targets) {
   NodeArguments selected;
@@ -40,11 +37,13 @@ void Router::start_gather(GatherId id, GatherRequest request) {
     last_tick_ = now;
     next_tick_ = now + std::min(timing_.hedge_delay, timing_.heartbeat_interval / 4);
   }
-  hedge_policy_.record_operation();
+  if (!request.is_health_check) hedge_policy_.record_operation();
   Gather& gather = gathers_[id];
   gather.id = id;
   gather.pending = request.targets;
   gather.probe_timeout = std::max((request.node_deadline - now) / 4, timing_.get_min_probe_timeout());
+  if (role_ == Role::kFrontEnd && request.node_deadline - now > timing_.suspect_timeout)
+    gather.straggler_time = request.node_deadline - timing_.hedge_delay;
   gather.request = std::move(request);
   gather.attempts.reserve(gather.request.route->children.size());
   if (gather.request.proxy_depth == 0) {
@@ -69,7 +68,7 @@ void Router::dispatch_to_children(Gather& gather, const Route& route, const Rang
 void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets) {
   if (targets.empty()) return;
   Peer& peer = peers_.use_peer(route);
-  if (route->role == Role::kNode) peers_.drop_stale_suspicion(peer);
+  if (route->role == Role::kNode && !gather.request.is_health_check) peers_.drop_stale_suspicion(peer);
   if (is_usable(gather, peer)) {
     const size_t index = gather.attempts.size();
     send_request(gather, route, peer, targets);
@@ -90,16 +89,37 @@ bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const Range
       send_request(gather, route, *proxy, targets);
       return true;
     }
-    if (role_ != Role::kFrontEnd) return false;
-    const Peer& relay = peers_.use_peer(route);
-    const bool has_failed =
-        relay.health == Health::kDown || (!is_usable(gather, relay) && !peers_.is_host_silent(relay));
-    if (!has_failed && !peers_.reserve_peers(*route, targets, kMaxFrontEndBypassLinkCount)) {
-      return false;
-    }
+    if (role_ != Role::kFrontEnd || !reserve_front_end_links(gather, route, targets)) return false;
+  }
+  // The levels of one machine fall silent together, so the time to descend them counts for their probes.
+  const Duration host_silence = get_host_silence(gather, route);
+  for (const RoutePointer& child : route->children) {
+    if (get_host(child->address) != get_host(route->address) || (child->nodes & targets).empty()) continue;
+    if (Peer& peer = peers_.use_peer(child); peer.link == kNoLink) peer.prior_host_silence = host_silence;
   }
   dispatch_to_children(gather, *route, targets);
   return true;
+}
+
+// The front end has no parent to leave targets to, so it has a higher bound, and none behind a relay whose
+// host answers. Behind a silent host, only the links that nobody has answered count.
+bool Router::reserve_front_end_links(const Gather& gather, const RoutePointer& route,
+                                     const RangeSet& targets) {
+  const Peer& relay = peers_.use_peer(route);
+  const size_t max_count = timing_.max_front_end_bypass_link_count;
+  if (relay.health == Health::kDown) return true;
+  if (is_usable(gather, relay)) return peers_.reserve_peers(*route, targets, max_count / 2);
+  if (!peers_.is_host_silent(relay)) return true;
+  // Each level leaves links to those below it, so some paths reach the nodes.
+  size_t height = 0;
+  for (const Route* level = route.get(); !level->children.empty(); level = level->children.front().get())
+    ++height;
+  return peers_.reserve_peers(*route, targets,
+                              peers_.get_connected_count() + max_count / 2 + max_count / 2 / height);
+}
+
+Duration Router::get_host_silence(const Gather& gather, const RoutePointer& route) const {
+  return route == gather.request.route ? gather.request.host_silence : peers_.get_host_silence(*route);
 }
 
 void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer, const RangeSet& targets) {
@@ -116,12 +136,13 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
                        .targets = targets,
                        .arguments = select_arguments(gather.request.arguments, targets),
                        .operation = gather.request.operation,
-                       .proxy_depth = is_proxy ? gather.request.proxy_depth + 1 : 0});
+                       .proxy_depth = is_proxy ? gather.request.proxy_depth + 1 : 0,
+                       .host_silence = is_proxy ? get_host_silence(gather, route) : Duration{}});
   gather.attempts.push_back({.route = route,
                              .proxy = is_proxy ? peer.daemon : nullptr,
                              .link = link,
                              .awaited = targets,
-                             .last_reply_time = get_running_time(now)});
+                             .send_time = get_running_time(now)});
   // A relay whose nodes answer in time needs no tick.
   if (route->role == Role::kRelay || !peer.has_answered || peer.probe_age)
     next_tick_ = std::min(next_tick_, now + get_tick_interval());
@@ -164,7 +185,9 @@ void Router::handle_reply(Peer& peer, Reply& reply) {
   if (attempt.link != peer.link) return;
   if (attempt.route->role == Role::kRelay) {
     const Duration time = get_running_time(environment_.get_time());
-    hedge_policy_.record_silence(time - std::exchange(attempt.last_reply_time, time));
+    hedge_policy_.record_silence(time - attempt.get_progress_time(peer));
+    attempt.has_reply = true;
+    peer.last_reply_time = time;
   }
   const RangeSet unreachable = std::exchange(reply.result.unreachable, {});
   // Invariant: a relay that may have been cut off is no witness of a node's failure.
@@ -183,22 +206,71 @@ void Router::handle_reply(Peer& peer, Reply& reply) {
   const bool has_overlap = !gather.pending.includes(reply.result.covered);
   if (has_overlap) {
     ++counters_.discarded_reply_count;
-    repeat_attempt(gather, index, reply.result.covered & gather.pending);
+    // If both an attempt and its hedge were repeated, their replies would keep overlapping.
+    if (gather.attempts[index].is_hedged) {
+      gather.attempts[index].discarded |= reply.result.covered;
+    } else {
+      repeat_attempt(gather, index, reply.result.covered & gather.pending);
+    }
     given_up |= std::exchange(reply.result, {}).covered;
   }
   deliver_result(gather, std::move(reply.result), given_up);
+  if (gather.hedged_relay && (gather.hedged_relay->nodes & gather.pending).empty() &&
+      peers_.use_peer(std::exchange(gather.hedged_relay, nullptr)).is_slow) {
+    hedge_policy_.record_success();
+  }
   if (gather.pending.empty()) gathers_.erase(position);
+}
+
+RangeSet Router::find_abandoned_targets(const Gather& gather, const RangeSet& targets) {
+  RangeSet abandoned = targets & gather.pending;
+  for (const Attempt& attempt : gather.attempts) {
+    if (abandoned.empty()) break;
+    abandoned -= attempt.awaited;
+  }
+  return abandoned;
+}
+
+RangeSet Router::retry_abandoned_targets(Gather& gather, RangeSet targets) {
+  for (size_t index = 0; index < gather.attempts.size(); ++index) {
+    const RangeSet discarded = gather.attempts[index].discarded & targets;
+    if (discarded.empty()) continue;
+    gather.attempts[index].discarded -= discarded;
+    repeat_attempt(gather, index, discarded);
+    targets = find_abandoned_targets(gather, targets);
+  }
+  if (role_ != Role::kFrontEnd) return targets;
+  // Invariant: before its deadline, an operation loses a node only on evidence that the node has failed.
+  gather.deferred |= (targets & gather.request.route->nodes) - gather.failed;
+  return targets - gather.deferred;
+}
+
+void Router::retry_deferred_targets(Gather& gather) {
+  if (gather.deferred.empty() || running_time_ < gather.retry_time) return;
+  gather.retry_time = running_time_ + timing_.get_keepalive_interval();
+  const RangeSet targets = find_abandoned_targets(gather, std::exchange(gather.deferred, {}));
+  dispatch_to_children(gather, *gather.request.route, targets);
+  deliver_result(gather, {}, targets);
+}
+
+// A node that waits for a slow member replies at its deadline, which leaves no time to bypass a relay.
+void Router::hedge_stragglers(Gather& gather, const Route& route) {
+  for (const RoutePointer& child : route.children) {
+    if ((child->nodes & gather.pending).empty()) continue;
+    if (child->role == Role::kRelay) {
+      hedge_stragglers(gather, *child);
+    } else if (std::ranges::count(gather.attempts, child, &Attempt::route) == 0) {
+      dispatch_to_peer(gather, child, child->nodes);
+    }
+  }
 }
 
 void Router::deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates) {
   gather.pending -= result.covered;
   // Invariant: a node is given up only once every attempt has given it up. A relay that is itself cut off
   // gives up healthy children, whose replies to a hedged attempt may still arrive.
-  RangeSet given_up = candidates & gather.pending;
-  for (const Attempt& attempt : gather.attempts) {
-    if (given_up.empty()) break;
-    given_up -= attempt.awaited;
-  }
+  RangeSet given_up = find_abandoned_targets(gather, candidates);
+  if (!given_up.empty()) given_up = retry_abandoned_targets(gather, std::move(given_up));
   if (result.covered.empty() && given_up.empty()) return;
   if (!given_up.empty()) {
     gather.pending -= given_up;
@@ -241,9 +313,11 @@ void Router::probe_silent_peers(Gather& gather) {
     if (attempt.awaited.empty() || running_time_ < attempt.next_probe_time) continue;
     Peer& peer = peers_.use_peer(attempt.get_receiver());
     if (peer.probe_age ||
-        (peer.has_answered && running_time_ - attempt.last_reply_time < get_silence_limit(peer)))
+        (peer.has_answered && running_time_ - attempt.get_progress_time(peer) < get_silence_limit(peer)))
       continue;
     attempt.next_probe_time = running_time_ + timing_.get_min_probe_timeout();
+    if (peer.has_answered && peer.daemon->role == Role::kRelay)
+      peer.prior_host_silence = get_silence_limit(peer) - timing_.get_keepalive_interval();
     peers_.probe_peer(peer);
   }
 }
@@ -255,17 +329,22 @@ void Router::hedge_silent_attempts(Gather& gather) {
         running_time_ < attempt.next_hedge_time)
       continue;
     Peer& peer = peers_.use_peer(attempt.get_receiver());
-    const Duration silence = running_time_ - attempt.last_reply_time;
+    const Duration silence = running_time_ - attempt.get_progress_time(peer);
     if (silence < get_silence_limit(peer)) continue;
     // Load does not silence a host, and another operation's hedge has already opened the links.
     // A probe has aged only if another peer has answered, so this daemon's own network works.
-    const bool is_rate_limited =
+    const bool may_be_overloaded =
         !peer.is_slow && (peer.probe_age <= Duration{} || !peers_.is_host_silent(peer));
-    if (is_rate_limited && !hedge_policy_.can_hedge(last_tick_)) continue;
+    if (may_be_overloaded && !hedge_policy_.can_hedge(last_tick_)) continue;
     const RoutePointer route = attempt.route;
     attempt.next_hedge_time = running_time_ + timing_.hedge_delay;
     if (!bypass_relay(gather, route, attempt.awaited & gather.pending)) continue;
-    if (is_rate_limited) hedge_policy_.record_hedge(last_tick_, route->children.size());
+    if (may_be_overloaded) {
+      hedge_policy_.record_hedge(last_tick_, route->children.size());
+      gather.hedged_relay = route;
+      // Its targets are not expected to answer.
+      if (gather.request.is_health_check) hedge_policy_.record_success();
+    }
     ++counters_.hedge_count;
     log_event("bypassing the relay at {}, which is silent for {}", peer.daemon->address,
               format_duration(std::chrono::floor<std::chrono::milliseconds>(silence)));
@@ -289,7 +368,13 @@ void Router::advance_time() {
   next_tick_ = now + get_tick_interval();
   for (auto& [id, gather] : gathers_) probe_silent_peers(gather);
   peers_.advance_probes(get_tick_interval());
-  for (auto& [id, gather] : gathers_) hedge_silent_attempts(gather);
+  for (auto& [id, gather] : gathers_) {
+    hedge_silent_attempts(gather);
+    retry_deferred_targets(gather);
+    if (now < gather.straggler_time || gather.pending.size() > kMaxStragglerCount) continue;
+    gather.straggler_time = kNever;
+    hedge_stragglers(gather, *gather.request.route);
+  }
   retry_failed_attempts();
 }
 

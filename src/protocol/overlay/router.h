@@ -3,7 +3,7 @@
 //
 // To bypass a relay, a daemon connects to that relay's children. Its links for this are bounded. Beyond the
 // bound, one of its child relays does so as its proxy, and without a proxy it declines the targets, which
-// leaves them to its parent. See journal/bounded-bypass.md.
+// leaves them to its parent. The front end keeps them, and tries again. See journal/bounded-bypass.md.
 #pragma once
 
 #include <functional>
@@ -25,7 +25,9 @@ struct GatherRequest {
   RangeSet targets;
   NodeArguments arguments;
   TimePoint node_deadline;
-  uint32_t proxy_depth = 0;  // As in Request.
+  uint32_t proxy_depth = 0;  // These two are as in Request.
+  Duration host_silence{};
+  bool is_health_check = false;  // The front end knows that the targets have failed.
 };
 
 struct RouterCounters {
@@ -63,12 +65,18 @@ class Router {
     RoutePointer route;
     RoutePointer proxy;  // The peer, if it is not the root of `route`.
     LinkId link = kNoLink;
-    RangeSet awaited;            // Targets on which the peer has not reported.
-    Duration last_reply_time{};  // These three are values of `get_running_time`.
+    RangeSet awaited;      // Targets on which the peer has not reported.
+    RangeSet discarded;    // Targets whose reply was discarded, and is now up to the hedge.
+    Duration send_time{};  // These three are values of `get_running_time`.
     Duration next_probe_time{};
     Duration next_hedge_time{};
+    bool has_reply = false;
     bool is_hedged = false;
 
+    // Once a relay has confirmed a request, each of its replies shows progress, whichever request it is for.
+    Duration get_progress_time(const Peer& peer) const {
+      return has_reply ? peer.last_reply_time : send_time;
+    }
     const RoutePointer& get_receiver() const { return proxy ? proxy : route; }
   };
 
@@ -76,8 +84,12 @@ class Router {
     GatherId id = 0;
     GatherRequest request;
     Duration probe_timeout{};
-    RangeSet pending;  // Targets that the handler has not received.
-    RangeSet failed;   // Targets whose own failure an attempt has established.
+    RangeSet pending;   // Targets that the handler has not received.
+    RangeSet failed;    // Targets whose own failure an attempt has established.
+    RangeSet deferred;  // Targets that the front end could not reach, without evidence that they have failed.
+    Duration retry_time{};              // For `deferred`; a value of `get_running_time`.
+    TimePoint straggler_time = kNever;  // From then on, the front end asks the last few nodes directly.
+    RoutePointer hedged_relay;          // That of the last hedge, until its outcome is known.
     std::vector<Attempt> attempts;
   };
 
@@ -87,10 +99,18 @@ class Router {
   void dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets);
   // Returns false if this daemon has neither the links nor a proxy for it.
   bool bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets);
+  bool reserve_front_end_links(const Gather& gather, const RoutePointer& route, const RangeSet& targets);
   void send_request(Gather& gather, const RoutePointer& route, Peer& peer, const RangeSet& targets);
   void repeat_attempt(Gather& gather, size_t index, const RangeSet& targets);
   // Returns those of `targets` that are pending, and that no hedge of the attempt has or had.
   static RangeSet find_unhedged_targets(const Gather& gather, size_t index, const RangeSet& targets);
+  // Returns those of `targets` that are pending, and that no attempt awaits.
+  static RangeSet find_abandoned_targets(const Gather& gather, const RangeSet& targets);
+  // Returns those of the abandoned `targets` that cannot be tried again.
+  RangeSet retry_abandoned_targets(Gather& gather, RangeSet targets);
+  void retry_deferred_targets(Gather& gather);
+  void hedge_stragglers(Gather& gather, const Route& route);
+  Duration get_host_silence(const Gather& gather, const RoutePointer& route) const;
   void handle_reply(Peer& peer, Reply& reply);
   // Passes `result` to the handler, and gives up those of `candidates` that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);

@@ -26,6 +26,9 @@ struct Timing {
   Duration orphan_timeout = std::chrono::minutes(10);
   // The most links that a daemon opens to bypass relays, besides those to its own children.
   size_t max_bypass_link_count = 128;
+  // The same for a front end that has no proxy. The whole cluster may be overloaded, or the front end cut
+  // off.
+  size_t max_front_end_bypass_link_count = 512;
 
   // A relay with an operation pending sends a reply, if only an empty one, at least this often.
   Duration get_keepalive_interval() const { return hedge_delay / 5; }

@@ -138,13 +138,14 @@ class TreePlanner {
     std::map<size_t, Candidates> candidates_by_height;
     std::map<NodeId, std::vector<NodeId>> orphans_by_parent;
     for (const NodeId id : daemons_) {
-      if (is_relay(id) && entries_[id].health == Health::kUp) {
-        candidates_by_height[subtrees_[id].height].emplace(subtrees_[id].child_count, id);
-      }
       const NodeId parent = parents_[id];
-      if (parent != kNoNode && (entries_[parent].has_failed() || parent == entries_[id].avoided_parent)) {
-        orphans_by_parent[parent].push_back(id);
-      }
+      const bool is_orphan =
+          parent != kNoNode && (entries_[parent].has_failed() || parent == entries_[id].avoided_parent);
+      if (is_orphan && !keep_adopter(id, parent)) orphans_by_parent[parent].push_back(id);
+    }
+    for (const NodeId id : daemons_) {
+      if (is_relay(id) && entries_[id].health == Health::kUp)
+        candidates_by_height[subtrees_[id].height].emplace(subtrees_[id].child_count, id);
     }
     for (const auto& [parent, orphans] : orphans_by_parent) {
       const size_t batch_size = std::min(kAdoptionBatchSize, (orphans.size() + 3) / 4);
@@ -157,6 +158,19 @@ class TreePlanner {
           parents_[orphans[index]] = adopter;
       }
     }
+  }
+
+  // Each move costs a handshake, so the failure or return of one relay moves no other relay's orphans.
+  bool keep_adopter(NodeId orphan, NodeId parent) {
+    const NodeId adopter = entries_[orphan].parent;
+    if (adopter == kNoNode || adopter == parent || adopter == entries_[orphan].avoided_parent ||
+        entries_[adopter].health != Health::kUp || subtrees_[adopter].height != subtrees_[parent].height ||
+        subtrees_[adopter].child_count >= kMaxLoadFactor * fan_out_) {
+      return false;
+    }
+    parents_[orphan] = adopter;
+    ++subtrees_[adopter].child_count;
+    return true;
   }
 
   bool can_move_to_front_end(NodeId orphan, NodeId parent) {

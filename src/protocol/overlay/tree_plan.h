@@ -15,8 +15,8 @@ namespace tgfs {
 // 2. While more than `fan_out` daemons have no parent, they are grouped under relays without children, or
 //    under a relay of their own group. Relays that are left over fill free slots, within `fan_out`.
 // 3. The children of a failed relay move to the least loaded relays of its height, or else to its nearest
-//    live ancestor. Each takes a bounded number. The failed relay stays in the tree, so that its recovery is
-//    noticed.
+//    live ancestor. Each takes a bounded number, and keeps them in later plans. The failed relay stays in the
+//    tree, so that its recovery is noticed.
 std::vector<NodeId> plan_parents(const Roster& roster, uint32_t fan_out);
 
 // Builds the front end's route from the roster's parents. Successive routes share their unchanged subtrees.

@@ -99,6 +99,7 @@ Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, Dae
   }
   for (const std::string& name : front_end_config.expected_nodes) roster.expect_node(name);
   roster.set_awaiting_lost_daemons(front_end_config.has_fixed_port && roster.get_entries().empty());
+  if (roster.is_awaiting_lost_daemons()) roster.record_lost_plan(front_end_config.saved_summary);
   return std::make_unique<FrontEndMachine>(environment, std::move(config), std::move(front_end_config),
                                            std::move(roster));
 }

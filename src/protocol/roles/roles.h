@@ -31,6 +31,8 @@ struct FrontEndConfig {
   std::vector<std::string> expected_nodes;  // In the roster before they join. Neighbors should share a relay.
   bool has_fixed_port = false;              // So daemons of an earlier front end can reach this one.
   // What the previous front end passed to `save_roster`. This one takes its daemons back.
+  PlanSummary
+      saved_summary;  // The last RosterUpdate::summary of a session at this address that has not ended.
   std::string saved_roster;
   std::function<Status(const RosterUpdate& update)> save_roster;  // Optional.
   std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.

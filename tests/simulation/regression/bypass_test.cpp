@@ -126,6 +126,15 @@ TEST_F(BypassTest, RelayWithoutDescriptorsReportsNoFailure) {
   expect_absent_members(group, "", 10s);
 }
 
+TEST_F(BypassTest, FrontEndWithoutDescriptorsTriesAgain) {
+  Group& group = open_group();
+  DaemonProcess& front_end = cluster_.get_daemon(kFrontEndHost);
+  front_end.set_local_failure(Packet::Kind::kNoDescriptor);
+  scheduler_.schedule_after(1s, [&] { front_end.set_local_failure({}); });
+  for (HostIndex relay = kTopRelay; relay < cluster_.get_node_host(0); ++relay) cluster_.crash_daemon(relay);
+  EXPECT_EQ(read_absent_members(group), "");
+}
+
 TEST_F(BypassTest, RelayThatHasJustReturnedEndsWithTheSession) {
   network_.isolate_hosts({kTopRelay}, 20s);
   scheduler_.run_for(20s);
@@ -153,6 +162,25 @@ TEST(OverloadedClusterTest, LateRelaysCostTheFrontEndBoundedLinks) {
   const Operation& open = recorder.open_group({.timeout = 60s});
   ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 5s));
   EXPECT_LE(cluster.get_daemon(kFrontEndHost).take_usage().max_link_count, 32 + 1024);
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
+TEST(LostRelayHostsTest, FirstOperationReachesEveryNode) {
+  constexpr uint32_t kLargeNodeCount = 2048;
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler, {.model = {.node_count = kLargeNodeCount, .rank_count = kLargeNodeCount},
+                              .relay_count = 64 + 2,
+                              .fan_out = 32,
+                              .has_preferred_parents = true});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  scheduler.run_for(15s);
+  std::set<HostIndex> relays;
+  for (HostIndex relay = 1; relay < cluster.get_node_host(0); ++relay) relays.insert(relay);
+  cluster.get_network().isolate_hosts(relays, 1min);
+  // The Checker requires every healthy rank.
+  const Operation& open = recorder.open_group({});
+  EXPECT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 5s));
   EXPECT_EQ(scheduler.get_violation().value_or(""), "");
 }
 

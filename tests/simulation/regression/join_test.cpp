@@ -32,6 +32,13 @@ class JoinTest : public testing::Test {
     cluster_.wait_until_healthy(1s);
     restart_front_end(/*has_directory=*/false);
   }
+  std::string list_joined_nodes() {
+    std::vector<std::string> names;
+    for (const DaemonStatus& daemon : cluster_.get_front_end().get_topology()) {
+      if (daemon.identity.role == Role::kNode) names.push_back(daemon.identity.name);
+    }
+    return fold_names(names);
+  }
   uint64_t count_up_nodes() {
     const Counters counters = cluster_.get_front_end().get_counters();
     return std::map(counters.begin(), counters.end()).at("nodes_up");
@@ -72,7 +79,10 @@ TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {
   cluster_.crash_daemon(kLeafRelay + 2);
   start_nodes();
   scheduler_.run_for(1s);
-  EXPECT_LT(count_up_nodes(), 8);
+  EXPECT_EQ(list_joined_nodes(), "sim[4-7]");
+  // Until the paused relay is suspect, one below it may be chosen to adopt a node of the crashed relay.
+  scheduler_.run_for(3s);
+  EXPECT_EQ(count_up_nodes(), 4);
   scheduler_.run_for(Timing{}.relayed_join_timeout + Timing{}.rejoin_timeout);
   EXPECT_EQ(count_up_nodes(), 8);
 }
@@ -117,6 +127,40 @@ TEST_F(JoinTest, NothingIsCompleteBeforeTheFirstDaemonOfALostRosterJoins) {
       scheduler_.run_for(50ms);
     }
   }
+}
+
+TEST_F(JoinTest, SavedSummaryRevealsALostRosterWhoseDaemonsAreAllSilent) {
+  start_nodes();
+  cluster_.wait_until_healthy(1s);
+  for (HostIndex host = 1; host < cluster_.get_host_count(); ++host) cluster_.get_daemon(host).pause();
+  cluster_.crash_daemon(kFrontEndHost);
+  cluster_.delete_session_directory(/*has_summary=*/true);
+  cluster_.start_daemon(kFrontEndHost);
+  cluster_.crash_daemon(kLeafRelay);
+  cluster_.crash_daemon(kNode0);
+  cluster_.start_daemon(kNode0);
+  scheduler_.run_for(1min);
+  EXPECT_EQ(list_directory("nodes"), "1 entries without unknown_nodes");
+  for (HostIndex host = 1; host < cluster_.get_host_count(); ++host) cluster_.get_daemon(host).resume();
+  cluster_.wait_until_healthy(1min);
+  EXPECT_EQ(list_directory("nodes"), "8 entries");
+}
+
+TEST_F(JoinTest, ParentOnTheSameHostKeepsTheLinkOfAJoin) {
+  start_nodes();
+  cluster_.wait_until_healthy(1s);
+  EXPECT_EQ(cluster_.get_daemon(kNode0).take_usage().new_link_count, 1);
+}
+
+TEST_F(JoinTest, OnlyTheTopOfASubtreeThatIsCutOffJoinsAgain) {
+  start_nodes();
+  cluster_.wait_until_healthy(1s);
+  cluster_.get_daemon(kNode0).take_usage();
+  cluster_.crash_daemon(kFrontEndHost);
+  scheduler_.run_for(5min);
+  EXPECT_EQ(cluster_.get_daemon(kNode0).take_usage().new_link_count, 0);
+  scheduler_.run_for(6min);
+  EXPECT_FALSE(cluster_.get_daemon(kNode0).is_alive());
 }
 
 TEST_F(JoinTest, DelayedHeartbeatOfALostFrontEndDoesNotSilenceANode) {

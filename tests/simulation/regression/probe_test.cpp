@@ -48,5 +48,28 @@ TEST_F(ProbeTest, ShortTimeoutDoesNotGiveUpANodeForAnotherClient) {
   EXPECT_EQ(get_outcomes(read), "ok=0-15");
 }
 
+TEST_F(ProbeTest, NodeThatRecoversBelowHungRelaysCountsAgain) {
+  Group& group = open_group();
+  pause_daemon(kNode0);
+  scheduler_.run_for(5s);
+  pause_daemon(kLeafRelay);
+  pause_daemon(kUpperRelay);
+  resume_daemon(kNode0);
+  for (int second = 0; second < 10; ++second) {
+    scheduler_.run_for(1s);
+    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15") << second;
+  }
+}
+
+TEST_F(ProbeTest, RelaysThatHangJustBeforeTheDeadlineCostNoMemberBesideASlowOne) {
+  get_process(0).delay = 1min;
+  Group& group = open_group();
+  scheduler_.schedule_after(4400ms, [this] {
+    pause_daemon(kLeafRelay);
+    network_.block_route(kAnyHost, kUpperRelay);  // It still sends keepalives.
+  });
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=1-15 timed_out=0");
+}
+
 }  // namespace
 }  // namespace tgfs::simulation

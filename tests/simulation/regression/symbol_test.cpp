@@ -296,6 +296,7 @@ TEST_P(SymbolDeadlineTest, AnswerNearTheDeadlineSplitsNoClass) {
   const std::vector<std::string> frames = read_frames(":timeout=1s");
   EXPECT_EQ(frames.size(), kClassCount);
   EXPECT_THAT(frames, testing::Each(testing::AnyOf("quality_3", "unnamed")));
+  EXPECT_EQ(is_complete(), frames == repeat_frame("quality_3"));
   EXPECT_EQ(member_count_, kRankCount);
   scheduler_.run_for(200ms);
   EXPECT_EQ(read_frames(), repeat_frame("quality_3"));

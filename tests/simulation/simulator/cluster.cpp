@@ -59,7 +59,8 @@ void Cluster::replace_daemon(HostIndex host) {
                                                     .timing = options_.timing}));
 }
 
-void Cluster::delete_session_directory() {
+void Cluster::delete_session_directory(bool has_summary) {
+  if (!has_summary) saved_summary_ = {};
   saved_roster_.clear();
   saved_epoch_ = 0;
 }
@@ -136,10 +137,12 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
   FrontEndConfig front_end_config{.epoch = ++saved_epoch_,
                                   .fan_out = options_.fan_out,
                                   .has_fixed_port = true,
+                                  .saved_summary = saved_summary_,
                                   .saved_roster = saved_roster_,
                                   .save_roster = [this](const RosterUpdate& update) {
                                     if (update.is_snapshot) saved_roster_.clear();
                                     saved_roster_ += update.bytes;
+                                    saved_summary_ = update.summary;
                                     ++roster_save_count_;
                                     return Status();
                                   }};

@@ -39,8 +39,9 @@ class Cluster {
   void start_daemon(HostIndex host);
   // Starts a new incarnation, and leaves the previous one running.
   void replace_daemon(HostIndex host);
-  // The next front end starts without the saved roster and epoch.
-  void delete_session_directory();
+  // The next front end starts without the saved roster and epoch. `has_summary` keeps the record beside the
+  // key.
+  void delete_session_directory(bool has_summary = false);
   void crash_daemon(HostIndex host, bool should_notify_peers = true);
   // Reports a violation unless the topology shows exactly the live daemons as up within `timeout`.
   void wait_until_healthy(Duration timeout);
@@ -84,6 +85,7 @@ class Cluster {
   std::unordered_map<std::string, HostIndex> hosts_by_name_;
   std::vector<std::string> free_addresses_;
   std::string saved_roster_;
+  PlanSummary saved_summary_;
   uint64_t roster_save_count_ = 0;
   uint64_t saved_epoch_ = 0;
   uint64_t epoch_ = 0;

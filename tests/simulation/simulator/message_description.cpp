@@ -28,7 +28,7 @@ std::string describe_fields(const Message& message) {
   }
   if (const auto* report = std::get_if<HealthReport>(&message)) {
     RangeSet faulty;
-    for (const Fault& fault : report->faults) faulty.insert(fault.daemon);
+    for (const Fault& fault : report->faults) faulty |= fault.daemons;
     return fmt::format("up={} faults={}", format_range_list(report->up), format_range_list(faulty));
   }
   return {};

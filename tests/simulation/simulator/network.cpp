@@ -116,10 +116,31 @@ void Network::deliver_packets(const Socket& receiver) {
     if (is_blocked(receiver.get_peer()->host, receiver->host)) return blocked_sockets_.push_back(receiver);
     if (receiver->process != nullptr && receiver->process->is_paused())
       return unread_sockets_.push_back(receiver);
+    // A connection that was closed during a partition costs nothing when it ends.
+    if (!host_loads_.empty() && !incoming.front().is_queued && receiver.get_peer()->process != nullptr)
+      return queue_packets(receiver);
     const Packet packet = std::move(incoming.front());
     incoming.pop_front();
     deliver_packet(receiver, packet);
   }
+}
+
+// A process that gets a processor reads all that has arrived on the connection.
+void Network::queue_packets(const Socket& receiver) {
+  for (Packet& packet : receiver->incoming) {
+    const bool is_handshake = packet.kind == Packet::Kind::kConnect;
+    if (is_handshake) reserve_processor(receiver.get_peer()->host, &HostLoad::handshake_time);
+    packet.is_queued = true;
+    packet.arrival_time =
+        reserve_processor(receiver->host, is_handshake ? &HostLoad::handshake_time : &HostLoad::message_time);
+    scheduler_.schedule_at(packet.arrival_time, [this, receiver] { deliver_packets(receiver); });
+  }
+  receiver.get_peer()->retransmission_time = kNever;  // The kernel acknowledges at once.
+}
+
+TimePoint Network::reserve_processor(HostIndex host, Duration HostLoad::*work) {
+  TimePoint& idle_time = idle_times_[host_loads_[host].machine];
+  return idle_time = std::max(idle_time, scheduler_.get_time()) + host_loads_[host].*work;
 }
 
 void Network::deliver_packet(const Socket& receiver, const Packet& packet) {

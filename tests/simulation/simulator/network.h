@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -26,6 +27,7 @@ struct Packet {
   std::string message;
   TimePoint send_time;
   TimePoint arrival_time;
+  bool is_queued = false;  // It has reached a loaded machine, and `arrival_time` includes the wait there.
 };
 
 struct Connection {
@@ -58,6 +60,13 @@ struct MessageFaults {
   uint32_t reordering_percent = 0;
 };
 
+// Hosts that share a machine queue for its processors, so the work for one operation delays the others.
+struct HostLoad {
+  uint32_t machine = 0;
+  Duration message_time{};    // To receive one.
+  Duration handshake_time{};  // At either end.
+};
+
 class Network {
  public:
   Network(Scheduler& scheduler, Duration max_latency) : scheduler_(scheduler), max_latency_(max_latency) {}
@@ -83,6 +92,8 @@ class Network {
   // Also resets each connection that has had a message fault, as TCP would report data that it lost.
   void set_message_faults(const MessageFaults& faults);
 
+  void set_host_loads(std::vector<HostLoad> loads) { host_loads_ = std::move(loads); }
+
   // As Environment::is_host_silent. Acknowledgments need the route in both directions.
   bool is_host_silent(const Socket& socket) const;
 
@@ -92,7 +103,10 @@ class Network {
  private:
   void send_packet(const Socket& receiver, Packet::Kind kind, std::string_view message = {});
   void deliver_packets(const Socket& receiver);
+  void queue_packets(const Socket& receiver);
   void deliver_packet(const Socket& receiver, const Packet& packet);
+  // Queues `work` on the machine of `host`, and returns when it is done.
+  TimePoint reserve_processor(HostIndex host, Duration HostLoad::*work);
   bool is_blocked(HostIndex source, HostIndex destination) const;
   void resume_connections();
   bool is_cut(const Socket& socket) const;
@@ -100,6 +114,8 @@ class Network {
   Scheduler& scheduler_;
   Duration max_latency_;
   MessageFaults message_faults_;
+  std::vector<HostLoad> host_loads_;          // If empty, work takes no time.
+  std::map<uint32_t, TimePoint> idle_times_;  // By machine.
   std::unordered_map<std::string, DaemonProcess*> listeners_;
   std::multiset<std::pair<HostIndex, HostIndex>> blocked_routes_;
   std::list<std::set<HostIndex>> isolated_hosts_;
