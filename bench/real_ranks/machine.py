@@ -32,14 +32,15 @@ def format_daemon_command(layout: Layout, role: str, name: str, parent: str | No
 
 
 def start_node(layout: Layout, node: int) -> "subprocess.Popen[bytes]":
-    """Start the node's ranks. Its node server starts after one line of standard input."""
+    """Start the node's ranks. Its node server joins through the relay that standard input names."""
     lines = [f"export PMI_SIZE={layout.rank_count}"]
     for rank in range(node * layout.ranks_per_node, (node + 1) * layout.ranks_per_node):
         variables = f"STACK_INDEX={layout.stack_indexes[rank]} WAIT_MODE={layout.get_wait_mode(rank)}"
         command = shlex.join([str(layout.rank_program), SIGNAL_COUNTERS])
         lines.append(f"PMI_JOBID={JOB_NAME} PMI_RANK={rank} {variables} {command} &")
     server = format_daemon_command(layout, "node", f"cn{node}", f"relay{node // layout.nodes_per_machine}")
-    lines += ["exec >/dev/null", "read line || exit", f"setsid {shlex.join(server)} &", "wait"]
+    lines += ["exec >/dev/null", "read relay || exit"]
+    lines += [f'setsid {shlex.join(server)} --join-relay="$relay" &', "wait"]
     return subprocess.Popen(
         [*UNSHARE, "sh", "-c", "\n".join(lines)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
     )
@@ -47,7 +48,7 @@ def start_node(layout: Layout, node: int) -> "subprocess.Popen[bytes]":
 
 def start_relay(layout: Layout, name: str, parent: str | None) -> "subprocess.Popen[bytes]":
     command = format_daemon_command(layout, "relay", name, parent)
-    relay = subprocess.Popen(command, stdout=subprocess.DEVNULL, start_new_session=True)
+    relay = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
     (layout.directory / f"{name}.pid").write_text(str(relay.pid))
     return relay
 
@@ -98,10 +99,14 @@ def run_machine(layout: Layout, machine: int) -> None:
         upper_relay = f"upper{group}" if layout.machine_groups else None
         if upper_relay and index_in_group == 0:
             track_process(start_relay(layout, upper_relay, None))
-        track_process(start_relay(layout, f"relay{machine}", upper_relay))
+        relay = track_process(start_relay(layout, f"relay{machine}", upper_relay))
+        assert relay.stdout
+        address_line = relay.stdout.readline().removeprefix(b"ready ")
+        if not address_line:
+            raise RuntimeError(f"the relay of machine {machine} exited before it was ready")
         for node in nodes:
             assert node.stdin
-            node.stdin.write(b"\n")
+            node.stdin.write(address_line)
         signal.pause()
 
 

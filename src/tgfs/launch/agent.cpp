@@ -18,9 +18,6 @@
 namespace tgfs {
 namespace {
 
-// If this host's relay has not joined by then, the hosts below it start without it.
-constexpr Duration kRelayStartTimeout = std::chrono::milliseconds(500);
-
 // The front end's host can also be one of the hosts, so the agents' daemons have their own tags.
 std::string get_host_tag(const AgentRequest& request) { return request.session_tag + "@" + request.host; }
 
@@ -58,15 +55,33 @@ void set_join_relay(std::vector<std::string>& arguments, const std::string& addr
   arguments.push_back(fmt::format("{}{}", kOption, address));
 }
 
+std::string read_input_line() {
+  std::string line;
+  std::getline(std::cin, line);
+  return line;
+}
+
+// Returns the relays of other hosts of the job step, unless this host has one in `addresses`.
+std::vector<std::string> exchange_relays(bool has_relay, const std::vector<std::string>& addresses) {
+  if (has_relay) std::ignore = write_output(format_relays(addresses));
+  const auto other_addresses = parse_relays(read_input_line());
+  return addresses.empty() && other_addresses ? *other_addresses : addresses;
+}
+
 Status start_daemons(AgentRequest request) {
   const TimePoint deadline = Clock::now() + request.timeout;
   std::optional<StartingDaemon> relay;
+  std::vector<std::string> join_relays;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
     relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));
-    if (const auto address = relay->wait_until_ready(std::min(deadline, Clock::now() + kRelayStartTimeout))) {
-      set_join_relay(request.node_arguments, *address);
-      set_join_relay(request.relay_arguments, *address);
-    }
+    if (const auto address = relay->wait_until_ready(Clock::now() + get_relay_start_timeout(request)))
+      join_relays = {*address};
+  }
+  if (request.is_for_srun()) join_relays = exchange_relays(relay.has_value(), join_relays);
+  if (!join_relays.empty()) {
+    const std::string& address = join_relays[std::hash<std::string>()(request.host) % join_relays.size()];
+    set_join_relay(request.node_arguments, address);
+    set_join_relay(request.relay_arguments, address);
   }
   std::optional<StartingDaemon> node;
   if (!request.node_arguments.empty())
@@ -93,9 +108,7 @@ Status stop_daemons(const AgentRequest& request) {
 
 Result<AgentRequest> read_request(const std::optional<PublicKey>& key) {
   if (const Status written = write_output(format_greeting(key)); !written) return forward_error(written);
-  std::string line;
-  std::getline(std::cin, line);
-  std::optional<AgentRequest> request = parse_request(line);
+  std::optional<AgentRequest> request = parse_request(read_input_line());
   if (!request) return make_error(EBADMSG, "standard input has no launch request of tgfs {}", TGFS_VERSION);
   return std::move(*request);
 }

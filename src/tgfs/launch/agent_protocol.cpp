@@ -10,6 +10,7 @@ constexpr std::string_view kGreetingPrefix = "tgfs-agent version ";
 constexpr std::string_view kKeyPrefix = " key ";
 constexpr std::string_view kRequestPrefix = "tgfs-agent " TGFS_VERSION " request ";
 constexpr std::string_view kReportPrefix = "tgfs-agent " TGFS_VERSION " report ";
+constexpr std::string_view kRelaysPrefix = "tgfs-agent " TGFS_VERSION " relays ";
 
 constexpr Duration kReplyMargin = std::chrono::milliseconds(300);
 
@@ -40,6 +41,10 @@ Duration get_delegate_timeout(TimePoint deadline) {
   return std::max(deadline - Clock::now() - kReplyMargin, kReplyMargin);
 }
 
+Duration get_relay_start_timeout(const AgentRequest& request) {
+  return std::min<Duration>(request.timeout / 10, std::chrono::seconds(2));
+}
+
 std::string format_greeting(const std::optional<PublicKey>& key) {
   if (!key) return fmt::format("{}{}\n", kGreetingPrefix, TGFS_VERSION);
   return fmt::format("{}{}{}{}", kGreetingPrefix, TGFS_VERSION, kKeyPrefix, format_key(*key));
@@ -47,6 +52,9 @@ std::string format_greeting(const std::optional<PublicKey>& key) {
 
 std::string format_request(const AgentRequest& request) { return format_message(kRequestPrefix, request); }
 std::string format_report(const HostReport& report) { return format_message(kReportPrefix, report); }
+std::string format_relays(const std::vector<std::string>& addresses) {
+  return format_message(kRelaysPrefix, addresses);
+}
 
 std::optional<Status> parse_greeting(const std::string& line) {
   std::optional<std::string> version = find_payload(line, kGreetingPrefix);
@@ -70,6 +78,10 @@ std::optional<AgentRequest> parse_request(const std::string& line) {
 
 std::optional<HostReport> parse_report(const std::string& line) {
   return parse_message<HostReport>(kReportPrefix, line);
+}
+
+std::optional<std::vector<std::string>> parse_relays(const std::string& line) {
+  return parse_message<std::vector<std::string>>(kRelaysPrefix, line);
 }
 
 std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote) {

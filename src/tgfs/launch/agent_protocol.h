@@ -3,6 +3,9 @@
 // The agent prints a greeting with its version, reads one request from standard input, and prints a report
 // for each host. No user's text and no key is on the remote command line. Each message is one line with a
 // prefix, because login scripts write to the same stream.
+//
+// Under srun, all agents start at once. Those with a relay print its address, and each agent reads a list of
+// such addresses before it starts its node server.
 #pragma once
 
 #include <functional>
@@ -32,6 +35,8 @@ struct AgentRequest {
   HostList delegated_hosts;  // The hosts that the agent reaches with ssh.
   HostList relay_hosts;
 
+  bool is_for_srun() const { return !launcher_key.empty(); }
+
   TGFS_FIELDS(should_stop, should_resume, session_tag, key_text, launcher_key, join_address, node_arguments,
               relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts)
 };
@@ -52,16 +57,21 @@ using ReportHandler = std::function<void(const HostReport&)>;
 // Returns the timeout for a delegate whose answer must arrive before `deadline`.
 Duration get_delegate_timeout(TimePoint deadline);
 
+// Returns the time after which daemons start without the relay through which they would join.
+Duration get_relay_start_timeout(const AgentRequest& request);
+
 // Under srun, a greeting ends with the agent's public key.
 std::string format_greeting(const std::optional<PublicKey>& key);
 std::string format_request(const AgentRequest& request);
 std::string format_report(const HostReport& report);
+std::string format_relays(const std::vector<std::string>& addresses);
 
 // Each returns nothing for a line of another kind. A greeting from another version of tgfs is an error.
 std::optional<Status> parse_greeting(const std::string& line);
 std::optional<PublicKey> parse_greeting_key(const std::string& line);
 std::optional<AgentRequest> parse_request(const std::string& line);
 std::optional<HostReport> parse_report(const std::string& line);
+std::optional<std::vector<std::string>> parse_relays(const std::string& line);
 
 // Adds the remedy to a known message of ssh, srun or the remote shell.
 std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote);

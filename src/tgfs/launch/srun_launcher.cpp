@@ -139,9 +139,33 @@ class SrunLauncher {
       record_output(line);
       return pending_hosts_.empty();
     };
+    if (Status status = request_.should_stop ? Status() : distribute_relays(handle_line); !status)
+      return status;
     return process_->read_lines_until(deadline_, handle_line).map([this] {
       fail_hosts(std::set(pending_hosts_));
     });
+  }
+
+  // srun copies its input to every node, so the list has only the first relays that are ready.
+  Status distribute_relays(const std::function<bool(const std::string&)>& on_line) {
+    std::vector<std::string> addresses;
+    size_t starting_count = request_.relay_hosts.size();
+    const TimePoint deadline = Clock::now() + 2 * get_relay_start_timeout(request_);
+    while (starting_count > 0 && addresses.size() < request_.fan_out && !pending_hosts_.empty() &&
+           !process_->is_finished() && Clock::now() < deadline) {
+      // It reads the lines that have arrived. Returning true would drop the rest of them.
+      Status status = process_->read_lines_until(Clock::now(), [&](const std::string& line) {
+        on_line(line);
+        if (const auto relays = parse_relays(line); relays && addresses.size() < request_.fan_out) {
+          --starting_count;
+          addresses.insert(addresses.end(), relays->begin(), relays->end());
+        }
+        return false;
+      });
+      if (!status) return status;
+    }
+    process_->send_input(format_relays(addresses));
+    return {};
   }
 
   // Keeps the first error of srun, which is the cause of the later ones, or else its last message.

@@ -45,6 +45,11 @@ def test_daemons_run_inside_the_job_and_see_its_ranks(network, job_id):
     assert "tgfs" in list_steps(network)
     assert network.get_responding_nodes() == set(HOSTS)
     assert sum(daemon["role"] == "relay" for daemon in network.get_daemons().values()) == 2
+    for host in HOSTS:
+        assert (
+            "joined through the relay"
+            in network.run_command("tgfs", "read", f"nodes/{host}/system/log").stdout
+        )
 
     [job] = network.run_command("tgfs", "ls", "jobs").stdout.replace("/", "").split()
     report = network.read_group(f"jobs/{job}/@all:format=json/stack")

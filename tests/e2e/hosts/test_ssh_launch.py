@@ -34,6 +34,11 @@ def test_hosts_start_through_the_tree(network):
     assert {daemon["state"] for daemon in daemons.values()} == {"up"}
     assert network.get_responding_nodes() == set(HOSTS)
     wait_until(lambda: all(network.get_daemons()[host]["parent"].startswith("relay-") for host in HOSTS))
+    for host in HOSTS:
+        assert (
+            "joined through the relay"
+            in network.run_command("tgfs", "read", f"nodes/{host}/system/log").stdout
+        )
 
 
 def test_loopback_is_never_advertised_and_the_network_can_be_chosen(network):
