@@ -6,6 +6,7 @@
 #include "provider/process/capture/user_mode_timer.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfsd/runtime.h"
+#include "tgfsd/session_record.h"
 #include "vfs/fuse/fuse_mount.h"
 #include "vfs/socket/client_server.h"
 
@@ -28,6 +29,28 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
                         .has_fixed_port = settings.listen_address.get_port() != 0,
                         .saved_roster = std::move(*roster),
                         .save_roster = save_roster};
+}
+
+// Returns null unless a successor could take this front end's daemons without its session directory.
+Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions& options,
+                                                             const SessionDirectory& session,
+                                                             DaemonRuntime& runtime, FrontEndConfig& config) {
+  if (std::error_code error; std::filesystem::is_regular_file(options.key_file, error)) {
+    const Status saved =
+        session.save_state(SavedState::kKeyFile, std::filesystem::absolute(options.key_file).string());
+    if (!saved) return forward_error(saved);
+  }
+  const std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
+  if (key_file.empty()) return nullptr;
+  auto record = std::make_unique<SessionRecord>(
+      runtime.get_loop(), key_file, runtime.get_config().identity.address, options.orphan_timeout);
+  config.saved_summary = record->load_summary();
+  config.save_roster = [&record = *record,
+                        save_roster = std::move(config.save_roster)](const RosterUpdate& update) {
+    record.save_summary(update.summary);
+    return save_roster(update);
+  };
+  return record;
 }
 
 bool is_loopback_address(const std::string& text) {
@@ -60,10 +83,11 @@ Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& 
 }
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
-                     const DaemonOptions& options, Startup& startup) {
+                     SessionRecord* record, const DaemonOptions& options, Startup& startup) {
   bool is_shut_down = false;
   const auto finish_shutdown = [&] {
     is_shut_down = true;
+    if (record != nullptr) record->remove_file();
     runtime.get_environment().request_exit({});
   };
   FileSystem file_system(front_end.get_group_service());
@@ -94,12 +118,14 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   if (options.is_local_session) get_background_threads().submit_job(process::prepare_user_mode_timers);
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
+  const auto record = attach_session_record(options, *settings.session, runtime, *config);
+  if (!record) return forward_error(record);
   config->run_tasks = run_in_parallel;
   config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
-  Status status = serve_clients(runtime, **front_end, *settings.session, options, startup);
+  Status status = serve_clients(runtime, **front_end, *settings.session, record->get(), options, startup);
   log_event("exiting");
   settings.log->flush_output(kLogFlushTimeout);
   return status;

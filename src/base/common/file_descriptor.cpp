@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <sys/stat.h>
+
 #include <array>
 
 namespace tgfs {
@@ -13,6 +15,9 @@ Result<std::string> read_file(const std::string& path, int directory_descriptor)
   std::array<char, 16384> buffer;
   while (const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), buffer.data(), buffer.size()))) {
     if (size < 0) return make_system_error(path);
+    // Growing by doubling would touch three times the memory of a large file.
+    if (struct stat status{}; content.size() == buffer.size() && fstat(file.get(), &status) == 0)
+      content.reserve(status.st_size);
     content.append(buffer.data(), size);
   }
   return content;

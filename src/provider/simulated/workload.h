@@ -31,6 +31,8 @@ Result<Workload> load_workload(const std::string& path);
 // The two steps of load_workload. Reading returns EFBIG for a file above 1 GiB.
 Result<std::string> read_workload_file(const std::string& path);
 Result<Workload> parse_workload(std::string_view json_text);
+// Returns only the node counts, and does not validate the jobs.
+Result<Workload> parse_workload_size(std::string_view json_text);
 
 // The built-in hung MPI job `sim`: 40 stacks of about 4 KB, one of them the stack of the spinning rank.
 Result<Workload> create_hung_job_workload(uint32_t node_count, uint32_t ranks_per_node = 32);

@@ -243,15 +243,15 @@ void check_nesting_depth(std::string_view json_text) {
   }
 }
 
-}  // namespace
-
-Result<Workload> parse_workload(std::string_view json_text) try {
+Result<Workload> parse_document(std::string_view json_text, bool has_table) try {
   check_nesting_depth(json_text);
   const Json json = Json::parse(json_text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
   const Value root(json, "");
   root.require_object({"node_count", "initial_node_count", "jobs"});
   const uint32_t node_count = root.get_member("node_count").get_integer(1, kMaxSimulatedNodeCount);
-  Result<Workload> workload = build_workload(node_count, parse_jobs(root.get_member("jobs"), node_count));
+  Result<Workload> workload =
+      has_table ? build_workload(node_count, parse_jobs(root.get_member("jobs"), node_count))
+                : Workload{node_count, node_count};
   if (workload && root.has_member("initial_node_count")) {
     workload->initial_node_count = root.get_member("initial_node_count").get_integer(0, node_count);
   }
@@ -261,6 +261,16 @@ Result<Workload> parse_workload(std::string_view json_text) try {
 } catch (const Json::exception& error) {
   const std::string_view message = error.what();  // Starts with "[json.exception.NAME.ID] ".
   return make_error(EINVAL, "invalid JSON: {:.300}", message.substr(message.find(' ') + 1));
+}
+
+}  // namespace
+
+Result<Workload> parse_workload(std::string_view json_text) {
+  return parse_document(json_text, /*has_table=*/true);
+}
+
+Result<Workload> parse_workload_size(std::string_view json_text) {
+  return parse_document(json_text, /*has_table=*/false);
 }
 
 Result<std::string> read_workload_file(const std::string& path) {

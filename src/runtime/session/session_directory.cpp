@@ -28,7 +28,8 @@ constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET
 std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
 
 std::string get_state_path(const std::string& directory, SavedState state) {
-  constexpr std::array kFileNames = {"address", "epoch", "roster", "mount_point", "removed_nodes"};
+  constexpr std::array kFileNames = {"address",     "epoch",         "roster",
+                                     "mount_point", "removed_nodes", "key_path"};
   return fmt::format("{}/{}", directory, kFileNames.at(static_cast<size_t>(state)));
 }
 
@@ -157,8 +158,8 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
 }
 
 void SessionDirectory::clear_state() const {
-  for (const SavedState state :
-       {SavedState::kAddress, SavedState::kRoster, SavedState::kMountPoint, SavedState::kRemovedNodes}) {
+  for (const SavedState state : {SavedState::kAddress, SavedState::kRoster, SavedState::kMountPoint,
+                                 SavedState::kRemovedNodes, SavedState::kKeyFile}) {
     unlink(get_state_path(path_, state).c_str());
   }
   unlink(get_key_path().c_str());

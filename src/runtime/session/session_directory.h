@@ -25,6 +25,7 @@ enum class SavedState : uint8_t {
   kRoster,        // FrontEndConfig::saved_roster.
   kMountPoint,    // The absolute path of the FUSE mount, if there is one.
   kRemovedNodes,  // The nodes that joined and that `tgfs remove` took off the roster, one a line.
+  kKeyFile,       // The absolute path of the key, if the user has supplied it.
 };
 
 // Held by the front end for its lifetime.

@@ -19,7 +19,8 @@ Status resolve_workload(const std::string& workload_file, LaunchPlan& plan) {
   if (!workload_file.empty()) {
     Result<std::string> text = read_workload_file(workload_file);
     if (!text) return forward_error(text);
-    workload = parse_workload(*text);
+    // A front end needs only the size, so `start_session` validates the jobs while the other machines start.
+    workload = plan.kind == SessionKind::kFrontEndOnly ? parse_workload_size(*text) : parse_workload(*text);
     if (!workload) return make_error(EINVAL, "{}: {}", workload_file, workload.error().message);
     settings.file_digest = encode_value(compute_digest(*text));
     plan.workload_text = std::make_shared<const std::string>(std::move(*text));

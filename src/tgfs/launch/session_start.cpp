@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "client/client.h"
+#include "provider/simulated/workload.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
@@ -69,11 +70,16 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   Status saved = save_plan(session, plan);
   if (saved && request.key)
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
+  if (saved && request.key) saved = session.save_state(SavedState::kKeyFile, request.key_file);
   if (!saved) return forward_error(saved);
   if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan);
   const Result<std::string> address = start_front_end(session, plan);
   if (!address) return forward_error(address);
-  if (plan.kind == SessionKind::kFrontEndOnly) return MessagesByName{};
+  if (plan.kind == SessionKind::kFrontEndOnly) {
+    const Result<Workload> workload = plan.workload_text ? parse_workload(*plan.workload_text) : Workload{};
+    if (!workload) return make_error(EINVAL, "--workload: {}", workload.error().message);
+    return MessagesByName{};
+  }
   if (plan.kind == SessionKind::kSimulated) return start_simulation(session, plan);
   const Result<RemoteStart> started = start_remote_daemons(session, plan, *address, request.timeout);
   if (!started) return forward_error(started);

@@ -11,6 +11,7 @@ namespace tgfs {
 
 struct StartRequest {
   LaunchPlan plan;
+  std::string key_file;           // The absolute path from which `key` was read.
   std::optional<SessionKey> key;  // Default: a new key.
   Duration timeout{};             // For the launch on other hosts.
 };

@@ -6,6 +6,7 @@
 #include "base/sets/name_set.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/exit_delivery.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 
@@ -20,6 +21,7 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(15);
 struct ShutdownOutcome {
   std::set<std::string> joined_nodes;
   HostList unconfirmed_nodes;
+  std::vector<DaemonIdentity> unconfirmed_daemons;  // No relay confirms.
 };
 
 bool has_joined(const DaemonStatus& daemon) {
@@ -56,6 +58,11 @@ Result<ShutdownOutcome> request_shutdown(const SessionDirectory& session, bool s
   if (const Result<NameSet> unconfirmed = NameSet::parse(*unconfirmed_text)) {
     std::ranges::copy_if(outcome.joined_nodes, std::back_inserter(outcome.unconfirmed_nodes),
                          [&](const std::string& name) { return unconfirmed->contains(name); });
+    for (const DaemonStatus& daemon : *topology) {
+      if (has_joined(daemon) &&
+          (daemon.identity.role == Role::kRelay || unconfirmed->contains(daemon.identity.name)))
+        outcome.unconfirmed_daemons.push_back(daemon.identity);
+    }
   }
   return outcome;
 }
@@ -79,13 +86,20 @@ HostList select_joined_hosts(HostList hosts, const Result<ShutdownOutcome>& outc
   return hosts;
 }
 
+Result<SessionKey> load_session_key(const SessionDirectory& session) {
+  const Result<SessionKey> key = load_key(session.get_key_path());
+  return key ? key : session.load_state(SavedState::kKeyFile).and_then(load_key);
+}
+
 }  // namespace
 
 Result<std::string> stop_session(const SessionDirectory& session, bool should_resume) {
-  const LaunchPlan plan = load_plan(session).value_or(LaunchPlan{});
+  const std::optional<LaunchPlan> saved_plan = load_plan(session);
+  const LaunchPlan plan = saved_plan.value_or(LaunchPlan{});
   const std::string tag = get_session_tag(session);
   // The front end clears the state when it shuts down.
   const std::string removed_nodes = session.load_state(SavedState::kRemovedNodes).value_or("");
+  const Result<SessionKey> key = load_session_key(session);
   const bool was_any_stopped = continue_session_processes(tag);
   Result<ShutdownOutcome> outcome =
       request_shutdown(session, should_resume, was_any_stopped && plan.kind != SessionKind::kSimulated);
@@ -109,6 +123,11 @@ Result<std::string> stop_session(const SessionDirectory& session, bool should_re
     return make_error(outcome.error().code,
                       "the daemons were killed, so stopped processes may stay stopped: {}",
                       outcome.error().message);
+  }
+  if (key && !(saved_plan && plan.is_single_host())) {
+    const Status delivered =
+        deliver_exits(std::move(outcome->unconfirmed_daemons), *key, should_resume, plan.orphan_timeout);
+    if (!delivered) return forward_error(delivered);
   }
   return plan.kind == SessionKind::kSimulated ? "" : fold_names(outcome->unconfirmed_nodes);
 }

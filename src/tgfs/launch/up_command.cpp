@@ -73,7 +73,8 @@ Status resolve_mount_point(const std::string& mount_point, LaunchPlan& plan) {
       .map([&](const std::string& directory) { plan.mount_point = directory; });
 }
 
-Result<StartRequest> resolve_up_options(const UpOptions& options) {
+Result<StartRequest> resolve_up_options(UpOptions options) {
+  if (options.is_front_end_only) options.cluster.plan.kind = SessionKind::kFrontEndOnly;
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
   plan->kind = choose_session_kind(options, *plan);
@@ -92,6 +93,8 @@ Result<StartRequest> resolve_up_options(const UpOptions& options) {
     const Result<SessionKey> key = load_key(options.key_file);
     if (!key) return forward_error(key);
     request.key = *key;
+    if (std::filesystem::is_regular_file(options.key_file))
+      request.key_file = std::filesystem::absolute(options.key_file);
   }
   return request;
 }

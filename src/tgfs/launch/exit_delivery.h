@@ -1,0 +1,19 @@
+// Ends the daemons that the tree did not reach at the end of their session.
+//
+// Such a daemon cannot tell an ended session from a crashed front end, for whose successor it must wait.
+#pragma once
+
+#include <vector>
+
+#include "base/common/daemon_info.h"
+#include "base/common/time.h"
+#include "runtime/session/session_key.h"
+
+namespace tgfs {
+
+// Tells each of `daemons` to exit. If some neither do so nor refuse the connection within a second, names
+// them and leaves a process behind that keeps trying for `timeout`.
+Status deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key, bool should_resume,
+                     Duration timeout);
+
+}  // namespace tgfs
