@@ -11,6 +11,7 @@
 #include <sys/sendfile.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <cstdint>
@@ -22,6 +23,7 @@
 
 namespace {
 
+using Clock = std::chrono::steady_clock;
 using Function = void (*)(void (*)());
 
 struct Range {
@@ -39,12 +41,14 @@ void spin_until_signal() {
 }
 
 bool is_sleeper = false;
+constexpr Clock::duration kMinWaitTime = std::chrono::microseconds(300);
+Clock::duration wait_time = std::chrono::milliseconds(100);
 
 template <int LibraryIndex>
 void wait_briefly() {
-  const auto end_time = std::chrono::steady_clock::now() + std::chrono::microseconds(300 + LibraryIndex);
-  if (is_sleeper) usleep(300);
-  while (std::chrono::steady_clock::now() < end_time) {
+  const auto end_time = Clock::now() + wait_time + std::chrono::microseconds(LibraryIndex);
+  if (is_sleeper) usleep(wait_time / std::chrono::microseconds(1));
+  while (Clock::now() < end_time) {
   }
 }
 
@@ -87,7 +91,10 @@ int main(int /*argument_count*/, char** arguments) {
   is_sleeper = mode.find("sleep") != std::string::npos;
   if (mode.ends_with("fault")) std::thread(fault_forever).detach();
   for (int index = 0; mode.starts_with("alternate"); ++index) {
+    const Clock::time_point start_time = Clock::now();
     void* library = dlopen(arguments[2 + index % 2], RTLD_NOW);
+    // On a slow machine, nearly every snapshot would otherwise be in the loader.
+    wait_time = std::clamp(4 * (Clock::now() - start_time), kMinWaitTime, wait_time);
     if (index == 0) dprintf(STDOUT_FILENO, "%d\n", getpid());
     find_function(library)(index % 2 == 0 ? wait_briefly<0> : wait_briefly<1>);
     dlclose(library);
