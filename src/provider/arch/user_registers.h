@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/ucontext.h>
 #include <sys/user.h>
 
 #include <string_view>
@@ -36,5 +37,9 @@ std::optional<UserRegisters> read_user_registers(pid_t thread_id);
 std::vector<uint64_t> read_vector_registers(pid_t thread_id);  // Two words for each register.
 // Makes the kernel restart a call that the stop alone has failed with EINTR, if the architecture allows it.
 void restart_system_call(pid_t thread_id, const UserRegisters& registers);
+
+// For a signal handler. If its return would start or restart `system_call`, the call fails with EINTR
+// instead.
+void cancel_system_call(ucontext_t& context, int system_call);
 
 }  // namespace tgfs::arch

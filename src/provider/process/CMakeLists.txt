@@ -1,1 +1,1 @@
-tgfs_add_module(process tgfs_communication tgfs_entry tgfs_evidence tgfs_python tgfs_sets tgfs_symbols)
+tgfs_add_module(process tgfs_communication tgfs_entry tgfs_evidence tgfs_python tgfs_sets tgfs_symbols rt)

@@ -109,7 +109,7 @@ class ProcessFile : public ProcessEntry {
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (blocking == Blocking::kAllowed)
       return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
-    return type_.content == Content::kStacks ? read_stacks_without_blocking(make_stack_read(range), queries)
+    return type_.content == Content::kStacks ? read_stacks(make_stack_read(range), blocking, queries)
                                              : make_would_block_error();
   }
 
@@ -144,7 +144,7 @@ class ProcessFile : public ProcessEntry {
         return read_registers(*state_->modules.get_target(process), queries.get_times().deadline)
             .map(select_text);
       case Content::kStacks:
-        return read_stacks(make_stack_read(range), queries);
+        return read_stacks(make_stack_read(range), Blocking::kAllowed, queries);
       case Content::kStatus:
         return read_status(process, state_->node_name, state_->scanner, state_->cpu_usage)
             .map([&](const std::string& text) {

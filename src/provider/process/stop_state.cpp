@@ -3,7 +3,6 @@
 #include <sys/ptrace.h>
 #include <unistd.h>
 
-#include <csetjmp>
 #include <csignal>
 #include <mutex>
 #include <unordered_map>
@@ -79,20 +78,6 @@ class ThreadRecords {
 ThreadRecords& get_records() {
   static auto* const records = new ThreadRecords();  // Blocked threads may outlive static destructors.
   return *records;
-}
-
-// The kernel restarts PTRACE_SEIZE after any signal handler that returns.
-thread_local sigjmp_buf* volatile seizure_exit = nullptr;
-
-int call_abortable_seize(pid_t thread_id) {
-  sigjmp_buf context;
-  volatile int error_code = EINTR;
-  if (sigsetjmp(context, 0) == 0) {
-    seizure_exit = &context;
-    error_code = ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 ? 0 : errno;
-  }
-  seizure_exit = nullptr;
-  return error_code;
 }
 
 bool has_pending_stop(const Process& process) {
@@ -226,7 +211,7 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
   uint64_t call_number = 0;
   get_records().update_record(thread_id,
                               [&](ThreadRecord& record) { call_number = ++record.started_call_count; });
-  const int error_code = call_abortable_seize(thread_id);
+  const int error_code = ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 ? 0 : errno;
   get_records().update_record(thread_id, [&](ThreadRecord& record) {
     ++record.finished_call_count;
     if (error_code != 0) return;
@@ -239,16 +224,6 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
     record.update_time = Clock::now();
   });
   return error_code;
-}
-
-void abort_seizure(pid_t tracer_id) {
-  struct sigaction action {};
-  action.sa_flags = SA_NODEFER | SA_RESTART;
-  action.sa_handler = [](int /*signal_number*/) {
-    if (seizure_exit != nullptr) siglongjmp(*seizure_exit, 1);
-  };
-  sigaction(SIGURG, &action, nullptr);
-  tgkill(getpid(), tracer_id, SIGURG);
 }
 
 void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop) {

@@ -15,9 +15,6 @@ bool is_debugger(pid_t tracer_id);
 // Calls PTRACE_SEIZE, and returns 0 or its errno. `is_sleeping`: the caller will interrupt a sleep of the
 // thread.
 int seize_thread(pid_t thread_id, bool is_sleeping);
-// A seizure waits for an execve of the process, which may wait for a hung file system. This makes the call of
-// the thread `tracer_id` return EINTR, after which it may or may not have seized.
-void abort_seizure(pid_t tracer_id);
 // The tracer calls this for each stop of a thread that it has seized, before it detaches.
 void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop);
 // How often reads have stopped the thread during a sleep. Restarts at 0 after 10 minutes without a read.

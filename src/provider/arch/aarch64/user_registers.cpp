@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <bit>
+#include <cerrno>
 #include <cstring>
 
 namespace tgfs::arch {
@@ -75,5 +77,14 @@ std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
 // Before the stop, the kernel overwrites the call's first argument with its result, and ptrace does not show
 // the kernel's copy.
 void restart_system_call(pid_t /*thread_id*/, const UserRegisters& /*registers*/) {}
+
+void cancel_system_call(ucontext_t& context, int system_call) {
+  mcontext_t& machine = context.uc_mcontext;
+  if (static_cast<int>(machine.regs[8]) != system_call ||
+      *std::bit_cast<const uint32_t*>(machine.pc) != 0xd4000001)
+    return;  // svc #0
+  machine.pc += sizeof(uint32_t);
+  machine.regs[0] = static_cast<uint64_t>(-EINTR);
+}
 
 }  // namespace tgfs::arch

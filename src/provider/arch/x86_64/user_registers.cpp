@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <cstring>
 
@@ -97,6 +98,14 @@ void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
       std::ranges::count(kInterruptedSystemCalls, static_cast<int64_t>(registers.general.orig_rax)) > 0) {
     ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
   }
+}
+
+void cancel_system_call(ucontext_t& context, int system_call) {
+  greg_t* registers = context.uc_mcontext.gregs;
+  const auto* code = std::bit_cast<const uint8_t*>(registers[REG_RIP]);
+  if (registers[REG_RAX] != system_call || code[0] != 0x0f || code[1] != 0x05) return;  // syscall
+  registers[REG_RIP] += 2;
+  registers[REG_RAX] = -EINTR;
 }
 
 }  // namespace tgfs::arch

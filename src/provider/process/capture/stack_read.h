@@ -18,11 +18,9 @@ struct StackRead : StackFormat {
   ByteRange range;
 };
 
-// Returns EWOULDBLOCK, and may offer steps, unless the main thread has slept since its last capture.
-Result<Bytes> read_stacks_without_blocking(StackRead read, QueryContext& queries);
-// Runs the same steps. The continuation only names the captured frames, unless call frame information has
-// arrived.
-Result<Bytes> read_stacks(const StackRead& read, QueryContext& queries);
+// Without blocking, offers steps and returns EWOULDBLOCK unless the main thread has slept since its last
+// capture. The continuation only names the captured frames, unless call frame information has arrived.
+Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext& queries);
 
 // Does the part of a first read that needs neither a stop nor the session. May block.
 void prepare_target(const Process& process, ModuleCache& modules);

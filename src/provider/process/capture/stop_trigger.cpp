@@ -33,6 +33,7 @@ int choose_ignored_signal(const ThreadStatus& status) {
 
 bool InterruptPolicy::allows_interrupt(const Process& process, pid_t thread_id, const ThreadStatus& status,
                                        bool is_retry) {
+  const std::lock_guard lock(mutex_);
   const auto [cpu_time, run_count] = read_scheduler_counters(process, thread_id);
   if (std::exchange(sleep_count_, status.sleep_count) != status.sleep_count || !sleep_count_cpu_time_)
     sleep_count_cpu_time_ = cpu_time;
@@ -46,6 +47,7 @@ bool InterruptPolicy::allows_interrupt(const Process& process, pid_t thread_id, 
 }
 
 bool InterruptPolicy::has_only_computed(const Process& process, pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
   if (expected_run_count_ == 0) return false;
   const auto [cpu_time, run_count] = read_scheduler_counters(process, thread_id);
   if (run_count != expected_run_count_ || stays_in_kernel(process, thread_id, cpu_time))
@@ -54,6 +56,7 @@ bool InterruptPolicy::has_only_computed(const Process& process, pid_t thread_id)
 }
 
 void InterruptPolicy::record_stop() {
+  const std::lock_guard lock(mutex_);
   ++sleep_count_;
   if (expected_run_count_ != 0) ++expected_run_count_;
 }

@@ -1,6 +1,8 @@
 // When a running thread can be brought to a ptrace stop without ending a system call.
 #pragma once
 
+#include <mutex>
+
 #include "provider/process/capture/thread_state.h"
 
 namespace tgfs::process {
@@ -9,7 +11,7 @@ namespace tgfs::process {
 // such a signal only while the thread has a tracer, so it has no effect even if the tracer dies.
 int choose_ignored_signal(const ThreadStatus& status);
 
-// Decides when a running thread that cannot have such a timer gets a PTRACE_INTERRUPT.
+// Decides when a running thread that cannot have such a timer gets a PTRACE_INTERRUPT. Thread-safe.
 class InterruptPolicy {
  public:
   // False if the thread has slept recently, so that it may be in a call that is about to sleep again, or if
@@ -25,6 +27,7 @@ class InterruptPolicy {
  private:
   bool stays_in_kernel(const Process& process, pid_t thread_id, Duration cpu_time);
 
+  std::mutex mutex_;
   uint64_t sleep_count_ = 0;
   uint64_t expected_run_count_ = 0;               // 0 unless the last decision allowed an interrupt.
   std::optional<Duration> sleep_count_cpu_time_;  // The thread's CPU time when that count was first seen.

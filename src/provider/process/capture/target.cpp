@@ -1,7 +1,5 @@
 #include "provider/process/capture/target.h"
 
-#include <algorithm>
-
 namespace tgfs::process {
 
 std::shared_ptr<ThreadRecord> CaptureTarget::get_thread_record(pid_t thread_id) {
@@ -11,11 +9,13 @@ std::shared_ptr<ThreadRecord> CaptureTarget::get_thread_record(pid_t thread_id) 
   return record;
 }
 
-void CaptureTarget::retain_threads(std::vector<pid_t> thread_ids) {
-  std::ranges::sort(thread_ids);
-  const std::lock_guard lock(mutex);
-  std::erase_if(threads,
-                [&](const auto& thread) { return !std::ranges::binary_search(thread_ids, thread.first); });
+Result<std::vector<pid_t>> CaptureTarget::list_threads() {
+  return process->list_threads().map([this](const std::vector<pid_t>& thread_ids) {
+    const std::lock_guard lock(mutex);
+    auto records = std::exchange(threads, {});
+    for (const pid_t thread_id : thread_ids) threads.insert(records.extract(thread_id));
+    return thread_ids;
+  });
 }
 
 std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {

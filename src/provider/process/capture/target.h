@@ -19,17 +19,17 @@ class StackSet;
 struct ThreadRecord {
   // Hints from the last capture. A wrong one costs only time.
   std::atomic<bool> was_sampled = false;
+  std::atomic<int> sampled_cpu = -1;
   std::atomic<uint64_t> stack_end = 0;           // Of the bytes that unwinding has read.
   std::atomic<size_t> exceeded_sample_size = 0;  // Of a sample that lacked some of them, or 0.
 
   // The thread has slept in rt_sigtimedwait, and so gets no signal. The call unblocks its signals until the
   // woken thread runs, so SigBlk would offer a signal that the next call accepts.
   std::atomic<bool> uses_signal_wait = false;
-  std::atomic<bool> are_timers_refused = false;
-
-  std::mutex mutex;                      // Guards the members below.
-  std::unique_ptr<UserModeTimer> timer;  // Not armed. A capture takes it, and returns it after it has fired.
+  TimerSlot timer;
   InterruptPolicy interrupts;
+
+  std::mutex mutex;                  // Guards `python_ranges`.
   std::vector<Range> python_ranges;  // Those that held its Python frames in the last snapshot.
 };
 
@@ -46,17 +46,12 @@ struct CaptureTarget {
   explicit CaptureTarget(ProcessPointer pinned_process) : process(std::move(pinned_process)) {}
 
   std::shared_ptr<ThreadRecord> get_thread_record(pid_t thread_id);
-  // Removes the records of all other threads.
-  void retain_threads(std::vector<pid_t> thread_ids);
+  // As Process::list_threads. Removes the records of all other threads.
+  Result<std::vector<pid_t>> list_threads();
 
   const ProcessPointer process;
-  // A stack has been unwound, so that the next read probably waits for no file system.
-  std::atomic<bool> is_prepared = false;
   std::atomic<bool> was_main_thread_running = false;
-  std::atomic<int> sampled_cpu = -1;  // Of the main thread, or -1 if its last snapshot was no sample.
-  // The expected time of a read's steps, by ThreadSelection.
-  std::array<std::atomic<Duration>, 2> read_times{Duration(std::chrono::microseconds(100)),
-                                                  Duration(std::chrono::milliseconds(1))};
+  std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
 
   std::mutex mutex;  // Guards the members below. Never held during a call that can block.
   std::shared_ptr<CodeLayout> layout;

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/common/polling_round.h"
+#include "base/common/step_task.h"
 #include "provider/process/capture/stack_copy.h"
 #include "provider/process/capture/target.h"
 #include "provider/process/capture/tracer.h"
@@ -24,26 +24,33 @@ struct ThreadSnapshot {
 // times for one thread: the last run is the one that is consistent with the returned stack.
 using SnapshotHook = std::function<void(const ThreadSnapshot&)>;
 
-struct SnapshotOptions {
-  StackCopy* stack = nullptr;  // Null if only the registers are needed.
-  const SnapshotHook* hook = nullptr;
-  // Stops a running thread, instead of taking a sample. Implied by a hook.
+struct CaptureOptions {
+  // Captures only this thread, whatever the selection. Implies `needs_all_registers`.
+  std::optional<pid_t> thread_id;
+  bool keeps_registers = false;  // Those of each frame, and the vector registers.
+  // Stops a running thread, instead of taking a sample. Implied by a hook, and by the options for registers.
   bool needs_stop = false;
-  // Also stops a sleeping thread, if that does not change its system call.
+  // Also stops a thread that sleeps in a call which the kernel resumes exactly.
   bool needs_all_registers = false;
-  bool needs_vector_registers = false;
-  bool forbids_stop = false;
+  bool forbids_stop = false;    // Fails with ECANCELED instead.
+  bool defers_release = false;  // Stopped threads may resume just after the capture has finished.
+  TimePoint deadline = kNever;
 };
 
 // Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop.
-class SnapshotTask {
+class SnapshotTaker {
  public:
-  SnapshotTask(CaptureTarget& target, pid_t thread_id, const SnapshotOptions& initial_options,
-               TimePoint deadline);
+  SnapshotTaker(CaptureTarget& target, pid_t thread_id, const CaptureOptions& initial_options,
+                StackCopy* stack = nullptr, const SnapshotHook* hook = nullptr)
+      : options(initial_options),
+        record(target.get_thread_record(thread_id)),
+        process_(*target.process),
+        thread_id_(thread_id),
+        stack_(stack),
+        hook_(hook) {}
 
-  // Never waits for the thread, but can block on its process's memory. The step after a snapshot starts
-  // another.
-  NextStep advance();
+  // A step never waits for the thread, but can block on its process's memory.
+  StepTask<Status> take_snapshot();
   // Resumes a thread that a snapshot has stopped, as does the destructor. Finishes once it has no tracer.
   NextStep advance_release();
 
@@ -51,57 +58,39 @@ class SnapshotTask {
   bool can_get_all_registers() const;
   // Whether the thread has not run since the last snapshot.
   bool is_still_paused();
-  // Precedes the last snapshot.
-  TimePoint get_attempt_time() const { return attempt_time_; }
-  const Process& get_process() const { return *process_; }
   bool is_sample() const { return !user_registers && !snapshot.blocked_context; }
-  ThreadRecord& get_record() const { return *record_; }
 
-  SnapshotOptions options;  // May change between snapshots.
+  CaptureOptions options;  // May change between snapshots.
+  const std::shared_ptr<ThreadRecord> record;
 
-  // The results.
-  Status status;
+  // Of the last snapshot.
   ThreadSnapshot snapshot;
   std::optional<arch::UserRegisters> user_registers;  // Empty if the thread was not stopped.
-  char state = 0;                                     // The thread's letter in `ps`.
-  int sampled_cpu = 0;
+  ThreadStatus thread{.state = 'R'};                  // From before it. Possibly only the state.
+  TimePoint attempt_time;                             // Precedes it.
 
  private:
-  bool needs_stop() const;
-  NextStep start_attempt();
-  std::optional<TimePoint> request_sample();
-  NextStep poll_sample();
-  NextStep copy_sleeping_thread(const ThreadStatus& thread, const BlockedContext& context,
-                                Duration polling_time);
-  NextStep request_stop(const ThreadStatus& thread, const std::optional<BlockedContext>& context);
-  NextStep start_stop(StopRequest request);
-  NextStep poll_stop();
+  // These return whether the snapshot is complete.
+  Result<bool> start_attempt();
+  bool copy_sleeping_thread(Duration polling_time);
+  Result<bool> request_stop(bool has_slept);
+  Result<bool> start_stop(int signal_number);
+  Result<bool> copy_stopped_thread();
+  bool copy_sample();
+
+  bool request_sample();
   void copy_thread_memory();
-  Result<std::unique_ptr<UserModeTimer>> take_timer();
-  void return_timer(std::unique_ptr<UserModeTimer> timer);
-  TimePoint get_attempt_deadline() const;
-  NextStep finish(Status result);
-  NextStep refuse(const Error& error);
-  NextStep retry(Duration min_delay = {});
 
-  const ProcessPointer& process_;
+  const Process& process_;
   const pid_t thread_id_;
-  const std::shared_ptr<ThreadRecord> record_;
-  TimePoint deadline_;
-
-  TimePoint start_time_ = kNever;               // Of the first attempt at this snapshot.
-  TimePoint attempt_time_;                      // The start of the present attempt, or of the next.
-  TimePoint check_time_;                        // When to check that a thread with an armed timer still runs.
-  std::unique_ptr<UserModeTimer> armed_timer_;  // For a sample.
-  std::optional<ThreadStop> stop_;
-  bool was_inspected_ = false;    // In `stop_`.
-  ThreadStatus sleeping_status_;  // From before the last copy of a sleeping thread.
-
-  // Of the earlier attempts.
-  size_t refusal_count_ = 0;
-  bool has_slept_ = false;
+  StackCopy* const stack_;
+  const SnapshotHook* const hook_;
+  const TimePoint creation_time_ = Clock::now();
+  TimePoint start_time_;  // Of the first attempt at this snapshot.
+  TimePoint retry_time_;
   bool was_running_ = false;
-  std::optional<uint64_t> sleep_count_;
+  std::unique_ptr<UserModeTimer> timer_;
+  std::optional<ThreadStop> stop_;
 };
 
 }  // namespace tgfs::process

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -23,14 +24,13 @@ using State = ThreadStop::State;
 
 // Each further thread lengthens the pause of the others by about 20 us.
 constexpr size_t kMaxTraceeCount = 32;
-// Reached only if an inspection blocks, for example on the mmap lock of a process whose file system hangs.
-constexpr Duration kMaxPause = 500ms;
 // When the state of a thread that has not stopped is first checked.
 constexpr Duration kFirstCheckDelay = 150us;
 // For a thread that is bound to stop, but gets no CPU or has blocked the signal.
 constexpr Duration kStopTimeout = 5s;
-constexpr Duration kSeizureTimeout = 15ms;
-constexpr Duration kPollInterval = 5ms;
+// For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
+constexpr Duration kDeliveryTimeout = 500ms;
+constexpr std::chrono::nanoseconds kPollInterval = 5ms;
 
 ThreadPool& get_tracers() {
   // There is one job for each round.
@@ -38,172 +38,143 @@ ThreadPool& get_tracers() {
   return tracers;
 }
 
+// PTRACE_SEIZE waits for an execve of the process, which may wait for a hung file system, or for this tracer
+// to collect the threads that it has killed. `timer` ends that wait of the calling thread with EINTR.
+bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = [](int /*signal_number*/, siginfo_t* /*info*/, void* context) {
+    arch::cancel_system_call(*static_cast<ucontext_t*>(context), SYS_ptrace);
+  };
+  // ThreadSanitizer would delay the handler of a signal that is usually asynchronous.
+  sigevent event{.sigev_signo = SIGSYS, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un = {._tid = thread_id}};
+  const itimerspec period{{0, kPollInterval.count()}, {0, kPollInterval.count()}};
+  return sigaction(SIGSYS, &action, nullptr) == 0 && timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 &&
+         timer_settime(timer, 0, &period, nullptr) == 0;
+}
+
 }  // namespace
 
 // One thread of a round. The methods are for its tracer.
-class Tracee {
+class Tracee : private StopRequest {
  public:
-  explicit Tracee(StopRequest request) : request_(std::move(request)) {}
+  explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {}
 
-  bool is_waiting() const { return phase_ == Phase::kWaiting; }
-  bool is_stopped() const { return phase_ == Phase::kStopped; }
-  bool is_abandoned() const { return phase_ == Phase::kAbandoned; }
-  TimePoint get_pause_deadline() const {
-    return stop_time_ +
-           (state == State::kInspecting ? kMaxPause : std::min(request_.max_idle_pause, kMaxPause));
+  // `previous` is the thread before this one. If both wait for the same execve, only that one times out.
+  void seize(const Tracee& previous) {
+    if (previous.process == process && previous.result.error_code == EINTR) return fail(EINTR);
+    if (is_released) return fail(0);
+    if (const int error_code = seize_thread(thread_id, expected_context.has_value())) fail(error_code);
   }
 
-  void seize() {
-    if (state == State::kWaiting) {
-      error_code = seize_thread(request_.thread_id, request_.expected_context.has_value());
-      if (error_code == 0) return;
-      if (error_code == EINTR) return abandon();
-    }
-    phase_ = Phase::kDetached;
+  void fail(int error_code) {
+    result.error_code = error_code;
     state = State::kEnded;
   }
 
   // ptrace takes no pidfd, so both checks also show that the ID is still the pinned process's.
   void request_stop() {
-    if (!is_waiting()) return;
-    const Process& process = *request_.process;
-    if (request_.timer) {
-      if (!process.has_thread(request_.thread_id) || !request_.timer->arm(request_.signal_number))
-        return abandon();
-      if (!request_.expected_context) return;
-    }
-    if (!is_in_context(process, request_.thread_id, request_.expected_context))
-      return request_.timer ? cancel_timer() : abandon();
-    ptrace(PTRACE_INTERRUPT, request_.thread_id, nullptr, nullptr);
-    stop_deadline_ = Clock::now() + kStopTimeout;
+    if (state != State::kWaiting) return;
+    if (timer && !(process->has_thread(thread_id) && timer->arm(signal_number))) return abandon();
+    if (timer && !expected_context) return;
+    if (!is_in_context(*process, thread_id, expected_context)) return cancel_stop();
+    ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
+    deadline_ = Clock::now() + kStopTimeout;
   }
 
-  void poll_stop(TimePoint now) {
+  void advance(TimePoint now, bool is_check_due) {
     // An abandoned thread stops for a signal of its own, and must not wait for the end of the round.
-    if (!is_waiting() && !is_abandoned()) return;
-    const pid_t thread_id = request_.thread_id;
+    if (state == State::kWaiting || state == State::kEnding) poll_stop();
+    if (state == State::kWaiting && is_check_due) check_progress();
+    if (is_released) cancel_unless_pending();
+    if (state == State::kWaiting && now >= deadline_) abandon();
+    if (state == State::kStopped && (is_released || now >= deadline_)) detach();
+  }
+
+  void cancel_unless_pending() {
+    if (state == State::kWaiting && deadline_ == kNever) cancel_stop();
+  }
+
+  // Only the tracer changes it. The thread stays in kEnding if it is abandoned.
+  std::atomic<State> state = State::kWaiting;
+  std::atomic<bool> is_released = false;
+  StopResult result;
+
+ private:
+  void poll_stop() {
     siginfo_t info{};
     // With WNOWAIT the kernel still delivers an intercepted signal if the tracer exits. The call fails if
     // execve has given the thread another ID.
-    const bool has_failed =
-        waitid(P_PID, thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0;
-    if (!has_failed && info.si_pid == 0) return;
-    const auto registers =
-        !has_failed && info.si_code == CLD_TRAPPED ? arch::read_user_registers(thread_id) : std::nullopt;
+    if (waitid(P_PID, thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0)
+      return abandon();
+    if (info.si_pid == 0) return;
+    const auto registers = info.si_code == CLD_TRAPPED ? arch::read_user_registers(thread_id) : std::nullopt;
     if (!registers) return abandon();
     const int event = info.si_status / 256;
-    const int signal_number = info.si_status % 256;
-    const bool is_group_stop = event == PTRACE_EVENT_STOP && signal_number != SIGTRAP;
-    if (request_.timer && !is_group_stop && signal_number != request_.signal_number) {
-      if (request_.timer->cancel()) {
-        thread.timer = std::move(request_.timer);
-      } else if (event == 0 ||
-                 request_.timer->can_sample()) {  // A detach would leave the timer's signal pending.
-        ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{event == 0 ? signal_number : 0});
-        return cancel_timer();
+    const bool is_group_stop = event == PTRACE_EVENT_STOP && info.si_status % 256 != SIGTRAP;
+    intercepted_signal_ = event == 0 ? info.si_status : 0;
+    if (timer && !is_group_stop && intercepted_signal_ != signal_number) {
+      if (timer->cancel()) {
+        result.timer = std::move(timer);
+      } else if (event == 0 || timer->can_sample()) {  // A detach would leave the timer's signal pending.
+        ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{intercepted_signal_});
+        return cancel_stop();
       }
-    }
-    phase_ = Phase::kStopped;
-    stop_time_ = now;
-    thread.registers = *registers;
-    if (request_.needs_vector_registers) thread.vector_registers = arch::read_vector_registers(thread_id);
-    record_trace_stop(*request_.process, thread_id, is_group_stop);
-    intercepted_signal_ = event == 0 ? signal_number : 0;
-    // The timer's signal is suppressed, because the thread may have installed a handler since it was chosen.
-    if (request_.timer && intercepted_signal_ == request_.signal_number &&
-        ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) == 0 && request_.timer->has_sent(info)) {
-      thread.was_in_user_mode = true;
+    } else if (timer && !is_group_stop && ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) == 0 &&
+               timer->has_sent(info)) {
+      // The signal is suppressed, because the thread may have installed a handler since it was chosen.
       intercepted_signal_ = 0;
       waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
-      thread.timer = std::move(request_.timer);
+      result.was_in_user_mode = true;
+      result.timer = std::move(timer);
     }
-    request_.timer.reset();
+    timer.reset();
+    record_trace_stop(*process, thread_id, is_group_stop);
     if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
-    change_state(State::kWaiting, State::kStopped);
+    if (state == State::kEnding) return detach();
+    result.registers = *registers;
+    if (needs_vector_registers) result.vector_registers = arch::read_vector_registers(thread_id);
+    deadline_ = Clock::now() + max_pause;
+    state = State::kStopped;
   }
 
   // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.
   void check_progress() {
-    if (!is_waiting()) return;
-    const auto status = read_thread_status(*request_.process, request_.thread_id);
+    const auto status = read_thread_status(*process, thread_id);
     if (!status || status->has_exited()) return abandon();
-    const uint64_t signal = request_.timer ? get_signal_bit(request_.signal_number) : 0;
+    const uint64_t signal = timer ? get_signal_bit(signal_number) : 0;
     // The thread has blocked the signal since it was chosen, and stops as soon as it unblocks it.
     if ((status->pending_signals & signal) != 0 || status->state == 't') return;
-    if (stop_deadline_ == kNever) {
-      if (status->state != 'R' || (status->blocked_signals & signal) != 0) cancel_timer();
+    if (deadline_ == kNever) {
+      if (status->state != 'R' || (status->blocked_signals & signal) != 0) cancel_stop();
     } else if (status->state != 'R') {
       abandon();
-    } else if (request_.timer) {  // The thread is about to stop, unless it has accepted the signal.
-      stop_deadline_ = std::min(stop_deadline_, Clock::now() + kMaxPause);
+    } else if (timer) {
+      deadline_ = std::min(deadline_, Clock::now() + kDeliveryTimeout);
     }
   }
 
-  void abandon_if_unneeded(bool is_round_ending, TimePoint now) {
-    if (is_waiting() && stop_deadline_ == kNever && (is_round_ending || state == State::kEnding))
-      cancel_timer();
-    if (is_waiting() && now >= stop_deadline_) abandon();
-  }
-
-  void detach_if_due(TimePoint now) {
-    if (!is_stopped() || (state != State::kEnding && now < get_pause_deadline())) return;
-    state = State::kEnding;
-    // Fails if SIGKILL has ended the stop.
-    if (ptrace(PTRACE_DETACH, request_.thread_id, nullptr, intptr_t{intercepted_signal_}) != 0)
-      return abandon();
-    phase_ = Phase::kDetached;
-    state = State::kEnded;
-  }
-
-  // For any thread. An execve waits until the tracer has collected the threads that it killed, and a seizure
-  // waits for the execve. Any thread of the tracer's process can collect them.
-  void reap_if_exited() const {
-    if (request_.thread_id == request_.process->get_pid()) return;
-    siginfo_t info{};
-    constexpr int kFlags = WEXITED | WNOHANG | __WALL;
-    // A tracer is told of stops even without WSTOPPED, and must not consume them.
-    if (waitid(P_PID, request_.thread_id, &info, kFlags | WNOWAIT) == 0 && info.si_pid != 0 &&
-        info.si_code != CLD_TRAPPED)
-      waitid(P_PID, request_.thread_id, &info, kFlags);
-  }
-
-  // For any thread.
-  bool change_state(State previous, State next) { return state.compare_exchange_strong(previous, next); }
-  // For any thread. Returns the previous state.
-  State request_release() {
-    State previous = state;
-    while (previous < State::kEnding && !state.compare_exchange_weak(previous, State::kEnding)) {
-    }
-    return previous;
-  }
-
-  std::atomic<State> state = State::kWaiting;
-  StoppedThread thread;  // Written before kStopped.
-  int error_code = 0;    // Written before kEnded.
-
- private:
-  enum class Phase : uint8_t { kWaiting, kStopped, kDetached, kAbandoned };
-
-  void cancel_timer() {
-    if (request_.timer->cancel()) return abandon();
-    stop_deadline_ = std::min(stop_deadline_,
-                              Clock::now() + (request_.timer->can_sample() ? kStopTimeout : kPollInterval));
+  void cancel_stop() {
+    if (!timer || timer->cancel()) return abandon();
+    deadline_ = std::min(deadline_, Clock::now() + (timer->can_sample() ? kStopTimeout : kPollInterval));
   }
 
   // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
   // thread.
   void abandon() {
-    request_.timer.reset();
-    phase_ = Phase::kAbandoned;
+    timer.reset();
     state = State::kEnding;
   }
 
-  StopRequest request_;
-  Phase phase_ = Phase::kWaiting;
-  // Set once a stop is pending. It is awaited, to repair an interrupted system call or suppress the timer's
-  // signal.
-  TimePoint stop_deadline_ = kNever;
-  TimePoint stop_time_;
+  // Abandons the thread if SIGKILL has ended its stop.
+  void detach() {
+    state = State::kEnding;
+    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{intercepted_signal_}) == 0) state = State::kEnded;
+  }
+
+  // Of the pause. Before that, it is set once a stop is pending. That stop is awaited, to repair an
+  // interrupted system call or suppress the timer's signal.
+  TimePoint deadline_ = kNever;
   int intercepted_signal_ = 0;
 };
 
@@ -216,61 +187,52 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     for (round = open_round.lock();; open_round = round = std::make_shared<TraceRound>()) {
       if (!round) continue;
       const std::lock_guard lock(round->mutex_);
-      if (round->start_time_ == kNever && round->tracees_.size() < kMaxTraceeCount)
+      if (!round->is_closed_ && round->tracees_.size() < kMaxTraceeCount)
         return round->tracees_.emplace_back(std::move(request));
     }
   }
 
-  // Starts the tracer, or helps one that is overdue.
-  void advance() {
-    if (has_seized_all_) return;
-    const TimePoint now = Clock::now();
+  void start_tracer() {
+    if (tracer_id_ != 0) return;
     std::unique_lock lock(mutex_);
-    const TimePoint start_time = start_time_;
-    if (start_time != kNever && now - start_time < kPollInterval) return;
-    start_time_ = now;
+    const bool was_closed = std::exchange(is_closed_, true);
     lock.unlock();
-    if (start_time == kNever)
-      return get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
-    get_tracers().retry_thread_creation();
-    for (const Tracee& tracee : tracees_) tracee.reap_if_exited();
-    if (seizure_time_.load() < now - kSeizureTimeout) abort_seizure(tracer_id_);
+    if (was_closed) return static_cast<void>(get_tracers().retry_thread_creation());
+    get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
   }
 
-  // Requires that the round has started.
+  // Requires that the tracer has started.
   bool has_held_thread() const {
     return std::ranges::any_of(tracees_, [](const Tracee& tracee) {
-      const State state = tracee.state;
-      return state == State::kStopped || state == State::kInspecting;
+      return tracee.state == State::kStopped && !tracee.is_released;
     });
   }
 
-  bool is_tracer_exiting() const { return is_tracer_exiting_; }
-  bool has_tracer_exited() const { return is_tracer_exiting() && tgkill(getpid(), tracer_id_, 0) != 0; }
+  bool has_tracer_exited() const { return is_tracer_exiting && tgkill(getpid(), tracer_id_, 0) != 0; }
 
+  std::atomic<bool> is_tracer_exiting = false;
   EventCount releases;
 
  private:
-  size_t count_tracees(bool (Tracee::*is_selected)() const) const {
-    return std::ranges::count_if(tracees_, is_selected);
+  size_t count_tracees(State state) const {
+    return std::ranges::count_if(tracees_, [state](const Tracee& tracee) { return tracee.state == state; });
   }
 
   void run_tracer() {
     [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
-    thread_local const pid_t thread_id = gettid();
-    tracer_id_ = thread_id;
-    // No thread is stopped yet while a seizure waits for an execve.
-    for (Tracee& tracee : tracees_) {
-      seizure_time_ = Clock::now();
-      tracee.seize();
+    tracer_id_ = gettid();
+    // No thread is stopped yet while a seizure waits.
+    if (timer_t timer{}; start_seizure_timer(tracer_id_, timer)) {
+      for (const Tracee* previous = &tracees_.front(); Tracee & tracee : tracees_)
+        tracee.seize(*std::exchange(previous, &tracee));
+      timer_delete(timer);
+    } else {
+      for (Tracee& tracee : tracees_) tracee.fail(errno);
     }
-    has_seized_all_ = true;
     for (Tracee& tracee : tracees_) tracee.request_stop();
     serve_tracees();
-    if (count_tracees(&Tracee::is_abandoned) > 0) {
-      ThreadPool::retire_current_thread();
-      is_tracer_exiting_ = true;
-    }
+    is_tracer_exiting = count_tracees(State::kEnding) > 0;
+    if (is_tracer_exiting) ThreadPool::retire_current_thread();
     end_polling_rounds();
   }
 
@@ -280,69 +242,50 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     for (size_t reported_count = tracees_.size();;) {
       const uint32_t release_count = releases.get_count();
       const TimePoint now = Clock::now();
-      const Duration waiting_time = now - start_time;
+      const Duration interval = (now - start_time) / 2;
       const bool is_check_due = now >= check_time;
-      if (is_check_due) check_time = now + std::clamp<Duration>(waiting_time / 2, kFirstCheckDelay, 1ms);
-      for (Tracee& tracee : tracees_) {
-        tracee.poll_stop(now);
-        if (is_check_due) tracee.check_progress();
-        tracee.detach_if_due(now);
-      }
+      if (is_check_due) check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 1ms);
+      for (Tracee& tracee : tracees_) tracee.advance(now, is_check_due);
       // An abandoned thread stays seized until the tracer exits, and a signal that it ignores would wake it.
-      const bool is_ending = count_tracees(&Tracee::is_abandoned) > 0;
-      TimePoint wakeup = kNever;
-      for (Tracee& tracee : tracees_) {
-        tracee.abandon_if_unneeded(is_ending && is_check_due, now);
-        if (tracee.is_stopped()) wakeup = now + kPollInterval;
-      }
-      const size_t waiting_count = count_tracees(&Tracee::is_waiting);
-      if (waiting_count == 0 && wakeup == kNever) return;
+      if (is_check_due && count_tracees(State::kEnding) > 0)
+        std::ranges::for_each(tracees_, &Tracee::cancel_unless_pending);
+      const size_t waiting_count = count_tracees(State::kWaiting);
+      if (waiting_count + count_tracees(State::kStopped) == 0) return;
       if ((waiting_count == 0 || is_check_due) &&
           std::exchange(reported_count, waiting_count) != waiting_count)
         end_polling_rounds();
       // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
-      if (waiting_count > 0)
-        wakeup = std::min(wakeup, Clock::now() + std::clamp<Duration>(waiting_time / 2, 20us, 500us));
-      releases.wait_for_event(release_count, wakeup);
+      const Duration delay = waiting_count > 0 ? std::clamp<Duration>(interval, 20us, 500us) : kPollInterval;
+      releases.wait_for_event(release_count, Clock::now() + delay);
     }
   }
 
-  std::mutex mutex_;  // Guards `start_time_`, and `tracees_` until then.
+  std::mutex mutex_;  // Guards `is_closed_`, and `tracees_` until then.
   std::deque<Tracee> tracees_;
-  TimePoint start_time_ = kNever;  // Also set when an overdue tracer is helped.
-  std::atomic<bool> has_seized_all_ = false;
-  std::atomic<TimePoint> seizure_time_ = kNever;  // The start of the latest seizure.
+  bool is_closed_ = false;
   std::atomic<pid_t> tracer_id_ = 0;
-  std::atomic<bool> is_tracer_exiting_ = false;
 };
 
 ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
 
+ThreadStop::~ThreadStop() {
+  tracee_.is_released = true;
+  if (tracee_.state == State::kWaiting || !round_->has_held_thread()) round_->releases.add_event();
+}
+
 State ThreadStop::poll_state() {
-  round_->advance();
-  if (tracee_.state == State::kEnding && round_->has_tracer_exited()) tracee_.state = State::kEnded;
-  return tracee_.state;
+  round_->start_tracer();
+  return round_->has_tracer_exited() ? State::kEnded : tracee_.state.load();
 }
 
 TimePoint ThreadStop::get_next_poll_time() const {
-  return Clock::now() + (round_->is_tracer_exiting() ? 30us : kPollInterval);
+  return Clock::now() + (round_->is_tracer_exiting ? 30us : kPollInterval);
 }
 
-StoppedThread* ThreadStop::begin_inspection() {
-  return tracee_.change_state(State::kStopped, State::kInspecting) ? &tracee_.thread : nullptr;
-}
-
-bool ThreadStop::end_inspection() { return tracee_.change_state(State::kInspecting, State::kStopped); }
+StopResult& ThreadStop::get_result() { return tracee_.result; }
 
 void ThreadStop::release() {
-  if (tracee_.request_release() < State::kEnding) round_->releases.add_event();
+  if (!tracee_.is_released.exchange(true)) round_->releases.add_event();
 }
-
-ThreadStop::~ThreadStop() {
-  if (tracee_.request_release() == State::kWaiting || !round_->has_held_thread())
-    round_->releases.add_event();
-}
-
-int ThreadStop::get_error_code() const { return tracee_.error_code; }
 
 }  // namespace tgfs::process

@@ -21,14 +21,15 @@ struct StopRequest {
   int signal_number = 0;
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
   bool needs_vector_registers = false;
-  Duration max_idle_pause{};  // The thread resumes after this time, unless it is being inspected.
+  Duration max_pause{};
 };
 
-struct StoppedThread {
+struct StopResult {
+  int error_code = 0;  // Of PTRACE_SEIZE. EINTR if it has waited too long for an execve of the process.
   arch::UserRegisters registers{};
   std::vector<uint64_t> vector_registers;
   std::unique_ptr<UserModeTimer> timer;  // That of the request, if it can be armed again.
-  bool was_in_user_mode = false;         // The timer has stopped it.
+  bool was_in_user_mode = false;         // The timer has stopped the thread.
 };
 
 class Tracee;
@@ -42,24 +43,21 @@ class ThreadStop {
  public:
   // kEnded means that the thread has no tracer. It follows kWaiting if the thread has slept, exited or
   // changed in another way, or if the kernel has refused.
-  enum class State : uint8_t { kWaiting, kStopped, kInspecting, kEnding, kEnded };
+  enum class State : uint8_t { kWaiting, kStopped, kEnding, kEnded };
 
   explicit ThreadStop(StopRequest request);
   ThreadStop(const ThreadStop&) = delete;
-  // Lets the thread run, together with the others of its tracer.
+  // Lets the thread run, together with the others of its tracer. A thread that resumed earlier would take the
+  // caller's CPU for a time slice.
   ~ThreadStop();
 
   // A change to kStopped or kEnded ends the polling rounds, or happens by `get_next_poll_time`.
   State poll_state();
   TimePoint get_next_poll_time() const;
-  // Returns null unless the state is kStopped.
-  StoppedThread* begin_inspection();
-  // Returns whether the thread has been stopped since `begin_inspection`.
-  bool end_inspection();
+  // Requires another state than kWaiting.
+  StopResult& get_result();
   // Lets the thread run.
   void release();
-  // The error of PTRACE_SEIZE, or 0. Requires kEnded.
-  int get_error_code() const;
 
  private:
   std::shared_ptr<TraceRound> round_;

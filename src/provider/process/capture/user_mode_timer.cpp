@@ -16,7 +16,8 @@ namespace {
 // Each period that ends in the kernel costs the thread an interrupt.
 constexpr uint64_t kPeriodNanoseconds = 30'000;
 constexpr uint32_t kStackBytes = 60 << 10;
-constexpr size_t kRingBytes = 64 << 10;  // Holds one sample.
+constexpr size_t kRingBytes = 64 << 10;     // Holds one sample.
+constexpr size_t kMaxKeptTimerCount = 512;  // Each holds a descriptor and 68 KiB.
 
 std::atomic<size_t> timer_count = 0;
 
@@ -56,8 +57,6 @@ UserModeTimer::~UserModeTimer() {
   if (ring_ != nullptr) munmap(ring_, get_mapping_size());
   --timer_count;
 }
-
-size_t UserModeTimer::count_timers() { return timer_count; }
 
 bool UserModeTimer::arm(int signal_number) {
   // Without F_SETSIG the signal would be SIGIO, which ends a process. So the last one stays set.
@@ -104,6 +103,19 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
                        cpu};
   }
   return std::nullopt;
+}
+
+Result<std::unique_ptr<UserModeTimer>> TimerSlot::take_timer(const Process& process, pid_t thread_id) {
+  if (const std::lock_guard lock(mutex_); timer_ || is_refused_) return std::move(timer_);
+  auto timer = UserModeTimer::create(thread_id);
+  // perf_event_open takes no pidfd.
+  if (!process.has_thread(thread_id)) return make_exited_error();
+  is_refused_ = timer && !*timer;
+  return timer;
+}
+
+void TimerSlot::keep_timer(std::unique_ptr<UserModeTimer> timer) {
+  if (const std::lock_guard lock(mutex_); timer_count <= kMaxKeptTimerCount) timer_.swap(timer);
 }
 
 void prepare_user_mode_timers() {

@@ -6,16 +6,12 @@
 // instruction.
 #pragma once
 
-#include <sys/types.h>
-
-#include <array>
 #include <csignal>
-#include <memory>
-#include <optional>
+#include <mutex>
 #include <span>
 
-#include "base/common/file_descriptor.h"
 #include "provider/arch/abi.h"
+#include "provider/process/process.h"
 
 struct perf_event_mmap_page;
 
@@ -39,9 +35,6 @@ class UserModeTimer {
   UserModeTimer(const UserModeTimer&) = delete;
   ~UserModeTimer();
 
-  // Of this process.
-  static size_t count_timers();
-
   // False if the user has no lockable memory left for samples.
   bool can_sample() const { return ring_ != nullptr; }
   // Sends no signal if `signal_number` is 0. The timer must have fired or been canceled since the previous
@@ -61,6 +54,21 @@ class UserModeTimer {
   perf_event_mmap_page* ring_ = nullptr;
   int signal_number_ = 0;
   bool was_canceled_ = false;  // Its one shot is then left, and a refresh would add another.
+};
+
+// Keeps a thread's timer between reads. Thread-safe.
+class TimerSlot {
+ public:
+  bool is_refused() const { return is_refused_; }
+  // As UserModeTimer::create.
+  Result<std::unique_ptr<UserModeTimer>> take_timer(const Process& process, pid_t thread_id);
+  // `timer` has fired or been canceled.
+  void keep_timer(std::unique_ptr<UserModeTimer> timer);
+
+ private:
+  std::atomic<bool> is_refused_ = false;
+  std::mutex mutex_;
+  std::unique_ptr<UserModeTimer> timer_;
 };
 
 // The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance.

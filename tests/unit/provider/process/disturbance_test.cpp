@@ -146,21 +146,21 @@ TEST_F(DisturbanceTest, ResumesAllThreadsWhileOneInspectionBlocks) {
   ModuleCache modules;
   std::vector<ProcessPointer> processes;
   std::deque<AddressSpace> address_spaces;
-  std::deque<ProcessCapture> captures;
+  std::vector<StepTask<Status>> captures;
   for (const Target& target : targets) {
     read_until_suffix(target.get_path("stack"), "spin_forever\n");
     const Process& process = *processes.emplace_back(Process::open(target.get_pid()).value());
-    captures.emplace_back(address_spaces.emplace_back(open_address_space(process, modules).value()),
-                          ThreadSelection::kMain, hook, CaptureOptions(), [](CapturedThread& thread) {
-                            EXPECT_TRUE(thread.stack.is_complete);
-                            return true;
-                          });
+    captures.push_back(
+        visit_threads(address_spaces.emplace_back(open_address_space(process, modules).value()),
+                      ThreadSelection::kMain, hook, CaptureOptions(), [](CapturedThread& thread) {
+                        EXPECT_TRUE(thread.stack.is_complete);
+                        return true;
+                      }));
   }
   EXPECT_TRUE(wait_until(kTestTimeout, [&] {
-    return std::ranges::count_if(captures,
-                                 [](ProcessCapture& capture) { return capture.advance().has_value(); }) == 0;
+    return std::ranges::count_if(captures, [](auto& capture) { return capture.advance().has_value(); }) == 0;
   }));
-  for (const ProcessCapture& capture : captures) EXPECT_TRUE(capture.get_status());
+  for (auto& capture : captures) EXPECT_TRUE(capture.take_result());
   EXPECT_GT(call_count, targets.size());  // The overdue snapshot is discarded.
 }
 

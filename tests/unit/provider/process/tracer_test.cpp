@@ -12,16 +12,13 @@ TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
   ASSERT_TRUE(target.wait_for_state('S'));
   const auto process = Process::open(target.get_pid()).value();
   for (int index = 0; index < 500; ++index) {
-    ThreadStop stop({.process = process, .thread_id = target.get_pid()});
-    // A later poll would time out a seizure that is only slow, so it follows the end of the round.
-    const PollingRound round;
-    stop.poll_state();
-    round.wait_until(kNever);
+    ThreadStop stop({.process = process, .thread_id = target.get_pid(), .max_pause = kTestTimeout});
     run_steps([&] {
-      EXPECT_EQ(stop.begin_inspection(), nullptr);
-      return stop.poll_state() == ThreadStop::State::kEnded ? NextStep() : stop.get_next_poll_time();
+      const ThreadStop::State state = stop.poll_state();
+      EXPECT_NE(state, ThreadStop::State::kStopped);
+      return state == ThreadStop::State::kEnded ? NextStep() : stop.get_next_poll_time();
     });
-    ASSERT_EQ(stop.get_error_code(), 0);
+    ASSERT_EQ(stop.get_result().error_code, 0);
     ASSERT_EQ(read_thread_status(*process, target.get_pid()).value().tracer_id, 0) << "in round " << index;
   }
 }
