@@ -5,7 +5,7 @@
 #include <iostream>
 
 #include "base/common/lines.h"
-#include "provider/process/capture/yama.h"
+#include "provider/process/capture/trace_refusal.h"
 #include "runtime/anchor/protocol.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"

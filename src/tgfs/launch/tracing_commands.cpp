@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/common/child_process.h"
-#include "provider/process/capture/yama.h"
+#include "provider/process/capture/trace_refusal.h"
 #include "provider/process/polling.h"
 #include "runtime/anchor/protocol.h"
 #include "runtime/anchor/server.h"

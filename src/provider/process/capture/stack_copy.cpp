@@ -15,10 +15,10 @@ constexpr size_t kMaxByteCount = size_t{16} << 20;
 
 }  // namespace
 
-StackCopy::Ranges StackCopy::take_ranges() {
+void StackCopy::clear_ranges() {
+  ranges_.clear();
   byte_count_ = sample_address_ = read_end_ = 0;
   has_missed_ = has_missed_red_zone_ = false;
-  return std::exchange(ranges_, {});
 }
 
 bool StackCopy::reserve_bytes(size_t size) {
@@ -26,26 +26,29 @@ bool StackCopy::reserve_bytes(size_t size) {
   return status_.has_value();
 }
 
-std::span<const std::byte> StackCopy::find_bytes(uint64_t address) const {
+std::string_view StackCopy::find_bytes(uint64_t address) const {
   auto range = ranges_.upper_bound(address);
   if (range == ranges_.begin()) return {};
   --range;
-  return std::span(range->second).subspan(std::min(address - range->first, range->second.size()));
+  return std::string_view(range->second).substr(std::min(address - range->first, range->second.size()));
 }
 
-std::vector<std::byte> StackCopy::read_range(uint64_t address, size_t size) const {
-  std::vector<std::byte> bytes(size);
-  bytes.resize(source_->read_bytes(address, bytes));
+std::string StackCopy::read_range(uint64_t address, size_t size) const {
+  std::string bytes(size, '\0');
+  bytes.resize(source_->read_bytes(address, std::as_writable_bytes(std::span(bytes))));
   return bytes;
 }
 
 void StackCopy::add_range(uint64_t address, size_t size) {
-  if (const auto next = ranges_.upper_bound(address); next != ranges_.end())
-    size = std::min(size, next->first - address);
-  if (size == 0 || !reserve_bytes(size)) return;
-  std::vector<std::byte> bytes = read_range(address, size);
-  byte_count_ += bytes.size();
-  if (!bytes.empty()) ranges_.emplace(address, std::move(bytes));
+  for (const uint64_t end = address + size; address < end; address += find_bytes(address).size()) {
+    if (!find_bytes(address).empty()) continue;
+    const auto next = ranges_.upper_bound(address);
+    size = (next == ranges_.end() ? end : std::min(end, next->first)) - address;
+    std::string bytes = reserve_bytes(size) ? read_range(address, size) : "";
+    if (bytes.empty()) return;
+    byte_count_ += bytes.size();
+    ranges_.emplace(address, std::move(bytes));
+  }
 }
 
 // The mapping above a thread's stack is often a file's, and a read of its pages would wait for the file
@@ -56,30 +59,21 @@ void StackCopy::add_resident_range(uint64_t address) {
 
 void StackCopy::copy_stack(uint64_t stack_pointer, uint64_t expected_end) {
   std::vector<std::pair<uint64_t, size_t>> previous_ranges;
-  for (const auto& [start, bytes] : take_ranges()) previous_ranges.emplace_back(start, bytes.size());
+  for (const auto& [start, bytes] : ranges_) previous_ranges.emplace_back(start, bytes.size());
+  clear_ranges();
   const uint64_t top = stack_pointer - kRedZoneBytes;
   if (expected_end - stack_pointer <= kRangeBytes) add_range(top, expected_end - top);
   if (ranges_.empty()) add_resident_range(top);
   if (ranges_.empty()) add_resident_range(stack_pointer);
-  for (const auto& [start, size] : previous_ranges) {
-    const size_t offset = std::min(find_bytes(start).size(), size);
-    add_range(start + offset, size - offset);
-    // The top of the stack may lie inside this range.
-    const uint64_t top_end = stack_pointer + find_bytes(stack_pointer).size();
-    if (start < top_end && top_end < start + size && find_bytes(top_end).empty())
-      add_range(top_end, start + size - top_end);
-  }
+  for (const auto& [start, size] : previous_ranges) add_range(start, size);
 }
 
-void StackCopy::copy_sample(const StackSample& sample) {
-  take_ranges();
+void StackCopy::copy_sample(StackSample sample) {
+  clear_ranges();
   sample_address_ = *sample.registers[unwind::kStackPointer];
-  const size_t size = sample.parts[0].size() + sample.parts[1].size();
-  if (size == 0 || !reserve_bytes(size)) return;
-  std::vector<std::byte>& bytes = ranges_[sample_address_];
-  bytes.reserve(size);
-  for (const auto& part : sample.parts) bytes.insert(bytes.end(), part.begin(), part.end());
-  byte_count_ = size;
+  if (!reserve_bytes(sample.bytes.size())) return;
+  byte_count_ = sample.bytes.size();
+  ranges_.emplace(sample_address_, std::move(sample.bytes));
 }
 
 bool StackCopy::is_unchanged() const {
@@ -88,7 +82,7 @@ bool StackCopy::is_unchanged() const {
   });
 }
 
-std::span<const std::byte> StackCopy::serve_miss(uint64_t address, size_t size) {
+std::string_view StackCopy::serve_miss(uint64_t address, size_t size) {
   if (address < sample_address_ && sample_address_ - address <= kRedZoneBytes) {
     has_missed_red_zone_ = true;
     return {};

@@ -18,7 +18,7 @@ class StackCopy : public unwind::Memory {
   // Copies the top of the stack, and again every range that it held before. The thread must not run
   // meanwhile. A plausible `expected_end` saves the search for the end of the top.
   void copy_stack(uint64_t stack_pointer, uint64_t expected_end = 0);
-  void copy_sample(const StackSample& sample);
+  void copy_sample(StackSample sample);
   // Whether the process's memory still equals the copy.
   bool is_unchanged() const;
   size_t count_bytes() const { return byte_count_; }
@@ -37,22 +37,20 @@ class StackCopy : public unwind::Memory {
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
 
  private:
-  using Ranges = std::map<uint64_t, std::vector<std::byte>>;  // By start. Disjoint, and none is empty.
-
-  Ranges take_ranges();
+  void clear_ranges();
   bool reserve_bytes(size_t size);
   // Returns the bytes from `address` to the end of its range.
-  std::span<const std::byte> find_bytes(uint64_t address) const;
-  std::vector<std::byte> read_range(uint64_t address, size_t size) const;
+  std::string_view find_bytes(uint64_t address) const;
+  std::string read_range(uint64_t address, size_t size) const;
   // Adds resident pages from `address` on, up to the next range.
   void add_resident_range(uint64_t address);
   void add_range(uint64_t address, size_t size);
-  std::span<const std::byte> serve_miss(uint64_t address, size_t size);
+  std::string_view serve_miss(uint64_t address, size_t size);
 
   RemoteMemory* source_;
   MemoryReservation memory_{get_process_budget()};
   Status status_;
-  Ranges ranges_;
+  std::map<uint64_t, std::string> ranges_;  // By start. Disjoint.
   size_t byte_count_ = 0;
   uint64_t sample_address_ = 0;  // 0 unless the copy is a sample.
   uint64_t read_end_ = 0;

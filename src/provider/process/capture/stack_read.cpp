@@ -78,7 +78,6 @@ StepTask<Result<Bytes>> capture_stacks(StackRead read, QueryContext& queries, bo
   auto task = visit_threads(*address_space, read.selection, hook, options, std::ref(add_thread));
   while (const NextStep time = task.advance()) co_yield *time;
   if (const Status status = task.take_result(); !status) co_return forward_error(status);
-  stacks->finish();
   const bool has_all_code = address_space->get_code_memory().get_failed_read_count() == 0;
   if (!has_all_code && address_space->get_memory().has_timed_out())
     queries.add_failure(
@@ -133,14 +132,6 @@ void prepare_target(const Process& process, ModuleCache& modules) {
   std::ignore =
       capture_threads(*address_space, ThreadSelection::kMain, {},
                       {.forbids_stop = true, .deadline = Clock::now() + std::chrono::milliseconds(100)});
-}
-
-Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline) {
-  return capture_registers(target, deadline).map([](const std::vector<arch::NamedRegister>& registers) {
-    std::string text;
-    for (const auto& [name, value] : registers) text += fmt::format("{}: {:#018x}\n", name, value);
-    return text;
-  });
 }
 
 }  // namespace tgfs::process

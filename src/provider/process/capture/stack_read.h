@@ -1,4 +1,4 @@
-// The contents of `stack`, `thread_stacks` and their variants, and of `registers`.
+// The contents of `stack`, `thread_stacks` and their variants.
 #pragma once
 
 #include "provider/process/capture/thread_capture.h"
@@ -24,8 +24,5 @@ Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext
 
 // Does the part of a first read that needs neither a stop nor the session. May block.
 void prepare_target(const Process& process, ModuleCache& modules);
-
-// Of the main thread.
-Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline);
 
 }  // namespace tgfs::process

@@ -27,55 +27,30 @@ std::array<uint64_t, 4> make_frame_key(const unwind::Frame& frame) {
           frame.function_start.value_or(UINT64_MAX)};
 }
 
-// Builds one text at a time, so that equal ranks never hold two copies.
-Result<Bytes> find_or_build_text(const Digest& key,
-                                 absl::FunctionRef<Result<std::shared_ptr<std::string>>()> build_text) {
-  struct Table {
-    std::mutex mutex;
-    std::map<Digest, std::weak_ptr<std::string>> texts;
-  };
-  static auto* const table = new Table();  // Blocked threads may outlive static destructors.
-  const std::lock_guard lock(table->mutex);
-  std::erase_if(table->texts, [](const auto& entry) { return entry.second.expired(); });
-  if (const auto text = table->texts[key].lock()) return Bytes{*text, text};
-  return build_text().map([&](const std::shared_ptr<std::string>& text) {
-    table->texts[key] = text;
-    return Bytes{*text, text};
-  });
-}
-
 }  // namespace
 
 Status StackSet::add_stack(size_t thread_index, unwind::Stack stack) {
-  std::vector<FrameKey> keys;
+  if (!stack.is_complete) stack.frames.insert(stack.frames.begin(), {.text = "[truncated]"});
+  std::vector<FrameKey> keys{{thread_index}};
   keys.reserve(stack.frames.size() + 1);
-  Thread thread{thread_index, stack.is_complete};
-  thread.frame_ids.reserve(stack.frames.size());
-  if (threads_.empty()) {
-    frames_.reserve(std::min<size_t>(stack.frames.size(), 64));
-    frame_ids_.reserve(frames_.capacity());
-  }
+  std::vector<FrameId>& frame_ids = stacks_[thread_index];
+  frame_ids.reserve(stack.frames.size());
+  frames_.reserve(std::min<size_t>(stack.frames.size(), 64));
+  frame_ids_.reserve(frames_.capacity());
   // The caller has charged `stack`, from which the distinct frames are moved.
   size_t byte_count = stack.frames.size() * sizeof(FrameId);
   for (unwind::Frame& frame : stack.frames) {
     const auto [entry, is_new] =
         frame_ids_.try_emplace(keys.emplace_back(make_frame_key(frame)), frames_.size());
-    thread.frame_ids.push_back(entry->second);
+    frame_ids.push_back(entry->second);
     if (!is_new) continue;
     byte_count += 2 * (sizeof(frame) + sizeof(*entry)) + frame.text.size() + frame.source_text.size();
     frames_.push_back(std::move(frame));
   }
-  keys.push_back({thread_index, stack.is_complete ? 1U : 0U});
-  thread.digest = compute_array_digest(keys);
-  threads_.push_back(std::move(thread));
+  const Digest digest = compute_array_digest(keys);
+  digest_ = {digest_.low ^ digest.low, digest_.high ^ digest.high};
   frame_count_ += stack.frames.size();
   return memory_.resize(memory_.size() + byte_count);
-}
-
-void StackSet::finish() {
-  frame_ids_ = {};
-  std::ranges::sort(threads_, {}, &Thread::index);
-  for (const Thread& thread : threads_) digest_ = compute_array_digest(std::array{digest_, thread.digest});
 }
 
 Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_headers,
@@ -84,22 +59,20 @@ Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_h
       std::array{digest_, Digest{static_cast<uint64_t>(style), has_thread_headers ? 1U : 0U}});
   if (auto cached = queries.find_derived_content(key)) return std::move(*cached);
 
-  const std::string_view indent = has_thread_headers ? "  " : "";
   std::string lines;  // Of all distinct frames.
   std::vector<size_t> offsets{0};
   MemoryReservation line_memory(get_process_budget());
   for (const unwind::Frame& frame : frames_) {
-    symbols::append_frame(lines, frame, style, indent, queries);
+    symbols::append_frame(lines, frame, style, has_thread_headers ? "  " : "", queries);
     offsets.push_back(lines.size());
     if (const Status status = line_memory.reserve(2 * lines.capacity()); !status)
       return forward_error(status);
   }
   const auto visit_parts = [&](const auto& visit) {
-    for (const Thread& thread : threads_) {
+    for (const auto& [index, frame_ids] : stacks_) {
       // An index instead of the thread's ID lets equal processes merge.
-      if (has_thread_headers) visit(fmt::format("thread {}\n", thread.index));
-      if (!thread.is_complete) visit(fmt::format("{}[truncated]\n", indent));
-      for (const FrameId id : thread.frame_ids)
+      if (has_thread_headers) visit(fmt::format("thread {}\n", index));
+      for (const FrameId id : frame_ids)
         visit(std::string_view(lines).substr(offsets[id], offsets[id + 1] - offsets[id]));
     }
   };
@@ -113,18 +86,22 @@ Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_h
     queries.store_derived_content(key, content);
     return content;
   }
-  const auto build_text = [&] {
-    auto text = allocate_charged_text(size);
-    if (text) visit_parts([&](std::string_view part) { **text += part; });
-    return text;
-  };
-  if (is_small()) return build_text().map([](const auto& text) { return Bytes{*text, text}; });
   // Unlike `key`, this is equal for stacks that differ only in addresses within their functions.
   std::vector<Digest> parts{compute_digest(lines), compute_array_digest(offsets)};
-  for (const Thread& thread : threads_)
-    parts.insert(parts.end(),
-                 {compute_array_digest(thread.frame_ids), {thread.index, thread.is_complete ? 1U : 0U}});
-  return find_or_build_text(compute_array_digest(parts), build_text);
+  for (const auto& [index, frame_ids] : stacks_)
+    parts.insert(parts.end(), {compute_array_digest(frame_ids), {index}});
+  // One text is built at a time, so that equal ranks never hold two copies.
+  static std::mutex mutex;
+  static auto& texts = *new std::map<Digest, std::weak_ptr<std::string>>();  // Outlives blocked threads.
+  const std::lock_guard lock(mutex);
+  std::erase_if(texts, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<std::string>& shared_text = texts[compute_array_digest(parts)];
+  if (const auto text = shared_text.lock()) return Bytes{*text, text};
+  return allocate_charged_text(size).map([&](const std::shared_ptr<std::string>& text) {
+    visit_parts([&](std::string_view part) { *text += part; });
+    shared_text = text;
+    return Bytes{*text, text};
+  });
 }
 
 }  // namespace tgfs::process

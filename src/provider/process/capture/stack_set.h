@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "base/common/memory_budget.h"
 #include "provider/symbols/stack_text.h"
 
@@ -12,8 +14,6 @@ class StackSet {
  public:
   // Returns ENOMEM beyond the process's budget.
   Status add_stack(size_t thread_index, unwind::Stack stack);
-  // Follows the last `add_stack`, and precedes the calls below.
-  void finish();
 
   // Whether `format_text` is cheap enough for the event loop.
   bool is_small() const { return frame_count_ <= kMaxSmallFrameCount; }
@@ -26,18 +26,11 @@ class StackSet {
   using FrameId = uint32_t;                  // An index of `frames_`.
   using FrameKey = std::array<uint64_t, 4>;  // Determines the frame's text, in any process.
 
-  struct Thread {
-    size_t index = 0;
-    bool is_complete = false;
-    std::vector<FrameId> frame_ids;
-    Digest digest;
-  };
-
   std::vector<unwind::Frame> frames_;
   absl::flat_hash_map<FrameKey, FrameId> frame_ids_;
-  std::vector<Thread> threads_;
+  std::map<size_t, std::vector<FrameId>> stacks_;  // By the index of the thread.
   size_t frame_count_ = 0;
-  Digest digest_;
+  Digest digest_;  // Independent of the order in which the stacks were added.
   MemoryReservation memory_{get_process_budget()};
 };
 

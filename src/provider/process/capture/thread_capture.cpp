@@ -15,6 +15,10 @@ constexpr int kMaxPauseCount = 1000;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentThreadCount = 64;
 
+Status ignore_exit(const Status& status) {
+  return status || status.error().code == ESRCH ? Status() : status;
+}
+
 // Returns whether another snapshot can give a better stack than `stack`, and sets its options.
 bool plan_better_snapshot(SnapshotTaker& taker, const StackCopy& copy, const unwind::Stack& stack) {
   const auto has_inferred_callers = [&] {
@@ -38,69 +42,47 @@ void plan_stop(SnapshotTaker& taker, const Process& process) {
   taker.options.needs_stop = thread && choose_ignored_signal(*thread) != 0 && !taker.record->uses_signal_wait;
 }
 
-struct ProcessCapture {
-  StepTask<Status> capture_thread(size_t index, pid_t thread_id) {
-    StackCopy copy(address_space.get_memory());
-    SnapshotTaker taker(address_space.get_target(), thread_id, options, &copy, &hook);
-    auto task = unwind_thread(index, taker, copy);
+StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, SnapshotTaker& taker,
+                                StackCopy& copy, const ThreadVisitor& visit) {
+  ThreadRecord& record = *taker.record;
+  taker.options.needs_stop |= record.exceeded_sample_size != 0;
+  for (int snapshot_count = 1, code_change_count = 0; code_change_count < kMaxCodeChangeCount;) {
+    auto task = taker.take_snapshot();
     while (const NextStep time = task.advance()) co_yield *time;
-    const Status status = task.take_result();
-    if (status) ++visited_count;
-    if (!options.defers_release || !status || taker.snapshot.blocked_context) {
-      while (const NextStep time = taker.advance_release()) co_yield *time;
+    Status status = task.take_result();
+    if (!status) co_return status;
+    const size_t copied_size = copy.count_bytes();
+    if (snapshot_count == kMaxSnapshotCount) copy.freeze();
+    MemoryReservation frame_memory(get_process_budget());
+    const auto reserve_bytes = [&](size_t size) { return (status = frame_memory.reserve(size)).has_value(); };
+    auto stack = address_space.unwind_snapshot(taker.snapshot.registers, copy,
+                                               {taker.options.keeps_registers, std::ref(reserve_bytes)},
+                                               taker.attempt_time, [&] { return taker.is_still_paused(); });
+    if (status) status = copy.get_status();
+    if (!status) co_return status;
+    if (!stack) {
+      if (++code_change_count > 1) plan_stop(taker, *address_space.get_target().process);
+      continue;
     }
-    co_return !status && status.error().code == ESRCH ? Status() : status;
-  }
-
-  StepTask<Status> unwind_thread(size_t index, SnapshotTaker& taker, StackCopy& copy) const {
-    ThreadRecord& record = *taker.record;
-    taker.options.needs_stop |= record.exceeded_sample_size != 0;
-    for (int snapshot_count = 1, code_change_count = 0; code_change_count < kMaxCodeChangeCount;) {
-      auto task = taker.take_snapshot();
-      while (const NextStep time = task.advance()) co_yield *time;
-      Status status = task.take_result();
-      if (!status) co_return status;
-      const size_t copied_size = copy.count_bytes();
-      if (snapshot_count == kMaxSnapshotCount) copy.freeze();
-      MemoryReservation frame_memory(get_process_budget());
-      const auto reserve_bytes = [&](size_t size) {
-        return (status = frame_memory.reserve(size)).has_value();
-      };
-      auto stack = address_space.unwind_snapshot(taker.snapshot.registers, copy,
-                                                 {options.keeps_registers, std::ref(reserve_bytes)},
-                                                 taker.attempt_time, [&] { return taker.is_still_paused(); });
-      if (status) status = copy.get_status();
-      if (!status) co_return status;
-      if (!stack) {
-        if (++code_change_count > 1) plan_stop(taker, *address_space.get_target().process);
-        continue;
-      }
-      // The check costs a system call, and a snapshot from another address space does not unwind to its end.
-      if (!stack->is_complete && address_space.get_memory().is_released()) co_return make_exited_error();
-      if (taker.is_sample() && copy.has_missed())
-        record.exceeded_sample_size = std::max<size_t>(copied_size, 1);
-      if (snapshot_count < kMaxSnapshotCount && plan_better_snapshot(taker, copy, *stack)) {
-        taker.options.needs_stop |= snapshot_count++ >= kMaxSampleCount && taker.is_sample();
-        continue;
-      }
-      record.stack_end = copy.get_read_end();
-      if (record.stack_end - taker.snapshot.registers[unwind::kStackPointer].value_or(0) <
-          record.exceeded_sample_size)
-        record.exceeded_sample_size = 0;
-      CapturedThread thread{index, taker.snapshot, std::move(*stack)};
-      const Result<bool> is_accepted = visit(thread);
-      if (is_accepted != false) co_return is_accepted ? Status() : forward_error(is_accepted);
+    // The check costs a system call, and a snapshot from another address space does not unwind to its end.
+    if (!stack->is_complete && address_space.get_memory().is_released()) co_return make_exited_error();
+    if (taker.is_sample() && copy.has_missed())
+      record.exceeded_sample_size = std::max<size_t>(copied_size, 1);
+    if (snapshot_count < kMaxSnapshotCount && plan_better_snapshot(taker, copy, *stack)) {
+      taker.options.needs_stop |= snapshot_count++ >= kMaxSampleCount && taker.is_sample();
+      continue;
     }
-    co_return make_error(EAGAIN, "the process may have replaced a library during each of {} snapshots",
-                         kMaxCodeChangeCount);
+    record.stack_end = copy.get_read_end();
+    if (record.stack_end - taker.snapshot.registers[unwind::kStackPointer].value_or(0) <
+        record.exceeded_sample_size)
+      record.exceeded_sample_size = 0;
+    CapturedThread thread{index, taker.snapshot, std::move(*stack)};
+    const Result<bool> is_accepted = visit(thread);
+    if (is_accepted != false) co_return is_accepted ? Status() : forward_error(is_accepted);
   }
-
-  AddressSpace& address_space;
-  const SnapshotHook& hook;
-  const CaptureOptions& options;
-  const ThreadVisitor& visit;
-  size_t visited_count = 0;
-};
+  co_return make_error(EAGAIN, "the process may have replaced a library during each of {} snapshots",
+                       kMaxCodeChangeCount);
+}
 
 }  // namespace
 
@@ -112,13 +94,21 @@ StepTask<Status> visit_threads(AddressSpace& address_space, ThreadSelection sele
                               ? target.list_threads()
                               : std::vector(1, options.thread_id.value_or(target.process->get_pid()));
   if (!thread_ids) co_return forward_error(thread_ids);
-  ProcessCapture capture{address_space, hook, options, visit};
-  auto task = run_concurrently(thread_ids->size(), kMaxConcurrentThreadCount, [&](size_t index) {
-    return capture.capture_thread(index, (*thread_ids)[index]);
-  });
+  size_t visited_count = 0;
+  const auto visit_thread = [&](size_t index) -> StepTask<Status> {
+    StackCopy copy(address_space.get_memory());
+    SnapshotTaker taker(target, (*thread_ids)[index], options, &copy, &hook);
+    auto task = capture_thread(address_space, index, taker, copy, visit);
+    while (const NextStep time = task.advance()) co_yield *time;
+    const Status status = task.take_result().map([&] { ++visited_count; });
+    if (status && options.defers_release && !taker.snapshot.blocked_context) co_return status;
+    while (const NextStep time = taker.advance_release()) co_yield *time;
+    co_return ignore_exit(status);
+  };
+  auto task = run_concurrently(thread_ids->size(), kMaxConcurrentThreadCount, std::ref(visit_thread));
   while (const NextStep time = task.advance()) co_yield *time;
   const Status status = task.take_result();
-  co_return status&& capture.visited_count == 0 ? make_exited_error() : status;
+  co_return status&& visited_count == 0 ? make_exited_error() : status;
 }
 
 CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selection,
@@ -148,8 +138,7 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
       taker.options = {.needs_stop = true, .needs_all_registers = attempt > 1, .deadline = deadline};
       auto task = taker.take_snapshot();
       while (const NextStep time = task.advance()) co_yield *time;
-      const Status status = task.take_result().map([&] { paused.push_back(&taker); });
-      co_return !status && status.error().code == ESRCH ? Status() : status;
+      co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
     };
     Status status = run_concurrently(takers.size(), SIZE_MAX, pause_thread).take_result();
     const bool is_final = !status || (read() && std::ranges::all_of(paused, &SnapshotTaker::is_still_paused));
@@ -160,19 +149,22 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
   return make_error(EAGAIN, "the process changed the values during each attempt to read them");
 }
 
-Result<std::vector<arch::NamedRegister>> capture_registers(CaptureTarget& target, TimePoint deadline) {
+Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline) {
   const pid_t thread_id = target.process->get_pid();
   SnapshotTaker taker(target, thread_id, {.needs_all_registers = true, .deadline = deadline});
   const Status status = taker.take_snapshot().take_result();
   run_steps([&] { return taker.advance_release(); });
   if (!status) return forward_error(status);
-  if (taker.user_registers) return arch::name_registers(*taker.user_registers);
-  if (taker.thread.state == 'D') {
+  if (!taker.user_registers && taker.thread.state == 'D') {
     return make_error(EBUSY, "the thread cannot be stopped: it is in an uninterruptible sleep in {}",
                       target.process->read_thread_file(thread_id, "wchan").value_or("the kernel"));
   }
-  return arch::name_registers(taker.snapshot.registers,
-                              taker.snapshot.blocked_context.value_or(BlockedContext()).system_call);
+  const BlockedContext context = taker.snapshot.blocked_context.value_or(BlockedContext());
+  const auto registers = taker.user_registers ? arch::name_registers(*taker.user_registers)
+                                              : arch::name_registers(context.registers, context.system_call);
+  std::string text;
+  for (const auto& [name, value] : registers) text += fmt::format("{}: {:#018x}\n", name, value);
+  return text;
 }
 
 }  // namespace tgfs::process

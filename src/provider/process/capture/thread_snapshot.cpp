@@ -46,13 +46,14 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
     if (timer_) {
       co_yield Clock::now() + kSampleDelay;
       // The thread may be waiting for the caller's CPU, so the caller sleeps once before the first check.
-      for (TimePoint check_time = Clock::now() + 2 * kSampleDelay; !timer_->find_sample();) {
+      for (TimePoint check_time = Clock::now() + 2 * kSampleDelay; !copy_sample();) {
         const TimePoint now = Clock::now();
         if (now >= attempt_deadline || (now >= check_time && !is_in_context(process_, thread_id_, {}))) break;
         if (now >= check_time) check_time = now + (now - attempt_time);
         co_yield now + std::clamp<Duration>((now - attempt_time) / 16, kSampleDelay, 5ms);
       }
-      is_complete = record->was_sampled = copy_sample();
+      is_complete = record->was_sampled = !timer_ || copy_sample();
+      timer_.reset();
     } else if (stop_) {
       co_yield kImmediately;  // The caller's other tasks join the same tracer.
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
@@ -161,13 +162,12 @@ bool SnapshotTaker::request_sample() {
 }
 
 bool SnapshotTaker::copy_sample() {
-  auto timer = std::move(timer_);
-  const auto sample = timer->find_sample();
+  auto sample = timer_->find_sample();
   if (!sample) return false;
   snapshot.registers = sample->registers;
   record->sampled_cpu = sample->cpu;
-  stack_->copy_sample(*sample);
-  record->timer.keep_timer(std::move(timer));
+  stack_->copy_sample(std::move(*sample));
+  record->timer.keep_timer(std::move(timer_));
   return true;
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/common/text.h"
 #include "provider/process/capture/thread_state.h"
-#include "provider/process/capture/yama.h"
 
 namespace tgfs::process {
 namespace {
@@ -31,6 +30,21 @@ Error explain_trace_error(const Process& process, pid_t thread_id, const Error& 
   return {EBUSY, fmt::format("the process already has a tracer: {} (PID {})",
                              escape_control_characters(find_field(tracer, "Name").value_or("")),
                              find_field(tracer, "Tgid").value_or(""))};
+}
+
+uint64_t read_ptrace_scope() {
+  return parse_leading_number(read_file("/proc/sys/kernel/yama/ptrace_scope").value_or(""));
+}
+
+std::string explain_ptrace_scope(uint64_t scope) {
+  return fmt::format(
+      "Yama denies reads of stacks and registers (kernel.yama.ptrace_scope is {}); {}ask the administrator "
+      "to set it to 0{}",
+      scope,
+      scope == kRelationalPtraceScope
+          ? "start each rank as `tgfs allow-tracing PROGRAM` and the session after the job, or "
+          : "",
+      scope == kNoAttachPtraceScope ? ", which needs a reboot" : "");
 }
 
 }  // namespace tgfs::process

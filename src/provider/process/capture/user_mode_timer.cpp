@@ -76,7 +76,7 @@ bool UserModeTimer::cancel() {
 }
 
 std::optional<StackSample> UserModeTimer::find_sample() const {
-  const auto* data = reinterpret_cast<const std::byte*>(ring_) + ring_->data_offset;
+  const auto* data = reinterpret_cast<const char*>(ring_) + ring_->data_offset;
   // Records are aligned to words, so no word wraps around.
   const auto read_word = [data](uint64_t position) {
     return *reinterpret_cast<const uint64_t*>(data + position % kRingBytes);
@@ -99,7 +99,7 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
     const size_t size = std::min<uint64_t>(read_word(end - sizeof(uint64_t)), kStackBytes);
     const size_t first_size = std::min(size, kRingBytes - offset);
     return StackSample{arch::convert_sampled_registers(values),
-                       {std::span(data + offset, first_size), std::span(data, size - first_size)},
+                       std::move(std::string(data + offset, first_size).append(data, size - first_size)),
                        cpu};
   }
   return std::nullopt;

@@ -8,7 +8,6 @@
 
 #include <csignal>
 #include <mutex>
-#include <span>
 
 #include "provider/arch/abi.h"
 #include "provider/process/process.h"
@@ -19,9 +18,7 @@ namespace tgfs::process {
 
 struct StackSample {
   arch::Registers registers;
-  // The stack from the stack pointer up to the first absent page, and at most 60 KiB, in consecutive parts.
-  // Valid until the timer is armed again.
-  std::array<std::span<const std::byte>, 2> parts;
+  std::string bytes;  // From the stack pointer up to the first absent page. At most 60 KiB.
   int cpu = 0;
 };
 
