@@ -128,10 +128,12 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
 
 Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
                         absl::FunctionRef<bool()> read, TimePoint deadline) {
-  std::map<pid_t, SnapshotTaker> takers;
-  for (int attempt = 0; attempt < kMaxPauseCount && (attempt == 0 || Clock::now() < deadline); ++attempt) {
-    // Threads that take turns are all paused after a few attempts.
+  std::map<pid_t, SnapshotTaker> takers;  // Of all attempts, because threads may take turns.
+  const auto add_threads = [&] {
     for (const pid_t id : list_threads()) takers.try_emplace(id, target, id, CaptureOptions());
+    return takers.size();
+  };
+  for (int attempt = 0; attempt < kMaxPauseCount && (attempt == 0 || Clock::now() < deadline); ++attempt) {
     std::vector<SnapshotTaker*> paused;
     const auto pause_thread = [&](size_t index) -> StepTask<Status> {
       SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;
@@ -140,8 +142,11 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
       while (const NextStep time = task.advance()) co_yield *time;
       co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
     };
-    Status status = run_concurrently(takers.size(), SIZE_MAX, pause_thread).take_result();
-    const bool is_final = !status || (read() && std::ranges::all_of(paused, &SnapshotTaker::is_still_paused));
+    const size_t count = add_threads();
+    // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
+    Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : 1, pause_thread).take_result();
+    const bool is_final = !status || (add_threads() == count && read() &&
+                                      std::ranges::all_of(paused, &SnapshotTaker::is_still_paused));
     for (SnapshotTaker* taker : paused) taker->advance_release();
     for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });
     if (is_final) return status;

@@ -138,6 +138,8 @@ Result<bool> SnapshotTaker::start_attempt() {
     if (context->system_call == SYS_rt_sigtimedwait) record->uses_signal_wait = true;
     if (Status checked = check_not_waiting_for_mount(process_, context); !checked)
       return forward_error(checked);
+    // A caller without a stack needs the thread to stay paused, and this sleep may be too short.
+    options.needs_all_registers |= stack_ == nullptr && has_slept;
     if (!options.needs_all_registers || !can_get_all_registers()) return copy_sleeping_thread(polling_time);
   } else if (thread.state != 'R') {
     return process_.read_thread_file(thread_id_, "syscall").map([](auto&& /*text*/) { return false; });
