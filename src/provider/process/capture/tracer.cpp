@@ -187,18 +187,17 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     for (round = open_round.lock();; open_round = round = std::make_shared<TraceRound>()) {
       if (!round) continue;
       const std::lock_guard lock(round->mutex_);
-      if (!round->is_closed_ && round->tracees_.size() < kMaxTraceeCount)
+      if (round->start_time_ == kNever && round->tracees_.size() < kMaxTraceeCount)
         return round->tracees_.emplace_back(std::move(request));
     }
   }
 
   void start_tracer() {
-    if (tracer_id_ != 0) return;
     std::unique_lock lock(mutex_);
-    const bool was_closed = std::exchange(is_closed_, true);
+    const TimePoint start_time = std::exchange(start_time_, std::min(start_time_, Clock::now()));
     lock.unlock();
-    if (was_closed) return static_cast<void>(get_tracers().retry_thread_creation());
-    get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
+    if (tracer_id_ == 0 && start_time < Clock::now() - kPollInterval) get_tracers().retry_thread_creation();
+    if (start_time == kNever) get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
   }
 
   // Requires that the tracer has started.
@@ -260,9 +259,9 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     }
   }
 
-  std::mutex mutex_;  // Guards `is_closed_`, and `tracees_` until then.
+  std::mutex mutex_;  // Guards `start_time_`, and `tracees_` until then.
   std::deque<Tracee> tracees_;
-  bool is_closed_ = false;
+  TimePoint start_time_ = kNever;
   std::atomic<pid_t> tracer_id_ = 0;
 };
 
