@@ -69,14 +69,13 @@ std::string make_stack_path(const Options& options, std::string selection) {
                      options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
 }
 
-Result<client::File> open_stacks(client::Session& session, const Options& options) {
+Result<client::File> open_stacks(client::Session& session, const Options& options, int survey_flag) {
   const ProgressLine progress;
   progress.show_text("opening the job");
   // With `--stop` or several samples, the report shows the states at its end.
   const bool needs_states = options.format != "folded" && !options.stops_job && options.sample_count == 1;
-  return session.open_file(
-      make_stack_path(options, options.format_selection(options.ranks)),
-      O_RDONLY | TGFS_O_READ_AT_OPEN | (needs_states ? kSurveyStatesFlag : kSurveyJobsFlag));
+  return session.open_file(make_stack_path(options, options.format_selection(options.ranks)),
+                           O_RDONLY | TGFS_O_READ_AT_OPEN | (needs_states ? kSurveyStatesFlag : survey_flag));
 }
 
 Result<Report> sample_job(client::Session& session, const Options& options, client::File& file) {

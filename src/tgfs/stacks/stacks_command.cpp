@@ -104,7 +104,8 @@ Result<ExitStatus> print_stacks(client::Session& session, const std::string& ses
     // One node's jobs suggest the choice, and the open returns those of all nodes to confirm it.
     Options guess = options;
     guess.job = find_listed_job(session.guess_jobs(), options.job);
-    auto file = guess.job.empty() ? make_error(ENOENT, "no guess") : open_stacks(session, guess);
+    auto file =
+        guess.job.empty() ? make_error(ENOENT, "no guess") : open_stacks(session, guess, kSurveyJobsFlag);
     const auto survey = file.and_then(&client::File::get_survey);
     if (survey && find_listed_job(survey->job_names, options.job) == guess.job)
       return print_job(session, session_directory, guess, std::move(*file));
