@@ -94,9 +94,11 @@ void append_terminal_character(std::string& output, const Character& character) 
 }  // namespace
 
 bool is_valid_utf8(std::string_view text) {
-  uint8_t combined_bits = 0;
-  for (const char byte : text) combined_bits |= static_cast<uint8_t>(byte);
-  return combined_bits < 0x80 || utf8::is_valid(text.begin(), text.end());
+  for (uint64_t word = 0; text.size() >= sizeof word; text.remove_prefix(sizeof word)) {
+    std::memcpy(&word, text.data(), sizeof word);
+    if ((word & 0x8080808080808080) != 0) break;  // Not all ASCII.
+  }
+  return utf8::is_valid(text.begin(), text.end());
 }
 
 void append_json_text(std::string& output, std::string_view text) {

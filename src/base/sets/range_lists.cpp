@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <numeric>
 
@@ -137,9 +138,7 @@ Slice join_blocks(std::span<const Block> blocks, uint32_t label_count) {
 class RangeList final : public LazyText {
  public:
   RangeList(std::shared_ptr<const std::vector<Slice>> slices, size_t block_count, uint32_t label)
-      : slices_(std::move(slices)), label_(label) {
-    for (const Token token : get_tokens(0))
-      (first_text_ += get_separator(token)) += fmt::format_int(get_offset(token)).c_str();
+      : slices_(std::move(slices)), label_(label), first_text_(format_first_block(get_tokens(0))) {
     ends_.reserve(block_count);
     ends_.push_back(static_cast<uint32_t>(first_text_.size()));
     for (size_t block = 1; block < block_count; ++block) {
@@ -188,6 +187,21 @@ class RangeList final : public LazyText {
   std::span<const Token> get_tokens(size_t block) const {
     const size_t blocks_per_slice = slices_->front().block_count;
     return (*slices_)[block / blocks_per_slice].get_tokens(label_, block % blocks_per_slice);
+  }
+
+  static std::string format_first_block(std::span<const Token> tokens) {
+    std::string text(tokens.size() * (1 + kBlockDigitCount), '\0');
+    char* output = text.data();
+    size_t digit_count = 1;
+    for (const Token token : tokens) {
+      while (get_offset(token) >= kPowersOfTen[digit_count]) ++digit_count;
+      *output++ = get_separator(token);
+      const uint32_t digits =
+          std::bit_cast<uint32_t>(kBlockDigits[get_offset(token)]) >> (8 * (kBlockDigitCount - digit_count));
+      std::memcpy(std::exchange(output, output + digit_count), &digits, sizeof digits);
+    }
+    text.resize(output - text.data());
+    return text;
   }
 
   static char* write_tokens(char* output, size_t block, std::span<const Token> tokens) {
