@@ -20,28 +20,60 @@ void add_unexplained_names(GroupReport& report, Problem problem) {
   if (!problem.members.empty()) report.problems.push_back(std::move(problem));
 }
 
-// The sets of scattered members are most of a large result, and the JSON parser takes 10 ns a byte. They need
-// no unescaping, so the parser gets the index of each instead. A class starts a line, which no string can.
+// Returns the value of the JSON string `text`, which lacks its quotes, unless it has an escape other than
+// `\n`.
+std::optional<std::string> unescape_lines(std::string_view text) {
+  std::string lines;
+  lines.reserve(text.size());
+  for (size_t end = text.find('\\'); end != std::string_view::npos; end = text.find('\\')) {
+    if (text.substr(end + 1, 1) != "n") return std::nullopt;
+    lines.append(text.substr(0, end)).push_back('\n');
+    text.remove_prefix(end + 2);
+  }
+  lines += text;
+  return lines;
+}
+
+// Sets and stacks are most of a large result, and the JSON parser takes 10 ns a byte. So it gets the index of
+// each instead. A class starts a line, which no string can.
 nlohmann::json parse_document(const Bytes& bytes, std::vector<Bytes>& sets) {
   std::string_view text = bytes.view;
   if (text.find("\n  \"filter\": \"classes\",") == std::string_view::npos) return nlohmann::json::parse(text);
-  constexpr std::string_view kClassStart = "\n    {\"count\": ";
-  constexpr std::string_view kKey = R"(, "members": ")";
-  constexpr size_t kMinBypassedBytes = 1024;
   std::string remainder;
+  // If the string field `key` is next, `store_value` may take its text and return an index.
+  const auto bypass_field = [&](std::string_view key, const auto& store_value) {
+    const size_t end = text.starts_with(key) ? text.find('"', key.size() + 1) : std::string_view::npos;
+    if (end == std::string_view::npos) return;
+    const std::optional<size_t> index = store_value(text.substr(key.size() + 1, end - key.size() - 1));
+    remainder += index ? fmt::format("{}{}", key, *index) : text.substr(0, end + 1);
+    text.remove_prefix(end + 1);
+  };
+  constexpr std::string_view kClassStart = "\n    {\"count\": ";
+  constexpr size_t kMinBypassedSetBytes = 1024;
+  std::vector<std::string> contents;
   for (size_t start = text.find(kClassStart); start != std::string_view::npos;
        start = text.find(kClassStart)) {
     const size_t key_start = std::min(text.find(',', start), text.size());
     remainder += text.substr(0, key_start);
     text.remove_prefix(key_start);
-    if (!text.starts_with(kKey)) continue;
-    const size_t end = text.find('"', kKey.size());
-    if (end == std::string_view::npos || end < kMinBypassedBytes) continue;
-    remainder += fmt::format(R"(, "members": {})", sets.size());
-    sets.push_back({text.substr(kKey.size(), end - kKey.size()), bytes.owner});
-    text.remove_prefix(end + 1);
+    bypass_field(R"(, "members": )", [&](std::string_view set) -> std::optional<size_t> {
+      if (set.size() < kMinBypassedSetBytes) return std::nullopt;
+      sets.push_back({set, bytes.owner});
+      return sets.size() - 1;
+    });
+    bypass_field(R"(, "content": )", [&](std::string_view escaped) -> std::optional<size_t> {
+      std::optional<std::string> content = unescape_lines(escaped);
+      if (!content) return std::nullopt;
+      contents.push_back(std::move(*content));
+      return contents.size() - 1;
+    });
   }
-  return nlohmann::json::parse(remainder += text);
+  nlohmann::json document = nlohmann::json::parse(remainder += text);
+  for (nlohmann::json& item : document.at("result")) {
+    if (const auto content = item.find("content"); content != item.end() && content->is_number())
+      *content = std::move(contents.at(*content));
+  }
+  return document;
 }
 
 Result<GroupReport> parse_report(const Bytes& bytes) try {

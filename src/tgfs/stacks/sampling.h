@@ -9,6 +9,7 @@ namespace tgfs::stacks {
 // `selection` is a path that ends in a selector.
 std::string make_stack_path(const Options& options, std::string selection);
 
+// With kSurveyJobsFlag, the file's survey has the names of all jobs.
 Result<client::File> open_stacks(client::Session& session, const Options& options, int survey_flag = 0);
 
 // `options` has been validated, and names a job. `file` is from `open_stacks`.
