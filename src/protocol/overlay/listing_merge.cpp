@@ -6,14 +6,13 @@
 namespace tgfs {
 namespace {
 
-// Only names that one node has by itself are joined. Others merge with their equals on further nodes.
-bool is_joinable(const ListingEntry& entry) {
-  return entry.is_exclusive && entry.node_count == 1 && entry.names.width > 0;
-}
+// Names that several nodes have stay as they are, so that they merge with their equals on further nodes.
+bool is_joinable(const ListingEntry& entry) { return entry.node_count == 1 && entry.names.width > 0; }
 
 // Equal for entries that differ only in their numbers.
 auto get_pattern(const ListingEntry& entry) {
-  return std::tie(entry.attributes, entry.names.prefix, entry.names.suffix, entry.names.width);
+  return std::tie(entry.attributes, entry.is_exclusive, entry.names.prefix, entry.names.suffix,
+                  entry.names.width);
 }
 
 void sort_entries(std::vector<ListingEntry>& entries) {

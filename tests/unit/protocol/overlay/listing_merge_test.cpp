@@ -34,8 +34,7 @@ TEST(ListingMergeTest, RanksOfBlockAndCyclicPlacementsBecomeOneRun) {
     std::vector<ListingEntry> entries;
     for (uint64_t node = 0; node < 256; ++node) {
       entries.push_back(
-          {.names = {.first = is_cyclic ? node : node * 8, .stride = is_cyclic ? 256U : 1, .count = 8},
-           .is_exclusive = true});
+          {.names = {.first = is_cyclic ? node : node * 8, .stride = is_cyclic ? 256U : 1, .count = 8}});
     }
     const std::vector<ListingEntry> merged = merge_in_tree(entries);
     EXPECT_EQ(merged.size(), 1);
