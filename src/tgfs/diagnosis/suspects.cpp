@@ -1,6 +1,7 @@
 #include "tgfs/diagnosis/suspects.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "tgfs/diagnosis/rank_bitmap.h"
@@ -24,27 +25,31 @@ bool may_be_idle_by_design(const RankGroup& group, uint64_t rank_count) {
 }
 
 // Returns the groups that make no progress and wait for no rank, unless no rank waits for them either.
-Groups list_sinks(const Groups& groups, const WaitGraph& graph) {
+std::vector<const RankGroup*> list_sinks(const Groups& groups, const WaitGraph& graph) {
   const uint64_t rank_count = graph.get_all_ranks().size();
-  Groups sinks;
-  std::ranges::copy_if(groups, std::back_inserter(sinks), [&](const RankGroup& group) {
-    return group.finding.state >= State::kDeadlocked && !group.finding.awaits_ranks() &&
-           (group.finding.state <= State::kStopped || group.has_exited() ||
-            graph.may_be_awaited(group.ranks));
-  });
+  std::vector<const RankGroup*> sinks;
+  for (const RankGroup& group : groups) {
+    if (group.finding.state >= State::kDeadlocked && !group.finding.awaits_ranks() &&
+        (group.finding.state <= State::kStopped || group.has_exited() || graph.may_be_awaited(group.ranks)))
+      sinks.push_back(&group);
+  }
   // A socket can lead to the orphan of a rank that has exited, but other I/O does not depend on that rank.
-  const auto awaits_socket = [](const RankGroup& group) {
-    return !group.has_exited() && group.finding.get_last_thread().wait.kind == evidence::WaitKind::kSocket;
+  const auto awaits_socket = [](const RankGroup* group) {
+    return !group->has_exited() && group->finding.get_last_thread().wait.kind == evidence::WaitKind::kSocket;
   };
   const bool may_await_exited_rank =
       !graph.get_waiting_ranks().empty() || std::ranges::any_of(sinks, awaits_socket);
-  std::ranges::stable_sort(sinks, {}, [&](const RankGroup& group) {
+  const auto compute_key = [&](const RankGroup& group) {
     const State state = group.finding.state;
-    const bool is_independent = state == State::kBlocked && !group.has_exited() && !awaits_socket(group);
+    const bool is_independent = state == State::kBlocked && !group.has_exited() && !awaits_socket(&group);
     return std::tuple(state > State::kStopped, group.has_exited() && !may_await_exited_rank,
                       2 * group.ranks.size() > rank_count, may_be_idle_by_design(group, rank_count),
                       group.ranks.size(), !is_independent, !group.has_exited(), state);
-  });
+  };
+  // A key takes a pass over the group's ranges, which can be millions.
+  std::multimap<decltype(compute_key(groups.front())), const RankGroup*> sorted_sinks;
+  for (const RankGroup* sink : std::exchange(sinks, {})) sorted_sinks.emplace(compute_key(*sink), sink);
+  for (const auto& [key, sink] : sorted_sinks) sinks.push_back(sink);
   return sinks;
 }
 
@@ -162,9 +167,9 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
 
 Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
   const RangeSet& waiting_ranks = graph.get_waiting_ranks();
-  const Groups sinks = list_sinks(groups, graph);
+  const std::vector<const RankGroup*> sinks = list_sinks(groups, graph);
   const bool has_clear_sink =
-      !sinks.empty() && !may_be_idle_by_design(sinks.front(), graph.get_all_ranks().size());
+      !sinks.empty() && !may_be_idle_by_design(*sinks.front(), graph.get_all_ranks().size());
   Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);
   if (suspects.empty() && sinks.empty()) {
     if (groups.size() == 1) return {{waiting_ranks}};
@@ -175,10 +180,10 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
                : suspects;
   }
   // The others have finished, and these ranks wait for something that nobody owed them.
-  if (suspects.empty() && !has_clear_sink && sinks.front().has_exited() && !waiting_ranks.empty())
+  if (suspects.empty() && !has_clear_sink && sinks.front()->has_exited() && !waiting_ranks.empty())
     suspects.push_back({waiting_ranks});
-  for (const RankGroup& sink : sinks)
-    suspects.push_back({sink.ranks, has_clear_sink ? Role::kSink : Role::kNone});
+  for (const RankGroup* sink : sinks)
+    suspects.push_back({sink->ranks, has_clear_sink ? Role::kSink : Role::kNone});
   return suspects;
 }
 
