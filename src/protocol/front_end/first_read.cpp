@@ -20,9 +20,7 @@ std::string_view find_rank_file_name(const Path& path) {
 }
 
 // A stack file is opened in order to be read, and a read that nobody uses changes no later one.
-bool is_rank_stack_file(const Path& path) {
-  return find_rank_file_name(path).find("stack") != std::string::npos;
-}
+bool is_rank_stack_file(const Path& path) { return is_stack_file_name(find_rank_file_name(path)); }
 
 // The nodes have read all their matches, so each of those must be a member.
 bool matches_membership(const FirstRead& read, const Membership& membership) {

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <system_error>
 
+#include "protocol/front_end/job_alias.h"
 #include "protocol/overlay/layout.h"
 #include "protocol/overlay/open_state.h"
 
@@ -207,20 +208,18 @@ JobSurvey MembershipBuilder::build_survey(const MemberTable& table) const {
 
 // Invariant: the ranks of a group belong to one job.
 Status MembershipBuilder::remove_other_jobs(const Path& path, Membership& membership) {
-  if (nodes_by_resolved_job_.size() <= 1) return {};
-  const std::string name = path.components.size() > 1 ? path.components[1].text : format_components(path);
-  std::string jobs;
-  for (const auto& [job, nodes] : nodes_by_resolved_job_) jobs += (jobs.empty() ? "" : ", ") + job;
-  const Error cause{ENOTUNIQ, fmt::format("'{}' names several jobs: {:.1000}", name, jobs)};
-  const auto exact = nodes_by_resolved_job_.find(name);
-  if (exact == nodes_by_resolved_job_.end()) return tl::unexpected(cause);
+  std::set<std::string> names;
+  for (const auto& [name, nodes] : nodes_by_resolved_job_) names.insert(name);
+  const std::optional<JobConflict> conflict = find_job_conflict(path, names);
+  if (!conflict) return {};
+  if (!conflict->exact_name) return tl::unexpected(conflict->cause);
   const MemberTable& table = membership.table;
-  const RangeSet other_nodes = membership.nodes - exact->second;
+  const RangeSet other_nodes = membership.nodes - nodes_by_resolved_job_.at(*conflict->exact_name);
   if (other_nodes.empty()) return {};
   RangeSet indexes;
   other_nodes.for_each(
       [&](uint64_t node) { indexes.insert_range(table.offsets[node], table.offsets[node + 1]); });
-  absent_ranks_[cause] = {table.names.select_runs(indexes), other_nodes};
+  absent_ranks_[conflict->cause] = {table.names.select_runs(indexes), other_nodes};
   membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - indexes);
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/front_end/job_alias.h"
 #include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
@@ -43,12 +44,26 @@ bool is_roster_directory(const Path& path, const RangeSet& targets) {
                                        has_literal_component(path, 0, kViewsDirectory)));
 }
 
+// Invariant: the ranks of a listing belong to one job.
+Status remove_other_jobs(const Path& path, std::vector<ListingEntry>& entries) {
+  std::set<std::string> names;
+  for (const ListingEntry& entry : entries) names.insert(entry.resolved_job_name);
+  names.erase("");
+  const std::optional<JobConflict> conflict = find_job_conflict(path, names);
+  if (!conflict) return {};
+  if (!conflict->exact_name) return tl::unexpected(conflict->cause);
+  std::erase_if(entries,
+                [&](const ListingEntry& entry) { return entry.resolved_job_name != conflict->exact_name; });
+  return {};
+}
+
 // The most memory that merging, sorting and listing take for one ListingEntry, besides its text.
 constexpr uint64_t kBytesPerListingEntry = 640;
 
 // Runs of different nodes can overlap. Only the names in an overlap are expanded.
 Result<Listing> build_listing(const Path& path, std::vector<ListingEntry> entries, Undecided undecided,
                               const std::shared_ptr<MemoryBudget>& budget) {
+  if (const Status status = remove_other_jobs(path, entries); !status) return forward_error(status);
   const bool is_partial = !undecided.empty();
   std::ranges::stable_sort(
       entries, {}, [](const ListingEntry& entry) { return std::tie(entry.names.prefix, entry.names.first); });
@@ -180,7 +195,7 @@ void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
   const Roster& roster = coordinator_.get_roster();
   const RangeSet targets = select_targets(roster, path);
   if (is_roster_directory(path, targets)) return on_done(FileStatus{kDirectoryAttributes});
-  const std::string key = format_components(path);
+  const Digest key = compute_digest(format_components(path));
   const Callback<Answer> report_status = [this, path, key,
                                           on_done = std::move(on_done)](const Result<Answer>& answer) {
     if (!answer) return on_done(forward_error(answer));

@@ -1,7 +1,6 @@
 // `stat` and directory listings. The nodes answer them; the front end holds no copy of the namespace.
 #pragma once
 
-#include <string>
 #include <unordered_map>
 
 #include "protocol/front_end/group_service.h"
@@ -33,7 +32,7 @@ class PathLookup {
 
   Coordinator& coordinator_;
   std::shared_ptr<MemoryBudget> budget_;
-  std::unordered_map<std::string, NodeId> hints_;  // By path: the node that last had it.
+  std::unordered_map<Digest, NodeId, DigestHash> hints_;  // By path: the node that last had it.
 };
 
 }  // namespace tgfs

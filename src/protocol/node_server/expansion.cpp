@@ -235,11 +235,20 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
   const bool is_exclusive =
       expansion->record.is_exclusive ||
       std::ranges::all_of(expansion->matches, [](const EntryPointer& match) { return is_file(*match); });
+  // The walk has described only the directories above the listed one.
+  const auto job = is_exclusive || path->get_selector_count() > 0
+                       ? std::nullopt
+                       : expansion->matches.front()->describe_job(blocking);
+  if (!job) return forward_error(job);
+  const std::string& job_name = *job ? (*job)->name : expansion->record.resolved_job_name;
   std::vector<ListingEntry> entries;
   for (auto& [attributes, runs] : names_by_attributes) {
     for (NameRun& run : runs)
-      entries.push_back(
-          {.names = std::move(run), .attributes = attributes, .node = node, .is_exclusive = is_exclusive});
+      entries.push_back({.names = std::move(run),
+                         .attributes = attributes,
+                         .node = node,
+                         .is_exclusive = is_exclusive,
+                         .resolved_job_name = job_name});
   }
   return entries;
 }

@@ -62,9 +62,10 @@ struct ListingEntry {
   uint32_t node_count = 1;
   NodeId node = kNoNode;  // One of the nodes that have the entry.
   std::optional<uint64_t> size;
-  bool is_exclusive = false;  // As in OpenRecord.
+  bool is_exclusive = false;  // These two are as in OpenRecord.
+  std::string resolved_job_name;
 
-  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive)
+  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive, resolved_job_name)
 };
 
 // A read of the members that an open finds. It is an operation of its own, which a node starts without a

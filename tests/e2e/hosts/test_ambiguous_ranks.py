@@ -43,11 +43,13 @@ def test_alias_never_joins_jobs_with_complementary_ranks(network):
         for arguments in [
             ["read", "jobs/881/@all/cmdline"],
             ["read", "jobs/881/1/cmdline"],
+            ["ls", "jobs/881"],
             ["write", "jobs/881/@all/ctl", "kill"],
         ]:
             process = network.run_command("tgfs", *arguments, expected_status=1)
             assert "'881' names several jobs: 881.0, torch-inner-1" in process.stderr
         # On the second host, the name of the first job is an alias.
+        assert network.run_command("tgfs", "ls", "jobs/881.0").stdout.split() == ["0"]
         process = network.run_command("tgfs", "stacks", "881.0", "--format", "json", expected_status=3)
         report = json.loads(process.stdout)
         assert (report["members"]["ok"], report["missing_members"]) == ("0", "1")
