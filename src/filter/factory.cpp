@@ -10,6 +10,8 @@ namespace tgfs {
 namespace {
 
 constexpr size_t kMaxCachedFilterCount = 16;
+// A filter with longer options stays cached only until the next one is created.
+constexpr size_t kMaxCachedSpecBytes = 16 << 10;
 
 struct BuiltinFilter {
   std::string_view name;
@@ -88,6 +90,8 @@ Result<std::shared_ptr<Filter>> FilterFactory::get_filter(const FilterSpec& spec
   if (entry == cache.end()) {
     auto filter = state_->create_filter(spec);
     if (!filter) return filter;
+    std::erase_if(cache,
+                  [](const auto& other) { return encode_value(other.spec).size() > kMaxCachedSpecBytes; });
     if (cache.size() == kMaxCachedFilterCount) cache.pop_back();
     entry = cache.insert(cache.end(), {spec, std::move(*filter)});
   }

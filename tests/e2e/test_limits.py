@@ -253,6 +253,13 @@ def test_request_is_charged_for_each_link(start_cluster):
         session.open_file(f"jobs/sim/@all:field={'x' * MEBIBYTE}/status")
 
 
+def test_daemons_keep_no_long_options(start_cluster):
+    cluster = start_cluster(generate_workload(1), mount=False)
+    with tgfs.Session(cluster.session_directory) as session, expect_peak_growth_below(cluster, 48):
+        for index in range(20):
+            session.read_bytes(f"jobs/sim/@all:field={index}{'x' * 2 * MEBIBYTE}/status")
+
+
 def test_directory_beyond_the_budget_is_refused(small_cluster, tmp_path):
     # Hard links need no inodes, but a file has at most 65,000.
     for index in range(32 * MEBIBYTE // 255 + 1):

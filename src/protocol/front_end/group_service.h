@@ -117,6 +117,7 @@ class SessionService {
 
   // Returns the front end, then every daemon of the roster.
   virtual std::vector<DaemonStatus> get_topology() = 0;
+  virtual size_t count_daemons() = 0;
   virtual Counters get_counters() = 0;
   // Takes daemons off the roster. Refuses the whole set if a name is unknown or a daemon is up.
   virtual Status remove_daemons(const NameSet& names) = 0;

@@ -12,11 +12,9 @@ class LabelRegistry {
  public:
   const std::string& assign_label(const LabelClaim& claim);
   // No label can be evicted while an answer with it is cached, so the owner replaces a full registry.
-  bool is_full() const { return byte_count_ > kMaxBytes; }
+  size_t get_byte_count() const { return byte_count_; }
 
  private:
-  static constexpr size_t kMaxBytes = size_t{32} << 20;
-
   using Function = std::vector<LabelOrigin>;  // One for each build.
 
   std::map<Digest, std::string> labels_;               // By owner.

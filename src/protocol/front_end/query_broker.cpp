@@ -8,8 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxSubjectCount = 4096;
-// Further questions about a subject are dropped, and the next read asks them again.
-constexpr size_t kMaxQuestionCount = size_t{1} << 17;
+constexpr size_t kQuestionOverheadBytes = 320;
 constexpr size_t kMaxAttemptQuestionCount = 4096;
 // Bounds the load on a file system that is slow for every node.
 constexpr size_t kMaxAttemptCount = 8;
@@ -33,10 +32,12 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   // The operation has ended, so no node waits for these answers.
   if (!exchange) return;
   if (subjects_.size() >= kMaxSubjectCount) evict_idle_subjects();
-  if (labels_.is_full()) {
+  const std::shared_ptr<MemoryBudget>& budget = label_memory_.get_budget();
+  if (labels_.get_byte_count() > budget->get_limit_bytes() / 8) {
     labels_ = {};
     invalidate_answers();
   }
+  label_memory_.force_size(labels_.get_byte_count());
   const TimePoint now = coordinator_.get_time();
   const QuerySource source{link, request.gather};
   AnswerSender sender(environment_, get_generation());
@@ -55,8 +56,11 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
     for (std::string& text : asked.questions) {
       const Digest key = compute_question_key(asked.subject, text);
       if (add_cached_answer(sender, source, key)) continue;
-      if (subject.questions.size() < kMaxQuestionCount || subject.questions.contains(key)) {
-        auto& sources = subject.questions.try_emplace(key, Question{std::move(text)}).first->second.sources;
+      // A question beyond the budget is dropped, and the next read asks it again.
+      const auto memory = reserve_memory(budget, kQuestionOverheadBytes + text.size()).value_or(nullptr);
+      if (memory || subject.questions.contains(key)) {
+        auto& sources =
+            subject.questions.try_emplace(key, Question{std::move(text), {}, memory}).first->second.sources;
         std::erase_if(sources,
                       [this](const QuerySource& other) { return !coordinator_.has_exchange(other.second); });
         sources.insert(source);

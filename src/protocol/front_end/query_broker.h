@@ -15,8 +15,8 @@ namespace tgfs {
 
 class QueryBroker {
  public:
-  QueryBroker(Environment& environment, Coordinator& coordinator, std::shared_ptr<MemoryBudget> budget)
-      : environment_(environment), coordinator_(coordinator), answers_(std::move(budget)) {}
+  QueryBroker(Environment& environment, Coordinator& coordinator, const std::shared_ptr<MemoryBudget>& budget)
+      : environment_(environment), coordinator_(coordinator), answers_(budget), label_memory_(budget) {}
 
   void handle_request(LinkId link, QueryRequest& request);
   Counters get_counters() const;
@@ -25,6 +25,7 @@ class QueryBroker {
   struct Question {
     std::string text;
     std::set<QuerySource> sources;
+    SharedReservation memory;
   };
 
   // One batch of questions at one node. It takes one exchange for each poll.
@@ -89,6 +90,7 @@ class QueryBroker {
   Environment& environment_;
   Coordinator& coordinator_;
   ContentCache answers_;
+  MemoryReservation label_memory_;
   LabelRegistry labels_;
   std::map<QuerySubject, Subject> subjects_;
   bool is_tick_scheduled_ = false;

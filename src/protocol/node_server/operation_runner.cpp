@@ -255,7 +255,10 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
 
 void OperationRunner::keep_generated_files(MemberFiles& files, std::shared_ptr<const Members>& members) {
   if (!groups_.contains(files.file_group)) {
-    auto entries = std::make_shared<Members>(*members);
+    constexpr uint64_t kBytesPerFile = 128;
+    auto memory = reserve_memory(resources_.budget, members->size() * kBytesPerFile);
+    if (!memory) return;  // Each read then finds the files anew.
+    auto entries = attach_reservation(std::make_shared<Members>(*members), std::move(*memory));
     for (EntryPointer& entry : *entries) {
       for (const std::string& name : files.relative_path) {
         entry = entry->find_child(name, Blocking::kForbidden).value_or(nullptr);

@@ -51,6 +51,8 @@ class FrontEndMachine final : public FrontEnd {
     return daemons;
   }
 
+  size_t count_daemons() override { return coordinator_.get_roster().get_entries().size(); }
+
   Counters get_counters() override {
     Counters counters;
     for (const Role role : {Role::kNode, Role::kRelay}) {

@@ -27,12 +27,6 @@ ClientConnection::~ClientConnection() {
 template <typename Reply>
 void ClientConnection::send_reply(Reply reply, const ChunkedContent& payload) {
   std::string frame = protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), payload.size());
-  // This reply grows with the session, and a client need not read it.
-  if constexpr (std::is_same_v<Reply, protocol::TopologyRequest::Reply>) {
-    if (const Status status = MemoryReservation(context_.file_system.get_budget()).reserve(frame.size());
-        !status)
-      return send_status(status);
-  }
   stream_.send_reply(std::move(frame), payload);
 }
 
@@ -142,7 +136,10 @@ void ClientConnection::handle_request(const protocol::TemporaryGroupRequest& /*r
 }
 
 void ClientConnection::handle_request(const protocol::TopologyRequest& /*request*/) {
-  send_reply(context_.session.get_topology());
+  constexpr uint64_t kBytesPerDaemon = sizeof(DaemonStatus) + 128;  // With its encoding.
+  const auto memory =
+      reserve_memory(context_.file_system.get_budget(), context_.session.count_daemons() * kBytesPerDaemon);
+  memory ? send_reply(context_.session.get_topology()) : send_status(forward_error(memory));
 }
 
 void ClientConnection::handle_request(const protocol::CountersRequest& /*request*/) {
