@@ -150,7 +150,7 @@ Transform create_cut_transform(FilterOptions& options) {
 
 Result<std::string_view> get_field(std::string_view content, std::string_view name) {
   if (const auto value = find_field(content, name)) return *value;
-  return make_error(ENODATA, "content has no field '{}'", name);
+  return make_error(ENODATA, "content has no field '{:.200}'", name);
 }
 
 Transform create_field_transform(FilterOptions& options) {

@@ -66,7 +66,7 @@ EntryPointer make_generated_file(std::function<Result<std::string>(Blocking)> ge
 }
 
 tl::unexpected<Error> make_not_found_error(std::string_view name) {
-  return make_error(ENOENT, "no such file or directory: '{}'", name);
+  return make_error(ENOENT, "no such file or directory: '{:.255}'", name);
 }
 
 tl::unexpected<Error> make_would_block_error() { return tl::unexpected(Error{EWOULDBLOCK, "would block"}); }

@@ -5,7 +5,7 @@
 namespace tgfs {
 
 Result<EntryPointer> Entry::find_child(std::string_view name, Blocking /*blocking*/) {
-  return make_error(ENOTDIR, "the parent of '{}' is not a directory", name);
+  return make_error(ENOTDIR, "the parent of '{:.255}' is not a directory", name);
 }
 
 Result<EntryPointer> Entry::prepare_child(std::string_view name, Blocking blocking) {
