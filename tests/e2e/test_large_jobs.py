@@ -34,6 +34,18 @@ def test_every_interface_returns_the_same_sets(large_cluster):
             assert os.pread(file.fileno(), 100, offset) == text[offset : offset + 100]
 
 
+def test_read_does_not_depend_on_the_placement_of_the_previous_one(start_cluster):
+    workload = generate_workload(9, 8000, job_count=2, placement="uneven")
+    cluster = start_cluster(workload, "--fan-out", 3)
+    assert cluster.run("read", "jobs/absent/@all/stack", check=False).returncode == 1
+    assert cluster.run("read", "jobs/absent/@all/stack", check=False).returncode == 1
+    for job in (workload["jobs"][index] for index in (0, 0, 1, 1, 0, 1, 0, 0)):
+        report = cluster.read_json(f"jobs/{job['name']}/@all:format=json:timeout=60s/stack")
+        assert sorted(sorted(parse_rank_set(entry["members"])) for entry in report["result"]) == sorted(
+            sorted(parse_rank_set(stack["ranks"])) for stack in job["stacks"]
+        )
+
+
 def test_concurrent_clients_see_each_write(large_cluster):
     barrier = threading.Barrier(8)
 

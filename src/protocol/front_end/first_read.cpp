@@ -29,6 +29,19 @@ bool matches_membership(const FirstRead& read, const Membership& membership) {
          });
 }
 
+// Returns false if the collector of `read` can't take the state of `result`.
+bool collect_state(FirstRead& read, const FirstReadResult& result) {
+  const std::string_view state = result.state.value();
+  uint64_t member_count = 0;
+  for (const Range& nodes : result.covered.get_ranges()) {
+    const Range indexes = read.membership->table.get_indexes(nodes);
+    member_count += indexes.end - indexes.begin;
+  }
+  const uint64_t other_bytes = read.memory->size() - read.collector->count_overhead_bytes();
+  return has_few_contents(state.size(), member_count) && read.collector->try_add_states({&state, 1}) &&
+         read.memory->resize(other_bytes + read.collector->count_overhead_bytes());
+}
+
 }  // namespace
 
 bool is_shareable_path(const Path& path) {
@@ -55,8 +68,15 @@ void FirstRead::add_result(FirstReadResult result) {
     const Digest digest = compute_digest(content);
     if (!cache.find_content(digest)) cache.add_content(digest, make_bytes(std::move(content)));
   }
-  is_beyond_budget |= !memory->resize(memory->size() + (result.state ? result.state->size() : 0));
+  is_beyond_budget |= !memory->grow(result.state ? result.state->size() : 0);
+  if (collector && result.state && (is_beyond_budget || !collect_state(*this, result))) collector.reset();
   if (!is_beyond_budget) results.push_back(widen_result(std::move(result)));
+}
+
+bool FirstRead::is_ready() const {
+  uint64_t node_count = 0;
+  for (const PartialResult& result : results) node_count += result.covered.size();
+  return holder_count > 1 && !has_started && node_count == membership->nodes.size();
 }
 
 std::vector<PartialResult> FirstRead::take_results() {
@@ -65,7 +85,8 @@ std::vector<PartialResult> FirstRead::take_results() {
   return std::exchange(results, {});
 }
 
-std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mode) {
+std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mode,
+                                                  const std::shared_ptr<Filter>& filter) {
   const GroupOptions& options = path.options;
   // The range of a single real file is not known before its read.
   const bool is_requested = options.is_read_at_open && (path.get_selector_count() > 0 ||
@@ -75,14 +96,35 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
   }
   const TimePoint node_deadline = coordinator_.compute_deadlines(options.timeout).node;
   const Duration budget = node_deadline - coordinator_.get_time();
-  return std::make_shared<FirstRead>(
+  auto read = std::make_shared<FirstRead>(
       FirstRead{.request = {coordinator_.begin_operation(), budget, options.range, options.filter},
                 .node_deadline = node_deadline,
                 .epoch = coordinator_.get_session().epoch,
                 .write_count = is_requested ? std::nullopt : std::optional(write_count_),
                 .memory = std::make_unique<MemoryReservation>(resources_.budget, MemoryUse::kRead),
                 .cache = resources_.cache,
-                .is_cold = record_path(path)});
+                .is_cold = record_path(path),
+                .filter = filter});
+  if (!read->is_cold && is_merged_path(path)) {
+    read->membership->table.offsets = previous_offsets_;
+    read->collector = filter->create_collector(read->membership->table, options.max_bytes);
+    read->collector->set_parallel_runner(resources_.run_tasks);
+  }
+  return read;
+}
+
+std::shared_ptr<const Membership> FirstReads::share_membership(FirstRead* read, Membership membership) {
+  if (read == nullptr) return std::make_shared<const Membership>(std::move(membership));
+  // Invariant: labels are used only under the offsets of the group's own members.
+  if (read->membership->table.offsets != membership.table.offsets) {
+    read->collector.reset();
+    // A tool reads a few ranks between its reads of the job.
+    if (membership.nodes.size() > previous_offsets_.size() / 2) previous_offsets_ = membership.table.offsets;
+  }
+  // An unused collector may be of a filter that needs the members' names from its start.
+  if (read->collector && read->collector->count_members().value_or(0) == 0) read->collector.reset();
+  *read->membership = std::move(membership);
+  return read->membership;
 }
 
 bool FirstReads::record_path(const Path& path) {

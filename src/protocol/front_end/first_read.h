@@ -27,10 +27,15 @@ struct FirstRead {
   // The count of writes at the start of the open. Empty if the caller has asked for a read at the open.
   std::optional<uint64_t> write_count;
   std::vector<PartialResult> results;
-  std::unique_ptr<MemoryReservation> memory;  // Counts `results`.
+  std::unique_ptr<MemoryReservation> memory;  // Counts `results` and `collector`.
   ContentCache& cache;
   bool is_cold = false;  // The cache probably lacks the contents.
   bool is_beyond_budget = false;
+  // A member's index is known only when the open has ended. Until then, `membership` has the offsets of the
+  // previous open, and `collector` has all of `results` under them, or is null.
+  std::shared_ptr<Membership> membership = std::make_shared<Membership>();
+  std::shared_ptr<Filter> filter;
+  std::unique_ptr<Collector> collector;
 
   size_t holder_count = 1;   // The open, and the handles that have it stored.
   bool has_started = false;  // A caller has taken it, and ends the operation.
@@ -40,6 +45,8 @@ struct FirstRead {
 
   FirstReadRequest make_request(uint64_t target_count) const;
   void add_result(FirstReadResult result);
+  // Returns whether a handle has stored it, and no node's result is lacking.
+  bool is_ready() const;
   std::vector<PartialResult> take_results();
   void publish_report(const Result<Report>& result, TimePoint now);
 };
@@ -54,9 +61,11 @@ class FirstReads {
       : coordinator_(coordinator), resources_(resources) {}
 
   // Returns null if an open of `path` carries no read. The caller passes any other result to `discard_read`,
-  // after
-  // `store_read` for each of its handles.
-  std::shared_ptr<FirstRead> begin_read(const Path& path, OpenMode mode);
+  // after `store_read` for each of its handles.
+  std::shared_ptr<FirstRead> begin_read(const Path& path, OpenMode mode,
+                                        const std::shared_ptr<Filter>& filter);
+  // Moves the open's `membership` to the object that the collector of `read`, which may be null, refers to.
+  std::shared_ptr<const Membership> share_membership(FirstRead* read, Membership membership);
   // `ended_write_count` is that at the call of the open, which can precede its trip.
   void store_read(GroupHandle handle, std::shared_ptr<FirstRead> read, const Membership& membership,
                   Duration timeout, uint64_t ended_write_count);
@@ -84,6 +93,7 @@ class FirstReads {
   ReadResources& resources_;
   std::unordered_set<Digest, DigestHash> read_paths_;
   std::map<GroupHandle, StoredRead> stored_reads_;
+  std::vector<uint32_t> previous_offsets_{0};
   uint64_t write_count_ = 0;
   uint64_t pending_write_count_ = 0;
 };

@@ -177,7 +177,7 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
   const bool can_carry_read =
       filter && !(*filter)->may_block() &&
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
-  const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode) : nullptr;
+  const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode, *filter) : nullptr;
   start_open(
       coordinator_, {path, mode, first_read},
       [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
@@ -187,15 +187,44 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
         }
         // Keeps the group open until every caller has its handle.
         const OperationQueues::QueueId queue = queues_.create_queue(group->id);
-        const auto membership = std::make_shared<const Membership>(std::move(group->membership));
+        const auto membership = first_reads_.share_membership(first_read.get(), std::move(group->membership));
         on_done(
             reserve_memory(resources_.budget, count_storage_bytes(*membership))
                 .map([&](SharedReservation memory) {
                   return SharedOpen{{{.group = group->id}, membership, path, std::move(memory)}, first_read};
                 }));
+        if (first_read && first_read->is_ready()) render_first_read(path, first_read);
         first_reads_.discard_read(first_read);
         queues_.release_queue(queue);
       });
+}
+
+// The result is then rendered while the client wakes up and prepares its buffer.
+void GroupManager::render_first_read(const Path& path, const std::shared_ptr<FirstRead>& read) {
+  complete_first_read({.membership = read->membership,
+                       .filter = read->filter,
+                       .deadlines = coordinator_.compute_deadlines(path.options.timeout),
+                       .max_bytes = path.options.max_bytes,
+                       .key = compute_sharing_key(path),
+                       .first_read = read},
+                      path.options);
+}
+
+void GroupManager::complete_first_read(const ReadParameters& parameters, const GroupOptions& options) {
+  run_read(parameters, options, parameters.deadlines.end,
+           [this, read = parameters.first_read](const Result<Report>& report) {
+             read->publish_report(report, coordinator_.get_time());
+           });
+}
+
+void GroupManager::run_read(const ReadParameters& parameters, const GroupOptions& options,
+                            TimePoint render_deadline, const Callback<Report>& on_done) {
+  start_read(coordinator_, resources_, parameters,
+             [this, options, render_deadline, on_done](Result<ReadResult> result) {
+               if (!result) return on_done(forward_error(result));
+               render_read_result(coordinator_, resources_.filter_jobs, std::move(*result), options,
+                                  render_deadline, on_done);
+             });
 }
 
 Result<GroupHandle> GroupManager::add_opened_group(const SharedOpen& open, uint64_t ended_write_count) {
@@ -313,16 +342,7 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
 void GroupManager::enqueue_read(const OpenHandle& handle, const ReadParameters& parameters,
                                 Callback<Report> on_done) {
   const GroupOptions& options = handle.path.options;
-  const auto run_read =
-      [this, parameters, options,
-       deadline = coordinator_.compute_deadlines(options.timeout).end](const Callback<Report>& on_report) {
-        start_read(coordinator_, resources_, parameters,
-                   [this, options, deadline, on_report](Result<ReadResult> result) {
-                     if (!result) return on_report(forward_error(result));
-                     render_read_result(coordinator_, resources_.filter_jobs, std::move(*result), options,
-                                        deadline, on_report);
-                   });
-      };
+  const TimePoint deadline = coordinator_.compute_deadlines(options.timeout).end;
   std::optional<SharedCall> call;
   if (!parameters.first_read && is_shareable_path(handle.path)) {
     // Subgroups of one group can have different members.
@@ -330,20 +350,20 @@ void GroupManager::enqueue_read(const OpenHandle& handle, const ReadParameters& 
     call = {compute_sharing_key(handle.path, handle.files, membership_id), coordinator_.get_time(),
             options.timeout};
   }
-  auto start = [this, run_read, call, first_read = parameters.first_read,
+  auto start = [this, parameters, options, deadline, call,
                 on_done = hold_reservation(handle.own_memory, std::move(on_done))](
                    const std::function<void()>& on_end) {
     const Callback<Report> finish = [on_end, on_done](Result<Report> report) {
       on_end();
       on_done(std::move(report));
     };
-    if (call) return shared_reads_.join_trip(*call, run_read, finish);
-    if (!first_read) return run_read(finish);
+    const auto& first_read = parameters.first_read;
+    if (call)
+      return shared_reads_.join_trip(
+          *call, std::bind_front(&GroupManager::run_read, this, parameters, options, deadline), finish);
+    if (!first_read) return run_read(parameters, options, deadline, finish);
     first_read->waiting_callers.push_back(finish);
-    if (first_read->has_started) return;
-    run_read([this, first_read](const Result<Report>& report) {
-      first_read->publish_report(report, coordinator_.get_time());
-    });
+    if (!first_read->has_started) complete_first_read(parameters, options);
   };
   queues_.enqueue_operation(handle.queue, parameters.deadlines.end, std::move(start), call);
 }

@@ -60,6 +60,10 @@ class GroupManager final : public GroupService {
   void start_checked(const Path& path, Callback<Value> on_done, Starter start);
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
   void run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done);
+  void render_first_read(const Path& path, const std::shared_ptr<FirstRead>& read);
+  void complete_first_read(const ReadParameters& parameters, const GroupOptions& options);
+  void run_read(const ReadParameters& parameters, const GroupOptions& options, TimePoint render_deadline,
+                const Callback<Report>& on_done);
   Result<GroupHandle> add_opened_group(const SharedOpen& open, uint64_t ended_write_count);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
   // Takes over a reference to the queue of `handle`.

@@ -21,8 +21,10 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
         number_(parameters_.first_read ? parameters_.first_read->request.number
                                        : coordinator.begin_operation()),
         memory_(std::move(memory)),
-        collector_(
-            parameters_.filter->create_collector(parameters_.membership->table, parameters_.max_bytes)),
+        has_first_states_(parameters_.first_read && parameters_.first_read->collector),
+        collector_(has_first_states_ ? std::move(parameters_.first_read->collector)
+                                     : parameters_.filter->create_collector(parameters_.membership->table,
+                                                                            parameters_.max_bytes)),
         fetcher_(coordinator, resources, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},
                  [this] { finish_if_idle(); }) {
     collector_->set_parallel_runner(resources.run_tasks);
@@ -56,16 +58,16 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
  private:
   // Empties the states that it has added. They still pass through `add_state`, which fetches their contents.
   void add_known_states(std::vector<PartialResult>& results) {
-    // Many distinct contents take several times the memory of their states, and are counted state by state.
-    constexpr uint64_t kMaxBytesPerMember = 2;
     std::vector<std::string_view> states;
     uint64_t byte_count = 0;
     for (const PartialResult& result : results) {
       if (result.state) byte_count += states.emplace_back(*result.state).size();
     }
-    if (states.size() < 2 || byte_count > kMaxBytesPerMember * parameters_.membership->table.names.size() ||
-        !collector_->try_add_states(states))
-      return;
+    const bool is_added =
+        has_first_states_ ||
+        (states.size() > 1 && has_few_contents(byte_count, parameters_.membership->table.names.size()) &&
+         collector_->try_add_states(states));
+    if (!is_added) return;
     for (PartialResult& result : results) {
       added_nodes_ |= result.covered;
       if (result.state) result.state.emplace();
@@ -172,6 +174,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   ReadHandler on_done_;  // Empty once the read has ended.
   uint64_t number_;
   std::shared_ptr<MemoryReservation> memory_;
+  bool has_first_states_;  // `collector_` comes from the first read.
   std::unique_ptr<Collector> collector_;
   ContentFetcher fetcher_;
   std::shared_ptr<BackgroundMerge> background_merge_;  // For a filter that may block.

@@ -10,6 +10,11 @@
 
 namespace tgfs {
 
+// Many distinct contents take several times the memory of their states, and are counted state by state.
+inline bool has_few_contents(uint64_t state_bytes, uint64_t member_count) {
+  return state_bytes <= 2 * member_count;
+}
+
 struct ReadResources {
   FilterJobs filter_jobs;
   std::shared_ptr<MemoryBudget> budget;
