@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "runtime/transport/tls_allocations.h"
-
 namespace tgfs {
 namespace {
 
@@ -63,10 +61,7 @@ int select_protocol(SSL* connection, const unsigned char** selected, unsigned ch
 }  // namespace
 
 // OpenSSL is linked statically, so the host's openssl.cnf may be for another version.
-void initialize_openssl() {
-  TlsAllocations::install_allocator();
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
-}
+void initialize_openssl() { OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr); }
 
 bool is_key_request(const SSL* connection) { return SSL_get_app_data(connection) != nullptr; }
 

@@ -1,7 +1,5 @@
 #include "runtime/transport/tls_negotiation.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
@@ -12,10 +10,7 @@
 namespace tgfs {
 
 TlsNegotiation::TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side)
-    : context_(&context), socket_(std::move(socket)), connection_(nullptr, SSL_free) {
-  ERR_clear_error();  // Allocates the thread's error queue, which is no part of this connection.
-  const TlsAllocations::Recorder recorder(allocations_);
-  connection_.reset(SSL_new(context.get_native()));
+    : context_(&context), socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
   if (!connection_) throw std::bad_alloc();
   attach_socket(connection_.get(), socket_.get());
   if (side == TlsSide::kServer) {
@@ -28,7 +23,6 @@ TlsNegotiation::TlsNegotiation(const TlsContext& context, FileDescriptor socket,
 }
 
 Result<TlsState> TlsNegotiation::continue_handshake() {
-  const TlsAllocations::Recorder recorder(allocations_);
   const int return_value = SSL_do_handshake(connection_.get());
   if (return_value != 1) return classify_tls_failure(connection_.get(), return_value);
   if (!has_valid_hello()) return make_key_error();
@@ -48,11 +42,9 @@ Result<TlsState> TlsNegotiation::continue_handshake() {
 bool TlsNegotiation::has_valid_hello() const { return SSL_session_reused(connection_.get()) == 1; }
 
 // Read-ahead is off, so OpenSSL has consumed no byte beyond the handshake.
-TlsStream TlsNegotiation::take_stream() { return {std::move(socket_), std::move(connection_), allocations_}; }
+TlsStream TlsNegotiation::take_stream() { return {std::move(socket_), std::move(connection_)}; }
 
 void warm_up_tls(const TlsContext& context) {
-  // Each record writes to the thread's error queue, so a forked process allocates its own.
-  const absl::Cleanup release_thread_state = [] { OPENSSL_thread_stop(); };
   auto sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
   if (!sockets) return;
   TlsNegotiation client(context, std::move(sockets->first), TlsSide::kClient);

@@ -32,7 +32,6 @@ class TlsNegotiation {
   const TlsContext* context_;
   FileDescriptor socket_;
   SslPointer connection_;
-  TlsAllocations allocations_;
 };
 
 // Runs a handshake within this process. OpenSSL builds its algorithm tables during the first one, so

@@ -13,11 +13,10 @@ constexpr size_t kMinReadAheadSpace = 4 * kMaxPlaintextBytes;
 
 }  // namespace
 
-TlsStream::TlsStream(FileDescriptor socket, SslPointer connection, TlsAllocations allocations)
-    : socket_(std::move(socket)), connection_(std::move(connection)), allocations_(std::move(allocations)) {}
+TlsStream::TlsStream(FileDescriptor socket, SslPointer connection)
+    : socket_(std::move(socket)), connection_(std::move(connection)) {}
 
 Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
-  allocations_.prefetch_blocks();
   SSL* const connection = connection_.get();
   size_t size = 0;
   for (bool has_more = true; has_more;) {
@@ -39,7 +38,6 @@ Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
 }
 
 Result<size_t> TlsStream::write(std::string_view data) {
-  allocations_.prefetch_blocks();
   size_t size = 0;
   if (SSL_write_ex(connection_.get(), data.data(), data.size(), &size) == 1) return size;
   return classify_tls_failure(connection_.get(), 0).map([](TlsState) { return size_t{0}; });

@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "base/common/file_descriptor.h"
-#include "runtime/transport/tls_allocations.h"
 
 namespace tgfs {
 
@@ -23,7 +22,7 @@ class TlsStream {
   using ReadBuffer = std::array<char, 7 * kMaxPlaintextBytes>;
 
   // `connection` has completed its handshake over `socket`, without read-ahead.
-  TlsStream(FileDescriptor socket, SslPointer connection, TlsAllocations allocations);
+  TlsStream(FileDescriptor socket, SslPointer connection);
 
   int get_descriptor() const { return socket_.get(); }
 
@@ -36,7 +35,6 @@ class TlsStream {
  private:
   FileDescriptor socket_;
   SslPointer connection_;
-  TlsAllocations allocations_;
 };
 
 }  // namespace tgfs
