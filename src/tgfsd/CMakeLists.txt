@@ -8,8 +8,15 @@ target_link_libraries(tgfsd PRIVATE tgfs_anchor tgfs_daemon_options tgfs_exports
                                     tgfs_socket tgfs_transport)
 
 # With lazy binding, each forked daemon would have its own copy of the table of library functions.
-target_link_options(tgfsd PRIVATE LINKER:-z,now LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.ld)
-set_property(TARGET tgfsd APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.ld)
+target_link_options(tgfsd PRIVATE LINKER:-z,now)
+# gold and mold cannot extend their default layout.
+include(CheckLinkerFlag)
+set(linker_script ${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.ld)
+check_linker_flag(CXX LINKER:-T,${linker_script} TGFS_CAN_ORDER_FUNCTIONS)
+if(TGFS_CAN_ORDER_FUNCTIONS)
+  target_link_options(tgfsd PRIVATE LINKER:-T,${linker_script})
+  set_property(TARGET tgfsd APPEND PROPERTY LINK_DEPENDS ${linker_script})
+endif()
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   set_source_files_properties(working_set.cpp PROPERTIES COMPILE_DEFINITIONS TGFS_HAS_SANITIZER)
 endif()

@@ -1,14 +1,17 @@
 #include "tgfsd/working_set.h"
 
+#include <bit>
+#include <cstdint>
 #include <cstdlib>
 #include <new>
 
-#include "base/common/prefetch.h"
 #include "tgfsd/compact_heap.h"
 
 namespace tgfs {
 namespace {
 
+constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kMinPageBytes = 4096;
 constexpr size_t kNodeHeapBytes = size_t{40} << 10;
 // The depth of the calls that handle a request, and of the event loop above them.
 constexpr size_t kHandlerStackBytes = size_t{12} << 10;
@@ -16,6 +19,14 @@ constexpr size_t kLoopStackBytes = size_t{1} << 10;
 
 constinit CompactHeap compact_heap;
 constinit thread_local bool owns_compact_heap = false;
+
+// Prefetches one cache line in each `stride` bytes of a range, which need not be mapped.
+void prefetch_range(uintptr_t address, size_t size, size_t stride) {
+  for (size_t offset = 0; offset < size; offset += stride) {
+    __builtin_prefetch(std::bit_cast<const void*>(address + offset), /*rw=*/0, /*locality=*/2);
+    asm volatile("");  // GCC deletes the calls of a function that only prefetches.
+  }
+}
 
 }  // namespace
 
@@ -26,12 +37,12 @@ void enable_compact_heap(Role role) {
 
 void prefetch_working_set() {
   const auto heap_address = std::bit_cast<uintptr_t>(&compact_heap);
-  const AddressRange stack{std::bit_cast<uintptr_t>(__builtin_frame_address(0)) - kHandlerStackBytes,
-                           kHandlerStackBytes + kLoopStackBytes};
-  prefetch_page_tables({heap_address, kNodeHeapBytes});
-  prefetch_page_tables(stack);
-  prefetch_range({heap_address, compact_heap.get_used_size()});
-  prefetch_range(stack);
+  const auto stack_address = std::bit_cast<uintptr_t>(__builtin_frame_address(0)) - kHandlerStackBytes;
+  // One line of each page comes first, so that the address translations overlap.
+  prefetch_range(heap_address, kNodeHeapBytes, kMinPageBytes);
+  prefetch_range(stack_address, kHandlerStackBytes + kLoopStackBytes, kMinPageBytes);
+  prefetch_range(heap_address, compact_heap.get_used_size(), kCacheLineBytes);
+  prefetch_range(stack_address, kHandlerStackBytes + kLoopStackBytes, kCacheLineBytes);
 }
 
 }  // namespace tgfs
