@@ -52,7 +52,8 @@ mode_t read_access(const Descriptor& descriptor) {
 // and so do the processes that a launcher starts.
 Peer find_holder(pid_t own_pid, const std::string& target, const EvidenceSources& sources,
                  absl::FunctionRef<bool(const Descriptor&)> is_selected) {
-  const auto table = sources.get_descriptors();
+  if (!sources.finds_holders) return {};
+  const auto table = sources.channels.descriptors.get_result(sources.min_scan_time, list_all_descriptors);
   Peer closest;
   auto [entry, end] = table->equal_range(target);
   for (size_t count = 0; entry != end && count < kMaxHolderCount; ++entry) {

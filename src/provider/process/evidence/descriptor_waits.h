@@ -12,11 +12,9 @@ struct EvidenceSources {
   ModuleCache& modules;
   ChannelScanner& channels;
   TimePoint min_scan_time = Clock::now() - std::chrono::milliseconds(100);
+  bool finds_holders = true;
 
   auto get_sockets() const { return channels.sockets.get_result(min_scan_time, read_socket_table); }
-  auto get_descriptors() const {
-    return channels.descriptors.get_result(min_scan_time, list_all_descriptors);
-  }
   Result<SnapshotPointer> get_processes() const {
     return *channels.processes.get_result(min_scan_time, [&] { return scanner.scan_processes(); });
   }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/common/communication_frames.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
 
@@ -110,7 +111,6 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
     ThreadSample& sample = threads.emplace_back(std::move(samples[snapshot.thread_id]));
     sample.thread_id = snapshot.thread_id;
     sample.thread_index = index;
-    sample.wait = waits_.describe_wait(snapshot.thread_id, snapshot.blocked_context);
     for (size_t number = 0; number < unwind::kRegisterCount; ++number)
       sample.registers.push_back(snapshot.registers[number].value_or(0));
     sample.registers.insert(sample.registers.end(), snapshot.vector_registers.begin(),
@@ -125,6 +125,10 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
     add_thread_memory(thread_memory_, sample);
     python_.insert_frames(captured);
     sample.frames = convert_frames(captured.stack, std::move(sample.frames));
+    // The event loops of libraries are in every rank, and their peers are not worth a scan of the node.
+    sources_.finds_holders =
+        index == 0 || std::ranges::count(sample.frames, CodeOrigin::kProgram, &FrameSample::origin) > 0;
+    sample.wait = waits_.describe_wait(snapshot.thread_id, snapshot.blocked_context);
   }
   if (threads.empty()) return make_exited_error();
   return threads;
@@ -158,9 +162,15 @@ std::vector<FrameSample> ThreadSampler::convert_frames(const unwind::Stack& stac
 void name_frames(ThreadSample& sample, QueryContext& queries) {
   sample.lines.clear();
   sample.frame_indexes.clear();
+  // A library's lines are not shown, and each new address in a call that spins would cost a round trip.
+  bool is_in_call = false;
   for (size_t index = 0; index < sample.frames.size(); ++index) {
+    const FrameSample& frame = sample.frames[index];
+    const bool needs_line = !is_in_call || frame.origin == CodeOrigin::kProgram || frame.is_interpreted;
     std::string text;
-    symbols::append_frame(text, sample.frames[index].frame, symbols::FrameStyle::kSource, "", queries);
+    append_frame(text, frame.frame,
+                 needs_line ? symbols::FrameStyle::kSource : symbols::FrameStyle::kFunction, "", queries);
+    is_in_call |= is_communication_frame(text);
     for (const std::string_view line : split_fields(text, '\n')) sample.lines.emplace_back(line);
     sample.frame_indexes.resize(sample.lines.size(), index);
   }

@@ -14,8 +14,9 @@ class ThreadSampler {
  public:
   ThreadSampler(const Process& process, AddressSpace& address_space, const EvidenceSources& sources)
       : address_space_(address_space),
+        sources_(sources),
         python_(address_space),
-        waits_(process, address_space.get_memory(), python_, sources) {}
+        waits_(process, address_space.get_memory(), python_, sources_) {}
 
   // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
   // `verifier` may be null.
@@ -31,6 +32,7 @@ class ThreadSampler {
                                           std::vector<FrameSample> python_frames) const;
 
   AddressSpace& address_space_;
+  EvidenceSources sources_;
   PythonCapture python_;
   WaitInspector waits_;
   ThreadMemory thread_memory_;
