@@ -7,6 +7,7 @@ namespace tgfs::communication {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
+constexpr size_t kChunkBytes = 64 << 10;
 constexpr size_t kMaxKeptPageCount = 256;
 constexpr size_t kMaxReadCount = size_t{1} << 25;  // Ends a cyclic list.
 constexpr uint64_t kMaxSegmentBytes = uint64_t{16} << 20;
@@ -47,9 +48,15 @@ void LibraryMemory::visit_data_words(const unwind::LoadedFile& file,
   for (const Elf64_Phdr& segment : file.code->get_image().segments) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
     const uint64_t start = (file.load_bias + segment.p_vaddr) / sizeof(uint64_t) * sizeof(uint64_t);
-    for (uint64_t address = start; address < start + std::min(segment.p_memsz, kMaxSegmentBytes);
-         address += sizeof(uint64_t)) {
-      if (const uint64_t word = probe_word(address)) visit(address, word);
+    const uint64_t end = start + std::min(segment.p_memsz, kMaxSegmentBytes);
+    std::vector<uint64_t> words(kChunkBytes / sizeof(uint64_t));
+    for (uint64_t address = start; address < end; address += kChunkBytes) {
+      const auto buffer =
+          std::as_writable_bytes(std::span(words)).first(std::min(kChunkBytes, end - address));
+      const size_t word_count = memory_.read_bytes(address, buffer) / sizeof(uint64_t);
+      for (size_t index = 0; index < word_count; ++index) {
+        if (words[index] != 0) visit(address + index * sizeof(uint64_t), words[index]);
+      }
     }
   }
 }

@@ -1,5 +1,8 @@
 #include "provider/communication/mpich_globals.h"
 
+#include <chrono>
+#include <mutex>
+
 #include "base/common/lru_cache.h"
 
 namespace tgfs::communication {
@@ -38,6 +41,12 @@ Result<std::shared_ptr<const MpichGlobals>> find_mpich_globals(const MpiLibrary&
   // Blocked threads may outlive static destructors.
   static auto* const cache = new LruCache<Digest, const MpichGlobals>(16);
   const unwind::LoadedFile& file = library.file;
+  if (auto cached = cache->find_value(file.code->get_identity())) return cached;
+  // The ranks of a node share one search, unless its process blocks it.
+  static std::timed_mutex search_mutex;
+  // ThreadSanitizer of GCC 12 does not know the call that a steady deadline uses.
+  const std::unique_lock lock(search_mutex,
+                              std::chrono::system_clock::now() + std::chrono::milliseconds(500));
   if (auto cached = cache->find_value(file.code->get_identity())) return cached;
   LibraryMemory memory(library.memory);
   for (const MpichLayout& layout : kLayouts) {
