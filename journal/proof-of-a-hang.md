@@ -25,16 +25,40 @@ can show progress, but not its absence.
 | Python: a sum over the live blocks of each pool, without heap addresses | Chosen. The first version masked every word above 2^40 as an address, and called `sum(itertools.repeat(0, 10**13))` hung. |
 | A sleeping poller: the MPI library's variables change (0.2.0) | Failed with MPICH. |
 | Return addresses below the stack pointer | Not built. They can be left over from before the loop. |
-| A CPU timer that stays armed between reads | Chosen. It catches the microseconds in `MPI_Test`, and needs `perf_event_open`. |
+| A CPU timer that stays armed between reads | Replaced by breakpoints. It caught the microseconds in `MPI_Test` only by chance, so not with sleeps above 0.1 s, and not on an emulated machine. |
 
 Wrong guesses:
 
 - "A polled library changes only growing counters." libevent keeps lone microseconds, and a flag on MPICH's heap toggles. Both
-  libraries also touch a further page after some seconds. For pollers, one heap word may now fall, and such a page does not restart the proof.
+  libraries also touch a further page after some seconds. Such a page does not restart the proof. Neither has a counter
+  on its heap (12 dumps of each), so the first exemption of all heap counters only hid the program's own.
 - "`write_bytes` adds to `wchar`." It counts a page for each small write, so a heartbeat file looked like bulk output.
 - "The key of a Python value is unique." Dictionary keys that are objects share one, and ranks that waited beside Numba seemed to advance.
 - "A runnable thread computes." On a loaded host, a thread that has just woken is sampled behind its system call, at a position
   that the first read lacked.
+
+## What samples miss
+
+Three healthy jobs still recurred exactly, or seemed to: a sleeping loop that polls a clock, a loop of `MPI_Iprobe` whose work
+is integer counters, and a loop of one blocking call over a transport that leaves no trace, whose step is one word on the heap.
+In each, the proof took the microseconds between two waits, which no sample sees, for empty.
+
+| option | result |
+| --- | --- |
+| Look for a stored deadline | Not built. `MPI_Wtime` can start at 0, and most programs keep a start time. |
+| Attribute heap words by the pointers to them | Not built. Communicators lead into the library, and requests into the program. |
+| Single-step one iteration | Not built. A tracer that dies leaves the thread a `SIGTRAP`. |
+| Compare all memory of each rank in a call | Only where breakpoints are refused, because its cost grows with every waiting rank. |
+| Counting hardware breakpoints | Chosen. One is at a call's return address. A loop gets one for its iterations, and three for MPI's polls and then the vDSO's clocks. A hit took 15 us in a VM, so each disables itself. |
+
+- `time.sleep` reads the clock once, `wait_for` twice, and Open MPI in some of its polls. So the fact is a ratio of reads to iterations, within one perf group.
+- A condition variable counts its own waits with two different steps, which made an endless `wait_for` loop `progressing`. Its words are now left out.
+- A loop takes all four debug registers, so a second client would have been refused. They share them.
+- "A word that grows with the time is a clock" also fits a counter around `usleep(1000)`. Only the present time counts now.
+
+One counter around `MPI_Test` can count attempts or work items, and no observation tells which. Such ranks count as waiting only if
+another rank is the cause. This still calls one healthy job hung: all working ranks change nothing but one counter, and test for a
+message from a rank other than 0, which waits for them in a collective. Its facts equal those of the scenario `sleeping_pollers`.
 
 ## Right verdicts that the proof cost
 
@@ -46,17 +70,14 @@ Each was `hung` in 0.2.0, and is `undetermined` now.
 | A Python loop that tests for a file and counts | Slow steps after a test for a file |
 | A wait for a condition, or a polling loop, beside a heartbeat thread | A thread that counts down and then signals |
 | A Python loop around `Event.wait` or `Queue.get` with a timeout | The same loop with work in place. The memory of these calls does not recur. |
+| A loop that reads a clock, or whose process handles `SIGALRM` | A wait for a deadline |
+| Ranks that count their polls, if they or rank 0 are the cause, or nobody is | Workers that test for a stop message between items |
+| Any sleeping loop where `perf_event_open` is refused (1 of 32 model-labelled programs) | A loop that polls a clock |
+| A wait for a TCP socket without its counters | A slow transfer below `SO_RCVLOWAT` |
 | A wait for a GPU of over a minute | A long kernel |
-| A blocked rank while others are unobserved, or a rank that exited before any node saw it | A rank that works on a host outside the session |
+| A blocked rank while others are unobserved, or have exited unseen where the launcher does not tell their node | A rank that works on a host outside the session |
 
-## What is still not proven
-
-- A loop that polls a clock and stores no time recurs exactly.
-- A loop of blocking calls whose only state is a few words on the heap looks like one call, if its messages use neither TCP nor
-  shared memory and change few sampled pages.
-- A loop that spends most of its time in `MPI_Iprobe`, and whose only results are integer counters, is a poller.
-
-The node's code did not shrink. The rules went, but the comparison of all memory is larger than they were.
+The node's code did not shrink. The rules went, but the comparison of all memory and the breakpoints are larger than they were.
 
 ## Cost
 

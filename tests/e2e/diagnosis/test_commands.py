@@ -200,6 +200,20 @@ def test_progress_tells_a_changed_state_from_a_spin(session):
 
 
 @run_in_pid_namespace
+def test_earlier_observer_of_a_loop_leaves_breakpoints_for_a_later_one(session):
+    source = "import time\nprint(flush=True)\nwhile True: time.sleep(0.05)"
+    session.start(mount=False)
+    with (
+        run_python(source),
+        tgfs.Session(session.session_directory) as client,
+        client.open("jobs/job/@all/evidence") as evidence,
+    ):
+        wait_until(lambda: b"memory_change: none" in evidence.read_bytes(), "the first proof")
+        assert session.run_json("diagnose", "--format", "json")["diagnosis"]["verdict"] == "hung"
+        assert b"possible_deadline" not in evidence.read_bytes()
+
+
+@run_in_pid_namespace
 def test_children_appear_below_their_rank(session):
     source = (
         "import os\ndef load_batch(): os.read(0, 1)\ndef wait_for_batch(): os.wait()\n"

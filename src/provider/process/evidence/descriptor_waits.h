@@ -11,7 +11,8 @@ struct EvidenceSources {
   ProcessScanner& scanner;
   ModuleCache& modules;
   ChannelScanner& channels;
-  TimePoint min_scan_time = Clock::now() - std::chrono::milliseconds(100);
+  TimePoint read_time = Clock::now();
+  TimePoint min_scan_time = read_time - std::chrono::milliseconds(100);
   bool finds_holders = true;
 
   auto get_sockets() const { return channels.sockets.get_result(min_scan_time, read_socket_table); }

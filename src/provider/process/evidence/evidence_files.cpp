@@ -59,15 +59,13 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
   const auto stat = process.read_stat();
   if (!stat) return forward_error(stat);
   // The counters need no permission to trace, so they are shown also if sampling fails.
-  const TimePoint read_time = Clock::now();
   auto previous = baselines_.find_value(process.get_key());
   const auto baseline =
       std::make_shared<Baseline>(Baseline{previous ? previous->mutex : std::make_shared<std::mutex>()});
   const std::lock_guard lock(*baseline->mutex);
-  if (previous && !previous->observer.start_round(process, sources, queries, read_time)) previous = nullptr;
-  baselines_.store_value(
-      process.get_key(),
-      baseline->observer.start_round(process, sources, queries, read_time) ? baseline : nullptr);
+  if (previous && !previous->observer.start_round(process, sources, queries)) previous = nullptr;
+  baselines_.store_value(process.get_key(),
+                         baseline->observer.start_round(process, sources, queries) ? baseline : nullptr);
 
   return format_with_names(
       range, queries, baseline->mutex,
@@ -75,8 +73,7 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
         baseline->observer.finish_round(context);
         auto activity = evidence::Activity::kUnknown;
         if (previous) {
-          previous->observer.finish_round(context);
-          for (const evidence::Thread& thread : previous->observer.describe_process().threads)
+          for (const evidence::Thread& thread : previous->observer.finish_round(context).threads)
             activity = std::max(activity, thread.activity);
         }
         const std::string has_changed = activity == evidence::Activity::kUnknown
@@ -89,40 +86,37 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
 
 Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSources sources,
                                             const ByteRange& range, QueryContext& queries) {
-  const TimePoint read_time = Clock::now();
-  sources.min_scan_time = std::min(read_time, queries.get_times().start_time);
+  sources.min_scan_time = std::min(sources.read_time, queries.get_times().start_time);
   const std::lock_guard lock(*mutex_);
-  if (const Status status = observer_.start_round(process, sources, queries, read_time); !status)
+  if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
   const auto descendants = sources.get_processes().and_then(
       [&](const SnapshotPointer& snapshot) { return snapshot->list_descendants(process); });
   if (!descendants) return forward_error(descendants);
-  std::map<uint64_t, Child> children;
-  for (uint32_t index = 0; index < std::min(descendants->size(), kMaxChildCount + 1); ++index) {
-    const Process& descendant = *(*descendants)[index];
-    Child& child = children_[descendant.get_key()];
-    const Status status = index == kMaxChildCount
-                              ? Status(make_error(E2BIG, "more than {} descendants", kMaxChildCount))
-                              : child.observer.start_round(descendant, sources, queries, read_time);
-    if (status || status.error().code != ESRCH)
-      children[descendant.get_key()] = {index, status.has_value(), std::move(child.observer)};
+  auto previous = std::exchange(children_, {});
+  for (const ProcessPointer& child : *descendants) {
+    auto observer = std::move(previous[child->get_key()]);
+    if (!observer) observer = std::make_unique<ProcessObserver>();
+    auto& entry = children_[child->get_key()];
+    if (children_.size() > kMaxChildCount) break;
+    const Status status = observer->start_round(*child, sources, queries);
+    if (status) entry = std::move(observer);
+    if (!status && status.error().code == ESRCH) children_.erase(child->get_key());
   }
-  children_ = std::move(children);
   return format_with_names(range, queries, mutex_, [reader = shared_from_this()](QueryContext& context) {
     return reader->finish_round(context);
   });
 }
 
 std::string EvidenceReader::finish_round(QueryContext& queries) {
-  observer_.finish_round(queries);
-  evidence::Evidence evidence = observer_.describe_process();
-  for (auto& [key, child] : children_) {
-    child.observer.finish_round(queries);
+  evidence::Evidence evidence = observer_.finish_round(queries);
+  uint32_t index = 0;
+  for (auto child = children_.begin(); child != children_.end(); ++child, ++index) {
     // A child that cannot be read may be the one that works.
     std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
-    if (child.is_readable) threads = child.observer.describe_process().threads;
+    if (child->second) threads = child->second->finish_round(queries).threads;
     for (evidence::Thread& thread : threads) {
-      thread.child_index = child.index;
+      thread.child_index = index;
       evidence.threads.push_back(std::move(thread));
     }
   }

@@ -32,17 +32,12 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
                               QueryContext& queries);
 
  private:
-  struct Child {
-    uint32_t index = 0;
-    bool is_readable = false;
-    ProcessObserver observer;
-  };
-
   std::string finish_round(QueryContext& queries);
 
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   ProcessObserver observer_;
-  std::map<uint64_t, Child> children_;  // By process key, which is the order of their start.
+  // By process key, which is the order of their start. Null for one that could not be read.
+  std::map<uint64_t, std::unique_ptr<ProcessObserver>> children_;
 };
 
 }  // namespace tgfs::process

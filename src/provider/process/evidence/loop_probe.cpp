@@ -11,6 +11,9 @@
 namespace tgfs::process {
 namespace {
 
+using Kind = ProbeRequest::Kind;
+using Functions = std::vector<std::pair<std::string_view, uint64_t>>;  // With run-time addresses.
+
 constexpr size_t kMaxFunctionCount = 3;  // x86-64 has four debug registers.
 // A hit costs the thread up to 15 us, so a breakpoint disables itself.
 constexpr uint64_t kMaxIterationCount = 128;
@@ -21,9 +24,9 @@ constexpr std::string_view kPollNames =
     "PMPI_Test PMPI_Iprobe PMPI_Testall PMPI_Testany PMPI_Testsome PMPI_Improbe PMPI_Request_get_status "
     "PMPI_Win_test PMPI_Win_sync";
 
-auto find_functions(AddressSpace& address_space, bool (*is_selected_file)(std::string_view),
-                    std::string_view names) {
-  std::vector<std::pair<std::string_view, uint64_t>> functions;
+Functions find_functions(AddressSpace& address_space, bool (*is_selected_file)(std::string_view),
+                         std::string_view names) {
+  Functions functions;
   for (const auto& file : address_space.list_files(is_selected_file)) {
     for (const std::string_view name : split_fields(names, ' ')) {
       if (const auto address = unwind::find_dynamic_symbol(address_space.get_code_memory(), *file, name))
@@ -41,51 +44,87 @@ uint64_t read_hit_count(const FileDescriptor& event) {
 
 }  // namespace
 
-void LoopProbe::set_breakpoints(pid_t thread_id, const Functions& functions) {
-  events_.clear();
-  for (size_t index = 0; index <= std::min(functions.size(), kMaxFunctionCount); ++index) {
-    perf_event_attr attributes{.type = PERF_TYPE_BREAKPOINT, .size = PERF_ATTR_SIZE_VER1};
-    attributes.sample_period = index == 0 ? kMaxIterationCount : kMaxCallCount;
-    attributes.disabled = attributes.exclude_kernel = attributes.exclude_hv = 1;
-    attributes.bp_type = HW_BREAKPOINT_X;
-    attributes.bp_addr = index == 0 ? request_.address : functions[index - 1].second;
-    attributes.bp_len = sizeof(void*);
-    // A group stops with its leader, so its counts are comparable. An inner loop that computes would stop it
-    // too early.
-    const int leader = index == 0 || request_.kind == ProbeRequest::Kind::kBusyLoop ? -1 : events_[0].get();
-    events_.emplace_back(
-        syscall(SYS_perf_event_open, &attributes, thread_id, -1, leader, PERF_FLAG_FD_CLOEXEC));
+struct LoopProbe::Breakpoints {
+  // Replaces the breakpoints by those for the next poll functions, or for the clocks if none is left.
+  void set_next(AddressSpace& address_space, pid_t thread_id) {
+    Functions functions = poll_functions;
+    if (functions.empty() && request.kind != Kind::kCall)
+      functions = find_functions(
+          address_space, [](std::string_view path) { return path == "[vdso]"; }, kClockNames);
+    events.clear();
+    for (size_t index = 0; index <= std::min(functions.size(), kMaxFunctionCount); ++index) {
+      perf_event_attr attributes{.type = PERF_TYPE_BREAKPOINT, .size = PERF_ATTR_SIZE_VER1};
+      attributes.sample_period = index == 0 ? kMaxIterationCount : kMaxCallCount;
+      attributes.disabled = attributes.exclude_kernel = attributes.exclude_hv = 1;
+      attributes.bp_type = HW_BREAKPOINT_X;
+      attributes.bp_addr = index == 0 ? request.address : functions[index - 1].second;
+      attributes.bp_len = sizeof(void*);
+      // A group stops with its leader, so its counts are comparable. An inner loop that computes would stop
+      // it too early.
+      const int leader = index == 0 || request.kind == Kind::kBusyLoop ? -1 : events[0].get();
+      events.emplace_back(
+          syscall(SYS_perf_event_open, &attributes, thread_id, -1, leader, PERF_FLAG_FD_CLOEXEC));
+    }
+    for (auto event = events.rbegin(); event != events.rend(); ++event)
+      counts.is_refused |= request.address == 0 || ioctl(event->get(), PERF_EVENT_IOC_REFRESH, 1) != 0;
+    if (counts.is_refused) events.clear();
   }
-  for (auto event = events_.rbegin(); event != events_.rend(); ++event)
-    counts_.is_refused |= request_.address == 0 || ioctl(event->get(), PERF_EVENT_IOC_REFRESH, 1) != 0;
-  if (counts_.is_refused) events_.clear();
-}
+
+  // Returns whether the breakpoints have served their purpose, and others follow.
+  bool read_counts() {
+    const uint64_t iteration_count = read_hit_count(events[0]);
+    const std::span function_events = std::span(events).subspan(1);
+    if (poll_functions.empty()) {
+      counts = {false, true, iteration_count, 0, counts.poll_function};
+      for (const FileDescriptor& event : function_events) counts.clock_read_count += read_hit_count(event);
+    }
+    if (poll_functions.empty() || iteration_count == 0) return false;
+    for (const FileDescriptor& event : function_events) {
+      if (read_hit_count(event) > 0) counts.poll_function = poll_functions.front().first;
+      poll_functions.erase(poll_functions.begin());
+    }
+    if (!counts.poll_function.empty()) poll_functions.clear();
+    return true;
+  }
+
+  std::mutex mutex;
+  ProbeRequest request;
+  std::vector<FileDescriptor> events;  // At `request.address`, and then at the functions.
+  Functions poll_functions;            // That the loop may still turn out to call.
+  LoopCounts counts;
+};
 
 LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id,
                                     const std::optional<ProbeRequest>& request) {
-  if (request && !counts_.is_refused && (events_.empty() || request->kind > request_.kind)) {
-    request_ = *request;
+  const bool is_new = request && !counts_.is_refused && (!breakpoints_ || request->kind > kind_);
+  if (is_new) {
+    kind_ = request->kind;
     counts_ = {};
-    if (request_.kind == ProbeRequest::Kind::kPossiblePoller)
-      poll_functions_ = find_functions(address_space, communication::is_mpi_library, kPollNames);
-  } else if (events_.empty() || (!poll_functions_.empty() && read_hit_count(events_[0]) == 0)) {
-    return counts_;
-  } else if (poll_functions_.empty()) {
-    counts_ = {false, true, read_hit_count(events_[0]), 0, counts_.poll_function};
-    for (const FileDescriptor& event : std::span(events_).subspan(1))
-      counts_.clock_read_count += read_hit_count(event);
-    return counts_;
-  } else {
-    for (const FileDescriptor& event : std::span(events_).subspan(1)) {
-      if (read_hit_count(event) > 0) counts_.poll_function = poll_functions_.front().first;
-      poll_functions_.erase(poll_functions_.begin());
-    }
-    if (!counts_.poll_function.empty()) poll_functions_.clear();
+    breakpoints_ = std::make_shared<Breakpoints>();
   }
-  const auto is_vdso = [](std::string_view path) { return path == "[vdso]"; };
-  const bool needs_clocks = poll_functions_.empty() && request_.kind != ProbeRequest::Kind::kCall;
-  set_breakpoints(thread_id,
-                  needs_clocks ? find_functions(address_space, is_vdso, kClockNames) : poll_functions_);
+  if (is_new && kind_ != Kind::kCall) {
+    // A loop takes all debug registers, so its observers share them. Each new one restarts the count.
+    static std::mutex mutex;
+    static auto& shared = *new std::map<pid_t, std::weak_ptr<Breakpoints>>;
+    const std::lock_guard lock(mutex);
+    std::erase_if(shared, [](const auto& entry) { return entry.second.expired(); });
+    if (auto existing = shared[thread_id].lock()) breakpoints_ = std::move(existing);
+    shared[thread_id] = breakpoints_;
+  }
+  if (!breakpoints_) return counts_;
+  Breakpoints& breakpoints = *breakpoints_;
+  const std::lock_guard lock(breakpoints.mutex);
+  if (is_new) {
+    breakpoints.request = *request;
+    breakpoints.counts = {};
+    breakpoints.poll_functions =
+        kind_ == Kind::kPossiblePoller
+            ? find_functions(address_space, communication::is_mpi_library, kPollNames)
+            : Functions();
+  }
+  if (is_new || (!breakpoints.counts.is_refused && breakpoints.read_counts()))
+    breakpoints.set_next(address_space, thread_id);
+  if (breakpoints.counts.iteration_count >= counts_.iteration_count) counts_ = breakpoints.counts;
   return counts_;
 }
 

@@ -29,13 +29,10 @@ class LoopProbe {
                            const std::optional<ProbeRequest>& request);
 
  private:
-  using Functions = std::vector<std::pair<std::string_view, uint64_t>>;  // With run-time addresses.
+  struct Breakpoints;
 
-  void set_breakpoints(pid_t thread_id, const Functions& functions);
-
-  ProbeRequest request_;
-  std::vector<FileDescriptor> events_;  // At `request_.address`, and then at up to three functions.
-  Functions poll_functions_;            // Not yet excluded. The clocks follow when none is left.
+  std::shared_ptr<Breakpoints> breakpoints_;
+  ProbeRequest::Kind kind_ = ProbeRequest::Kind::kCall;
   LoopCounts counts_;
 };
 

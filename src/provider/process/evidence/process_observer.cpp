@@ -35,7 +35,7 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
   };
   // Read first, so that a concurrent stop is never taken for a wake.
   const ThreadStatus status = read_thread_status(process, thread_id).value_or(ThreadStatus());
-  return {read_thread_cpu_time(process, thread_id),
+  return {read_scheduler_counters(process, thread_id),
           static_cast<int64_t>(status.sleep_count - kSwitchesPerStop * count_interrupted_sleeps(thread_id)),
           get_number("rchar"),
           get_number("wchar"),
@@ -46,14 +46,14 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
 }  // namespace
 
 Status ProcessObserver::start_round(const Process& process, const EvidenceSources& sources,
-                                    QueryContext& queries, TimePoint read_time) {
+                                    QueryContext& queries) {
   commit_samples();
   if (is_asleep(process)) {
     for (auto& [thread_id, observed] : threads_) observed.tracker.add_idle_round();
-  } else if (Status status = sample_process(process, sources, queries, read_time); !status) {
+  } else if (Status status = sample_process(process, sources, queries); !status) {
     return status;
   }
-  if (round_count_++ == 0) first_round_time_ = read_time;
+  if (round_count_++ == 0) first_round_time_ = sources.read_time;
   uint64_t socket_byte_count = 0;
   for (const auto& [link, descriptor] : sockets_) {
     if (const auto table = sources.get_sockets(); table->contains(link))
@@ -61,7 +61,7 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
   }
   min_socket_byte_count_ = std::min(min_socket_byte_count_, socket_byte_count);
   socket_traffic_ =
-      classify_volume(socket_byte_count - min_socket_byte_count_, read_time - first_round_time_);
+      classify_volume(socket_byte_count - min_socket_byte_count_, sources.read_time - first_round_time_);
 
   if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
   size_t byte_count = (pages_ ? pages_->count_bytes() : 0) + (verifier_ ? verifier_->count_bytes() : 0);
@@ -74,21 +74,22 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
 
 bool ProcessObserver::is_asleep(const Process& process) const {
   return round_count_ > 0 && std::ranges::all_of(threads_, [&](const auto& entry) {
-           const auto& [thread_id, observed] = entry;
-           if (observed.tracker.has_run() || observed.tracker.awaits_transfer()) return false;
-           const SchedulerCounters schedule = read_scheduler_counters(process, thread_id);
-           return schedule.run_count > 0 && schedule == observed.first_schedule;
+           return entry.second.tracker.is_unchanged(read_scheduler_counters(process, entry.first));
          });
 }
 
 Status ProcessObserver::sample_process(const Process& process, const EvidenceSources& sources,
-                                       QueryContext& queries, TimePoint read_time) {
+                                       QueryContext& queries) {
   auto address_space = open_address_space(process, sources.modules);
   if (!address_space) return forward_error(address_space);
   symbols::QueriedRules rules(queries);
   address_space->set_file_rule_source(&rules);
   RemoteMemory& memory = address_space->get_memory();
-  ThreadSampler sampler(process, *address_space, sources);
+  // A change of the excluded memory would restart the verification.
+  const bool needs_verification = needs_memory_verification();
+  ThreadMemory later_memory;
+  ThreadSampler sampler(process, *address_space, sources,
+                        verifier_ || needs_verification ? later_memory : thread_memory_);
   // Each optional phase gets a third of the time that the read has left.
   const auto get_phase_deadline = [&] {
     return Clock::now() + (queries.get_times().deadline - Clock::now()) / 3;
@@ -96,7 +97,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
 
   const python::Interpreter* interpreter = sampler.find_interpreter();
   has_interpreter_ = interpreter != nullptr;
-  if (needs_memory_verification()) {
+  if (needs_verification) {
     if (!verifier_) {
       verifier_ = std::make_unique<MemoryVerifier>(
           has_interpreter_ ? std::optional(python::HeapDigester(*interpreter, memory)) : std::nullopt);
@@ -112,7 +113,6 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   // Before the samples, whose stops the threads take a while to return from.
   for (const pid_t thread_id : sampler.get_thread_ids()) {
     ObservedThread& observed = threads_[thread_id];
-    if (!observed.first_schedule) observed.first_schedule = read_scheduler_counters(process, thread_id);
     observed.pending_counters = read_thread_counters(process, thread_id);
     observed.pending_counters.loop =
         observed.probe.update_counts(*address_space, thread_id, observed.tracker.make_probe_request());
@@ -130,15 +130,12 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     threads_[sample.thread_id].pending_samples.push_back(std::move(sample));
   }
   std::erase_if(threads_, [](const auto& entry) { return entry.second.pending_samples.empty(); });
-  if (!verifier_) {
-    thread_memory_.addresses |= sampler.get_thread_memory().addresses;
-    thread_memory_.stack_pointers.merge(std::set(sampler.get_thread_memory().stack_pointers));
-  }
 
   // Once the main thread advances, more evidence would only slow it.
   if (describe_thread(threads_[main_thread_id_]).activity == Activity::kAdvances) return {};
   const TimePoint deadline = get_phase_deadline();
-  for (auto& [thread_id, observed] : threads_) take_more_samples(sampler, observed, read_time, deadline);
+  for (auto& [thread_id, observed] : threads_)
+    take_more_samples(sampler, observed, sources.read_time, deadline);
   if (pages_) pages_->add_round(memory);
   if (!pages_ && has_run) pages_.emplace(memory, list_writable_memory(process, thread_memory_));
   sockets_ = list_descriptors(process.get_pid());
@@ -146,11 +143,12 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   return {};
 }
 
-void ProcessObserver::finish_round(QueryContext& queries) {
+evidence::Evidence ProcessObserver::finish_round(QueryContext& queries) {
   for (auto& [thread_id, observed] : threads_) {
     for (ThreadSample& sample : observed.pending_samples) name_frames(sample, queries);
   }
   if (!queries.has_missing_answers() || queries.has_expired()) commit_samples();
+  return describe_process();
 }
 
 void ProcessObserver::commit_samples() {

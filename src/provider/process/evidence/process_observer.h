@@ -9,33 +9,29 @@ namespace tgfs::process {
 // Not thread-safe.
 class ProcessObserver {
  public:
-  // Takes the samples of a round. They count once finish_round has been called. `read_time` is when the read
-  // began that covers this process. Returns ENOMEM, and starts afresh, if its history
-  // exceeds the daemon's memory budget.
-  Status start_round(const Process& process, const EvidenceSources& sources, QueryContext& queries,
-                     TimePoint read_time);
-  // Does not block. Does nothing but ask while names are missing and `queries` has not expired.
-  void finish_round(QueryContext& queries);
-  // Of the last round, for all rounds so far. Omits the idle threads of libraries.
-  evidence::Evidence describe_process() const;
+  // Takes the samples of a round. Returns ENOMEM, and starts afresh, if its history exceeds the memory
+  // budget.
+  Status start_round(const Process& process, const EvidenceSources& sources, QueryContext& queries);
+  // Returns the facts of all rounds so far, without the idle threads of libraries. The last round counts once
+  // its names have arrived or `queries` has expired. Does not block.
+  evidence::Evidence finish_round(QueryContext& queries);
 
  private:
   struct ObservedThread {
     ThreadTracker tracker;
     LoopProbe probe;
-    std::optional<SchedulerCounters> first_schedule;  // From before its first sample.
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
   };
 
   // Whether samples would equal those of the first round, because no thread has run since.
   bool is_asleep(const Process& process) const;
-  Status sample_process(const Process& process, const EvidenceSources& sources, QueryContext& queries,
-                        TimePoint read_time);
+  Status sample_process(const Process& process, const EvidenceSources& sources, QueryContext& queries);
   // Adds further samples if the one in `observed` would not show what the thread does.
   void take_more_samples(ThreadSampler& sampler, ObservedThread& observed, TimePoint read_time,
                          TimePoint deadline);
   void commit_samples();
+  evidence::Evidence describe_process() const;
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.
   bool is_alone(const ObservedThread& observed) const;

@@ -9,21 +9,21 @@
 
 namespace tgfs::process {
 
-// Serves one read. The arguments outlive it.
+// Serves one read. The arguments outlive it. Each sample adds to `thread_memory`.
 class ThreadSampler {
  public:
-  ThreadSampler(const Process& process, AddressSpace& address_space, const EvidenceSources& sources)
+  ThreadSampler(const Process& process, AddressSpace& address_space, const EvidenceSources& sources,
+                ThreadMemory& thread_memory)
       : address_space_(address_space),
         sources_(sources),
         python_(address_space),
-        waits_(process, address_space.get_memory(), python_, sources_) {}
+        waits_(process, address_space.get_memory(), python_, sources_),
+        thread_memory_(thread_memory) {}
 
   // Samples all threads, or with `thread_id`, that thread with all its registers. The frames have no lines.
   // `verifier` may be null.
   Result<std::vector<ThreadSample>> sample_threads(const MemoryVerifier* verifier, TimePoint deadline,
                                                    std::optional<pid_t> thread_id = {});
-  // Of the threads that were sampled so far.
-  const ThreadMemory& get_thread_memory() const { return thread_memory_; }
   const std::vector<pid_t>& get_thread_ids() const { return waits_.get_thread_ids(); }
   const python::Interpreter* find_interpreter() const { return python_.find_interpreter(); }
 
@@ -35,7 +35,7 @@ class ThreadSampler {
   EvidenceSources sources_;
   PythonCapture python_;
   WaitInspector waits_;
-  ThreadMemory thread_memory_;
+  ThreadMemory& thread_memory_;
 };
 
 // Sets the lines of `sample` from the answers that have arrived. Does not block.

@@ -151,9 +151,9 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   counters_ = counters;
   last_time_ = last_sample.time;
   for (const ThreadSample& sample : samples) add_sample(round, sample);
-  const bool has_iterated = mostly_sleeps()
-                                ? counters.wake_count > epoch_counters_.wake_count
-                                : counters.cpu_time > epoch_counters_.cpu_time + kMinIterationCpuTime;
+  const bool has_iterated =
+      mostly_sleeps() ? counters.wake_count > epoch_counters_.wake_count
+                      : counters.schedule.cpu_time > epoch_counters_.schedule.cpu_time + kMinIterationCpuTime;
   // The epoch covers half of the observation, unless the timers of a communication library may have started
   // it.
   if (memory_epoch && has_iterated && (has_polled() || is_in_call() || round + 2 >= 2 * *memory_epoch)) {
@@ -230,10 +230,10 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (call && evidence::is_python_frame(thread.location)) thread.library_location.clear();
   const size_t frame_count = is_computing ? sample.frames.size() : own_frame_count;
   const FrameSample* own_frame = own_frame_count > 0 ? &sample.frames[own_frame_count - 1] : nullptr;
-  const bool is_interpreting = own_frame != nullptr && own_frame->is_interpreted;
+  is_interpreting_ = own_frame != nullptr && own_frame->is_interpreted;
   // The registers of an interpreter or of the C library are no variables of the program, but a proof needs
   // them.
-  StateSample state = own_frame == nullptr || (!is_interpreting && own_frame_count == frame_count)
+  StateSample state = own_frame == nullptr || (!is_interpreting_ && own_frame_count == frame_count)
                           ? extract_state(sample, frame_count, is_computing)
                           : extract_state(sample, own_frame_count, false);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
@@ -251,7 +251,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
         full_history_.count_bytes() == 0 && round > *memory_epoch_ + kMaxStopAttemptCount;
   }
 
-  const bool is_package_wait = is_interpreting && own_frame->origin == CodeOrigin::kInstalled &&
+  const bool is_package_wait = is_interpreting_ && own_frame->origin == CodeOrigin::kInstalled &&
                                sample.wait.timeout_ms && sample.wait.kind != WaitKind::kSleep &&
                                std::ranges::none_of(sample.frames, &FrameSample::is_event_loop);
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
@@ -278,8 +278,7 @@ bool ThreadTracker::may_have_deadline() const {
   const auto is_timed_condition = [](const std::string& frame) {
     return evidence::is_standard_library_frame(frame) && frame.find("::wait_for<") != std::string::npos;
   };
-  double reads_per_iteration =
-      shown_thread_.wait.timeout_ms && evidence::is_python_frame(shown_thread_.location) ? 1.05 : 0;
+  double reads_per_iteration = shown_thread_.wait.timeout_ms && is_interpreting_ ? 1.05 : 0;
   if (std::ranges::any_of(shown_thread_.frames, is_timed_condition)) reads_per_iteration = 2.05;
   if (has_polled()) reads_per_iteration += 0.75;
   return static_cast<double>(loop.clock_read_count) >

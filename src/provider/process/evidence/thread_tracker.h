@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/evidence/calls.h"
+#include "provider/process/capture/thread_state.h"
 #include "provider/process/evidence/descriptor_waits.h"
 #include "provider/process/evidence/loop_probe.h"
 #include "provider/process/evidence/state_history.h"
@@ -45,7 +46,7 @@ struct ThreadSample {
 
 // The cumulative counters of a thread.
 struct ThreadCounters {
-  Duration cpu_time{};
+  SchedulerCounters schedule;
   int64_t wake_count = 0;  // Its voluntary context switches, without those that tgfs caused.
   uint64_t read_byte_count = 0;
   uint64_t written_byte_count = 0;
@@ -79,8 +80,12 @@ class ThreadTracker {
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool is_spinning_in_call() const { return is_in_call() && running_count_ > 0; }
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
-  // Whether the object of its wait can grow while it sleeps.
-  bool awaits_transfer() const { return last_wait_.byte_count > 0 && !is_library_thread(); }
+  // Whether it has not run since its first round, and the object of its wait cannot grow while it sleeps.
+  bool is_unchanged(const SchedulerCounters& schedule) const {
+    return !has_run() && schedule.run_count > 0 && schedule == first_counters_.schedule &&
+           (is_library_thread() ||
+            (last_wait_.byte_count == 0 && last_wait_.kind != evidence::WaitKind::kFile));
+  }
   size_t count_bytes() const { return frame_history_.count_bytes() + full_history_.count_bytes(); }
 
  private:
@@ -131,6 +136,7 @@ class ThreadTracker {
 
   std::optional<uint64_t> first_position_;
   bool has_other_position_ = false;
+  bool is_interpreting_ = false;  // In its last sample.
   bool has_read_clock_ = false;
   bool has_unknown_registers_ = false;
   bool is_in_library_wait_ = true;  // In every sample, in a wait that a library renews after each timeout.
