@@ -20,6 +20,7 @@ constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template tha
 constexpr uint64_t kMinBulkBytes = 16 << 10;
 constexpr uint64_t kMinBulkBytesPerSecond = 1 << 10;
 constexpr uint64_t kMaxPollingSleepMs = 1000;
+constexpr uint64_t kMinPollCount = 8;  // Open MPI reads the clock in one of this many polls.
 // The stops of one round cost a thread less.
 constexpr Duration kMinIterationCpuTime = std::chrono::milliseconds(5);
 
@@ -231,11 +232,12 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const size_t frame_count = is_computing ? sample.frames.size() : own_frame_count;
   const FrameSample* own_frame = own_frame_count > 0 ? &sample.frames[own_frame_count - 1] : nullptr;
   is_interpreting_ = own_frame != nullptr && own_frame->is_interpreted;
-  // The registers of an interpreter or of the C library are no variables of the program, but a proof needs
-  // them.
-  StateSample state = own_frame == nullptr || (!is_interpreting_ && own_frame_count == frame_count)
-                          ? extract_state(sample, frame_count, is_computing)
-                          : extract_state(sample, own_frame_count, false);
+  // The registers of an interpreter or of the C library, and those that a poll leaves behind, are no
+  // variables of the program. A proof needs them all the same.
+  const bool runs_own_code =
+      !is_interpreting_ && own_frame_count == frame_count && (is_busy() || !has_polled());
+  StateSample state = own_frame == nullptr || runs_own_code ? extract_state(sample, frame_count, is_computing)
+                                                            : extract_state(sample, own_frame_count, false);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
   frame_history_.add_sample(round, std::move(state));
@@ -380,6 +382,8 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   constexpr std::array kMemoryChanges{MemoryChange::kNone, MemoryChange::kCounters, MemoryChange::kCounters,
                                       MemoryChange::kOther, MemoryChange::kPending};
   if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
+  if (thread.may_have_deadline && has_polled() && loop.is_counting && loop.iteration_count < kMinPollCount)
+    thread.memory_change = MemoryChange::kPending;
   for (const std::string& location : locations_) {
     if (!has_polled() && location != thread.location && !location.empty())
       thread.loop_locations.push_back(location);
