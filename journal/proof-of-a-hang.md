@@ -59,6 +59,8 @@ In each, the proof took the microseconds between two waits, which no sample sees
 One counter around `MPI_Test` can count attempts or work items, and no observation tells which. Such ranks count as waiting only if
 another rank is the cause. This still calls one healthy job hung: all working ranks change nothing but one counter, and test for a
 message from a rank other than 0, which waits for them in a collective. Its facts equal those of the scenario `sleeping_pollers`.
+A first version accepted no second counter, and missed a stopped rank of Ray, whose event loop keeps statistics. Such loops now count as
+waiting beside a rank that is stopped, blocked or in a loop.
 
 ## Right verdicts that the proof cost
 

@@ -20,7 +20,7 @@ constexpr auto kPeerNames =
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
 constexpr auto kMemoryChangeNames =
-    std::to_array<std::string_view>({"unknown", "pending", "none", "counters", "other"});
+    std::to_array<std::string_view>({"unknown", "pending", "none", "counters", "integers", "other"});
 constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "unknown", "little", "bulk"});
 
 // Ranks start their waits at different times, so a few steps keep their text equal.

@@ -74,8 +74,9 @@ enum class Activity : uint8_t {
   kAdvances
 };
 
-// How the rest of the process's memory differed when a thread returned to the same frames.
-enum class MemoryChange : uint8_t { kUnknown, kPending, kNone, kCounters, kOther };
+// How the rest of the process's memory differed when a thread returned to the same frames. kCounters have one
+// step.
+enum class MemoryChange : uint8_t { kUnknown, kPending, kNone, kCounters, kIntegers, kOther };
 
 // An amount of data. kLittle is no more than the messages of a retry loop.
 enum class Volume : uint8_t { kNone, kUnknown, kLittle, kBulk };

@@ -72,11 +72,9 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
   const MemoryChange memory = thread.memory_change;
   const bool is_idle = activity == Activity::kIdle;
   // A loop that only tests requests is a wait. If it counts or times its attempts, the job's suspect decides.
-  // In Python it spends most of its time in the interpreter, and then its own variables must repeat.
   const bool is_polling =
-      call && call->kind == CallKind::kPoll &&
-      (!thread.is_busy || (activity == Activity::kRepeats && evidence::is_python_frame(thread.location)));
-  const bool recurs = is_polling ? memory == MemoryChange::kNone || memory == MemoryChange::kCounters
+      call && call->kind == CallKind::kPoll && (!thread.is_busy || activity != Activity::kAdvances);
+  const bool recurs = is_polling ? memory >= MemoryChange::kNone && memory <= MemoryChange::kIntegers
                                  : activity == Activity::kRepeats && memory == MemoryChange::kNone;
   const Volume data =
       std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);

@@ -192,7 +192,7 @@ const RankGroup* find_unexplained_pollers(const Groups& groups, const Culprits& 
   const auto group = std::ranges::find_if(groups, [&](const RankGroup& candidate) {
     // Workers test for a message from rank 0 by design, which waits for their results meanwhile.
     return !candidate.bounded_pollers.empty() &&
-           (candidate.has_deadline_poller || ranks.empty() || is_only_rank_zero(ranks) ||
+           (candidate.has_event_loop || ranks.empty() || is_only_rank_zero(ranks) ||
             !(ranks & candidate.bounded_pollers).empty());
   });
   return first_suspect.role == Role::kSink || group == groups.end() ? nullptr : &*group;

@@ -208,6 +208,7 @@ def test_earlier_observer_of_a_loop_leaves_breakpoints_for_a_later_one(session):
         tgfs.Session(session.session_directory) as client,
         client.open("jobs/job/@all/evidence") as evidence,
     ):
+        wait_until(lambda: b"waits_for: sleep" in client.read_bytes("jobs/job/0/wait"), "the first sleep")
         wait_until(lambda: b"memory_change: none" in evidence.read_bytes(), "the first proof")
         assert session.run_json("diagnose", "--format", "json")["diagnosis"]["verdict"] == "hung"
         assert b"possible_deadline" not in evidence.read_bytes()

@@ -39,6 +39,7 @@ MPI_SCENARIOS = {
     "polling_ring": ("hung", "0-3"),
     "rare_file_tests": ("hung", "3"),
     "blocked_after_finalize": ("hung", "0"),
+    "stopped_beside_event_loops": ("hung", "1"),
     "counted_retries": ("undetermined", None),
     "nan_residual": ("undetermined", None),
     "wait_beside_heartbeat": ("undetermined", None),
@@ -164,7 +165,7 @@ def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
 @run_in_pid_namespace
 def test_mock_transport(session, tmp_path, scenario, has_perf, verdict):
     source, program = PROGRAM_DIRECTORY / "mock_transport.cpp", tmp_path / "rank"
-    build_program(program, "g++", "-std=c++20", "-g", "-O2", "-fno-optimize-sibling-calls", source)
+    build_program(program, "g++", "-g", "-O2", "-fno-optimize-sibling-calls", source)
     with run_target(program, scenario, job="job"):
         assert re.fullmatch(verdict, diagnose_job(session, has_perf)["verdict"])
 

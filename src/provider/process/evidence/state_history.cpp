@@ -56,6 +56,7 @@ bool is_current_time(std::span<const StateWord> words, size_t index) {
 Change compare_samples(const StateSample& earlier, const StateSample& later) {
   Change change = Change::kNone;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
+  int64_t frame_step = 0;
   auto next = earlier.words.begin();
   for (const StateWord& word : later.words) {
     // Words with one key, such as the items of a dictionary with objects as its keys, are paired in order.
@@ -71,8 +72,9 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     }
     const int64_t step = std::abs(subtract_counters(word.value, match->value));
     if (counter_step == 0) counter_step = step;
-    if (step == 0 || step != counter_step) return Change::kOther;
-    change = Change::kCounter;
+    if (frame_step == 0 && !word.is_global) frame_step = step;
+    if (step == 0 || (!word.is_global && step != frame_step)) return Change::kOther;
+    change = std::max(change, step == counter_step ? Change::kCounter : Change::kGlobalIntegers);
   }
   return change;
 }
@@ -127,7 +129,7 @@ Change StateHistory::get_change(bool is_busy) const {
     const bool has_left = uncompared_count >= kMaxUncomparedRoundCount && 4 * uncompared_count > last_round_;
     return has_left ? Change::kOther : last_change_;
   }
-  for (const Change change : {Change::kNone, Change::kClocks, Change::kCounter}) {
+  for (const Change change : {Change::kNone, Change::kClocks, Change::kCounter, Change::kGlobalIntegers}) {
     const size_t number = match_numbers_[static_cast<size_t>(change)];
     if (number > 0 && number + 2 * kRecentSampleCount > later_sample_count_) return change;
     if (later_sample_count_ < kRecentSampleCount) return Change::kUnknown;

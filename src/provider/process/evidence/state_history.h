@@ -26,7 +26,7 @@ struct StateSample {
 };
 
 // The difference between two samples with one position. kClocks includes global flags.
-enum class Change : uint8_t { kNone, kClocks, kCounter, kOther, kUnknown };
+enum class Change : uint8_t { kNone, kClocks, kCounter, kGlobalIntegers, kOther, kUnknown };
 
 // Keeps a digest of each sample, and the words of the first sample at each position, up to fixed limits.
 class StateHistory {
@@ -58,7 +58,7 @@ class StateHistory {
   uint32_t last_compared_round_ = 0;  // The last one that had a position of the first.
   Change last_change_ = Change::kUnknown;
   size_t later_sample_count_ = 0;          // After the first round.
-  std::array<size_t, 3> match_numbers_{};  // By Change, `later_sample_count_` at the last such match.
+  std::array<size_t, 4> match_numbers_{};  // By Change, `later_sample_count_` at the last such match.
 };
 
 template <typename Value>

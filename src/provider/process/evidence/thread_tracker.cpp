@@ -134,6 +134,10 @@ Volume classify_volume(uint64_t byte_count, Duration duration) {
 void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samples,
                               const ThreadCounters& counters, std::optional<uint32_t> memory_epoch) {
   const ThreadSample& last_sample = samples.back();
+  // On a loaded host, all samples of the first round can fall into one brief run between two sleeps.
+  if (round_count_ == 1 && computing_count_ == sample_count_ && !last_sample.wait.system_call.empty() &&
+      counters.schedule.cpu_time < counters_.schedule.cpu_time + kMinIterationCpuTime)
+    *this = {};
   if (round_count_++ == 0) {
     first_counters_ = counters_ = counters;
     first_time_ = last_sample.time;
@@ -259,9 +263,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
   // A loop is shown where it polls or waits.
-  if ((!is_computing && !is_waking) ||
-      (is_busy() && !(has_polled() && evidence::is_python_frame(thread.location))) ||
-      shown_thread_.frames.empty())
+  if ((!is_computing && !is_waking) || (is_busy() && !has_polled()) || shown_thread_.frames.empty())
     shown_thread_ = std::move(thread);
 }
 
@@ -379,8 +381,9 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   // A change since the last verified round counts as well.
   const Change change = std::max(
       verified_change_, unverified_changes_.empty() ? Change::kNone : unverified_changes_.rbegin()->second);
-  constexpr std::array kMemoryChanges{MemoryChange::kNone, MemoryChange::kCounters, MemoryChange::kCounters,
-                                      MemoryChange::kOther, MemoryChange::kPending};
+  constexpr std::array kMemoryChanges{MemoryChange::kNone,     MemoryChange::kCounters,
+                                      MemoryChange::kCounters, MemoryChange::kIntegers,
+                                      MemoryChange::kOther,    MemoryChange::kPending};
   if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
   if (thread.may_have_deadline && has_polled() && loop.is_counting && loop.iteration_count < kMinPollCount)
     thread.memory_change = MemoryChange::kPending;

@@ -47,5 +47,5 @@ int main(int, char** arguments) {
   while (scenario == "timed_waits_until_deadline" && std::chrono::steady_clock::now() < deadline)
     condition.wait_for(lock, std::chrono::milliseconds(50));
   // The only state of this loop is one word of a large array.
-  for (; cells[kCellCount / 3] != 0; cells[kCellCount / 3] = cells[kCellCount / 3] - 1) MPI_Barrier();
+  for (; cells[kCellCount / 3] != 0; --cells[kCellCount / 3]) MPI_Barrier();
 }

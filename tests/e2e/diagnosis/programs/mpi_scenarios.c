@@ -326,6 +326,11 @@ static void run_histogram_between_probes(void) {
     MPI_Iprobe(1, 0, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE);
 }
 
+static void run_stopped_beside_event_loops(void) {
+  if (enter_if_rank(1)) raise(SIGSTOP);  // at stopped_beside_event_loops
+  run_histogram_between_probes();
+}
+
 static void count_items_until_message(int source, int is_worker) {
   MPI_Request request;
   int is_done = 0;
@@ -408,6 +413,7 @@ static const struct {
                  SCENARIO(polling_ring),
                  SCENARIO(rare_file_tests),
                  SCENARIO(blocked_after_finalize),
+                 SCENARIO(stopped_beside_event_loops),
                  SCENARIO(brief_subcommands),
                  SCENARIO(slow_reduction_function)};
 
