@@ -1,4 +1,4 @@
-tgfs_add_module(common absl::strings fmt::fmt-header-only)
+tgfs_add_module(common absl::flat_hash_map absl::strings fmt::fmt-header-only)
 target_compile_definitions(tgfs_common PUBLIC TGFS_VERSION="${PROJECT_VERSION}")
 
 # Compiles the digest kernel as compute_digest_<name>, with the other arguments as compiler options.

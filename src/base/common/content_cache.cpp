@@ -8,11 +8,7 @@ namespace {
 constexpr size_t kMaxContentBytes = size_t{4} << 20;
 // A generation ends at this fraction of the budget, so that an idle daemon stays small.
 constexpr uint64_t kGenerationDivisor = 12;
-
-uint64_t count_entry_bytes(const Bytes& bytes) {
-  constexpr size_t kEntryOverheadBytes = 160;
-  return bytes.view.size() + kEntryOverheadBytes;
-}
+constexpr size_t kEntryOverheadBytes = 160;
 
 }  // namespace
 
@@ -27,40 +23,38 @@ ContentCache::~ContentCache() {
 
 std::optional<Bytes> ContentCache::find_content(const Digest& digest) {
   const std::lock_guard lock(mutex_);
-  if (const auto found = newer_.contents.find(digest); found != newer_.contents.end()) return found->second;
-  auto entry = older_.contents.extract(digest);
-  if (entry.empty()) return std::nullopt;
-  older_.byte_count -= count_entry_bytes(entry.mapped());
-  newer_.byte_count += count_entry_bytes(entry.mapped());
-  return newer_.contents.insert(std::move(entry)).position->second;
+  const Bytes* content = contents_.find_value(digest, budget_->get_limit_bytes() / kGenerationDivisor);
+  release_evicted_bytes();
+  return content != nullptr ? std::optional(*content) : std::nullopt;
 }
 
 void ContentCache::add_content(const Digest& digest, Bytes bytes) {
   if (bytes.view.size() > kMaxContentBytes) return;
-  const uint64_t byte_count = count_entry_bytes(bytes);
+  const uint64_t byte_count = bytes.view.size() + kEntryOverheadBytes;
   if (!budget_->reserve_cached_bytes(byte_count)) return;  // It may call `evict_older_half`.
   const std::lock_guard lock(mutex_);
-  if (newer_.byte_count >= budget_->get_limit_bytes() / kGenerationDivisor) start_generation();
-  if (newer_.contents.emplace(digest, std::move(bytes)).second) {
-    newer_.byte_count += byte_count;
-  } else {
-    budget_->release_cached_bytes(byte_count);
-  }
+  reserved_bytes_ += byte_count;
+  contents_.store_value(digest, std::move(bytes), byte_count,
+                        budget_->get_limit_bytes() / kGenerationDivisor);
+  release_evicted_bytes();
 }
 
 void ContentCache::clear() {
   const std::lock_guard lock(mutex_);
-  start_generation();
-  start_generation();
+  contents_ = {};
+  release_evicted_bytes();
 }
 
 void ContentCache::evict_older_half() {
   const std::lock_guard lock(mutex_);
-  start_generation();
+  contents_.start_generation();
+  release_evicted_bytes();
 }
 
-void ContentCache::start_generation() {
-  budget_->release_cached_bytes(std::exchange(older_, std::exchange(newer_, {})).byte_count);
+void ContentCache::release_evicted_bytes() {
+  const uint64_t kept_bytes = contents_.get_total_cost();
+  if (kept_bytes < reserved_bytes_)
+    budget_->release_cached_bytes(std::exchange(reserved_bytes_, kept_bytes) - kept_bytes);
 }
 
 }  // namespace tgfs

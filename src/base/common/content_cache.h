@@ -3,15 +3,14 @@
 
 #include <mutex>
 #include <optional>
-#include <unordered_map>
 
 #include "base/common/digest.h"
+#include "base/common/generational_map.h"
 #include "base/common/memory_budget.h"
 
 namespace tgfs {
 
-// Thread-safe. Two generations: the older one is dropped when the newer one is full, or a reservation needs
-// its memory.
+// Thread-safe. Also evicts when a reservation needs its memory.
 class ContentCache final : private EvictableMemory {
  public:
   explicit ContentCache(std::shared_ptr<MemoryBudget> budget);
@@ -24,18 +23,13 @@ class ContentCache final : private EvictableMemory {
   void clear();
 
  private:
-  struct Generation {
-    std::unordered_map<Digest, Bytes, DigestHash> contents;
-    uint64_t byte_count = 0;
-  };
-
   void evict_older_half() override;
-  void start_generation();  // Requires `mutex_`.
+  void release_evicted_bytes();  // Requires `mutex_`.
 
   std::shared_ptr<MemoryBudget> budget_;
   std::mutex mutex_;
-  Generation newer_;
-  Generation older_;
+  GenerationalMap<Digest, Bytes, DigestHash> contents_;
+  uint64_t reserved_bytes_ = 0;
 };
 
 }  // namespace tgfs

@@ -1,15 +1,17 @@
 // A bounded cache of shared objects.
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
-#include <map>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
+#include <vector>
+
+#include "base/common/digest.h"
+#include "base/common/generational_map.h"
 
 namespace tgfs {
 
-// Thread-safe. Evicts the least recently used value, by a linear search.
+// Thread-safe. Keeps the `capacity` most recently used values, and at most as many others.
 template <typename Key, typename Value>
 class LruCache {
  public:
@@ -18,18 +20,19 @@ class LruCache {
   explicit LruCache(size_t capacity) : capacity_(capacity) {}
 
   ValuePointer find_value(const Key& key) {
+    if (const std::shared_lock lock(mutex_); const ValuePointer* value = values_.find_recent_value(key))
+      return *value;
     const std::lock_guard lock(mutex_);
-    const auto found = slots_.find(key);
-    if (found == slots_.end()) return nullptr;
-    found->second.last_use = ++use_count_;
-    return found->second.value;
+    const ValuePointer* value = values_.find_value(key, capacity_);
+    return value != nullptr ? *value : nullptr;
   }
 
   // Replaces the value of `key`, if it has one.
   void store_value(const Key& key, ValuePointer value) {
     const std::lock_guard lock(mutex_);
-    get_slot(key) = std::move(value);
+    values_.store_value(key, std::move(value), 1, capacity_);
   }
+  void store_copy(const Key& key, const Value& value) { store_value(key, std::make_shared<Value>(value)); }
 
   // Calls `create_value` without holding a lock, so it may block. A null result is not cached.
   template <typename Function>
@@ -38,43 +41,30 @@ class LruCache {
     ValuePointer created = create_value();
     if (!created) return nullptr;
     const std::lock_guard lock(mutex_);
-    ValuePointer& value = get_slot(key);
-    if (!value) value = std::move(created);  // Another thread may have created one meanwhile.
-    return value;
+    // Another thread may have created one meanwhile.
+    const ValuePointer* value = values_.find_value(key, capacity_);
+    return value != nullptr ? *value : values_.store_value(key, std::move(created), 1, capacity_);
   }
 
   // Calls `is_selected` and destroys the values without holding a lock.
   template <typename Predicate>
   void erase_values(Predicate is_selected) {
+    std::vector<std::pair<Key, ValuePointer>> selected;
     std::unique_lock lock(mutex_);
-    auto selected = slots_;
+    values_.visit_values(
+        [&](const Key& key, const ValuePointer& value) { selected.emplace_back(key, value); });
     lock.unlock();
-    std::erase_if(selected, [&](const auto& slot) { return !is_selected(*slot.second.value); });
+    std::erase_if(selected, [&](const auto& entry) { return !is_selected(*entry.second); });
     lock.lock();
-    for (const auto& [key, slot] : selected) slots_.erase(key);
-    lock.unlock();
+    for (const auto& [key, value] : selected) values_.erase_value(key);
   }
 
  private:
-  struct Slot {
-    ValuePointer value;
-    uint64_t last_use = 0;
-  };
-
-  ValuePointer& get_slot(const Key& key) {
-    if (slots_.size() == capacity_ && !slots_.contains(key)) {
-      slots_.erase(
-          std::ranges::min_element(slots_, {}, [](const auto& slot) { return slot.second.last_use; }));
-    }
-    Slot& slot = slots_[key];
-    slot.last_use = ++use_count_;
-    return slot.value;
-  }
-
   const size_t capacity_;
-  std::mutex mutex_;
-  std::map<Key, Slot> slots_;
-  uint64_t use_count_ = 0;
+  std::shared_mutex mutex_;
+  GenerationalMap<Key, ValuePointer,
+                  std::conditional_t<std::is_same_v<Key, Digest>, DigestHash, absl::Hash<Key>>>
+      values_;
 };
 
 }  // namespace tgfs

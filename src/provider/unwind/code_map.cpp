@@ -59,7 +59,7 @@ std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& f
     return rules ? rules : no_rules;
   }
   address -= file->load_bias;
-  if (auto cached = file->code->rules.find_value(address)) return std::move(*cached);
+  if (auto cached = file->code->rules.find_value(address)) return cached;
 
   const size_t failed_read_count = get_failed_read_count();
   auto rules = read_frame_rules(get_code_memory(), file->code->get_image(), file->load_bias, address);
@@ -103,7 +103,7 @@ std::optional<Instruction> CodeMap::find_call(uint64_t return_address) {
   });
   const auto call = found == calls.end() ? std::nullopt : std::optional(*found);
   if (file != nullptr && is_cacheable(*file, failed_read_count)) {
-    file->code->calls.store_value(return_address - bias, add_offset(call, -bias));
+    file->code->calls.store_copy(return_address - bias, add_offset(call, -bias));
   }
   return call;
 }
@@ -129,7 +129,7 @@ std::optional<ReturnLocation> CodeMap::find_return_location(uint64_t address) {
   const size_t failed_read_count = get_failed_read_count();
   const auto location = trace_to_return(get_code_memory(), address);
   if (is_cacheable(*file, failed_read_count))
-    file->code->return_locations.store_value(address - file->load_bias, location);
+    file->code->return_locations.store_copy(address - file->load_bias, location);
   return location;
 }
 
@@ -137,16 +137,17 @@ std::vector<uint64_t> CodeMap::list_calls(uint64_t entry) {
   const LoadedFilePointer file = find_file(entry);
   if (!file) return trace_calls(get_code_memory(), entry, std::nullopt);
   const uint64_t bias = file->load_bias;
-  auto addresses = file->code->return_addresses.find_value(entry - bias);
-  if (!addresses) {
+  const auto cached = file->code->return_addresses.find_value(entry - bias);
+  auto addresses = cached ? *cached : std::vector<uint64_t>();
+  if (!cached) {
     const size_t failed_read_count = get_failed_read_count();
     addresses = trace_calls(get_code_memory(), entry, find_function_end(file, entry));
-    for (uint64_t& address : *addresses) address -= bias;
+    for (uint64_t& address : addresses) address -= bias;
     if (is_cacheable(*file, failed_read_count))
-      file->code->return_addresses.store_value(entry - bias, *addresses);
+      file->code->return_addresses.store_copy(entry - bias, addresses);
   }
-  for (uint64_t& address : *addresses) address += bias;
-  return std::move(*addresses);
+  for (uint64_t& address : addresses) address += bias;
+  return addresses;
 }
 
 std::optional<uint64_t> CodeMap::find_function_end(const LoadedFilePointer& file, uint64_t entry) {
@@ -160,15 +161,16 @@ CodePath CodeMap::find_path(uint64_t entry, uint64_t goal) {
   const uint64_t bias = file->load_bias;
   // No direct jump leaves a file, so all goals outside it have one answer.
   const std::pair key(entry - bias, file->code->get_image().contains_code(goal - bias) ? goal - bias : 0);
-  auto path = file->code->paths.find_value(key);
-  if (!path) {
+  const auto cached = file->code->paths.find_value(key);
+  CodePath path = cached ? *cached : CodePath();
+  if (!cached) {
     const size_t failed_read_count = get_failed_read_count();
     path = trace_code_path(get_code_memory(), entry, find_function_end(file, entry), goal);
-    if (path->state) path->state->function_start -= bias;
-    if (is_cacheable(*file, failed_read_count)) file->code->paths.store_value(key, *path);
+    if (path.state) path.state->function_start -= bias;
+    if (is_cacheable(*file, failed_read_count)) file->code->paths.store_copy(key, path);
   }
-  if (path->state) path->state->function_start += bias;
-  return *path;
+  if (path.state) path.state->function_start += bias;
+  return path;
 }
 
 }  // namespace tgfs::unwind

@@ -5,7 +5,7 @@
 
 #include "base/common/digest.h"
 #include "base/common/file_descriptor.h"
-#include "provider/unwind/address_cache.h"
+#include "base/common/lru_cache.h"
 #include "provider/unwind/code_path.h"
 #include "provider/unwind/elf_image.h"
 #include "provider/unwind/frame_rules.h"
@@ -22,12 +22,14 @@ class CodeFile {
   const Digest& get_identity() const { return identity_; }
   const ElfImage& get_image() const { return image_; }
 
+  static constexpr size_t kCacheCapacity = 2048;  // A value takes less than 1 KB.
+
   // The keys and the values hold link-time addresses.
-  AddressCache<uint64_t, std::shared_ptr<const FrameRules>> rules;
-  AddressCache<uint64_t, std::optional<Instruction>> calls;  // By return address.
-  AddressCache<uint64_t, std::optional<ReturnLocation>> return_locations;
-  AddressCache<uint64_t, std::vector<uint64_t>> return_addresses;  // By entry.
-  AddressCache<std::pair<uint64_t, uint64_t>, CodePath> paths;     // By entry and goal.
+  LruCache<uint64_t, const FrameRules> rules{kCacheCapacity};
+  LruCache<uint64_t, const std::optional<Instruction>> calls{kCacheCapacity};  // By return address.
+  LruCache<uint64_t, const std::optional<ReturnLocation>> return_locations{kCacheCapacity};
+  LruCache<uint64_t, const std::vector<uint64_t>> return_addresses{kCacheCapacity};  // By entry.
+  LruCache<std::pair<uint64_t, uint64_t>, const CodePath> paths{kCacheCapacity};     // By entry and goal.
 
  private:
   const Digest identity_;

@@ -74,7 +74,7 @@ class ModuleCache {
 
  private:
   // By process key. Each keeps about 8 descriptors.
-  LruCache<uint64_t, CaptureTarget> targets_{std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 16, 1, 1024)};
+  LruCache<uint64_t, CaptureTarget> targets_{std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 32, 1, 1024)};
 };
 
 }  // namespace tgfs::process
