@@ -16,14 +16,14 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
   const auto torch_files = address_space->list_files(
       [](std::string_view path) { return path.find("/libtorch_") != std::string_view::npos; });
   if (!torch_files.empty()) {
-    PythonCapture capture(*address_space);
-    const auto threads = capture.capture_threads(
-        ThreadSelection::kMain,
-        [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
-          torch = communication::read_torch_state(
-              reader, stack, python::find_main_interpreter(*capture.find_interpreter(), memory));
-        });
-    if (!threads) return forward_error(threads);
+    const Status status =
+        PythonCapture(*address_space)
+            .read_objects(
+                [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
+                  torch = communication::read_torch_state(reader, stack, interpreter_state);
+                },
+                queries.get_times().deadline);
+    if (!status) return forward_error(status);
     if (torch) communication::add_collective_counts(*torch, torch_files, memory, file_memory);
   }
   const auto find_call = [&] {

@@ -1,7 +1,7 @@
 // The content of `communication`.
 #pragma once
 
-#include "provider/process/native_variables.h"
+#include "provider/process/variables.h"
 
 namespace tgfs::process {
 

@@ -75,7 +75,7 @@ Result<std::string> Process::read_thread_file(pid_t thread_id, std::string_view 
 }
 
 Result<std::string> Process::read_thread_file(pid_t thread_id, ThreadFile file) const {
-  constexpr std::array kNames = {"status", "statm", "syscall", "schedstat"};
+  constexpr std::array kNames = {"status", "syscall", "schedstat"};
   const auto index = static_cast<size_t>(file);
   if (thread_id != pid_) return read_thread_file(thread_id, kNames[index]);
   return main_thread_files_[index]

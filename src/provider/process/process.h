@@ -17,7 +17,7 @@ class Process;
 using ProcessPointer = std::shared_ptr<const Process>;
 
 // The files of a thread that each read of its stack needs.
-enum class ThreadFile : uint8_t { kStatus, kMemorySizes, kSystemCall, kSchedulerCounters };
+enum class ThreadFile : uint8_t { kStatus, kSystemCall, kSchedulerCounters };
 
 // Holds a descriptor of /proc/PID, which is also a pidfd. Files read and signals sent through it never reach
 // a later process with the same PID: they fail with ESRCH.
@@ -67,7 +67,7 @@ class Process : public std::enable_shared_from_this<Process> {
   uint64_t key_ = 0;
   FileDescriptor directory_;
   mutable PolledFile stat_file_;
-  mutable std::array<PolledFile, 4> main_thread_files_;        // By ThreadFile.
+  mutable std::array<PolledFile, 3> main_thread_files_;        // By ThreadFile.
   mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.
 };
 

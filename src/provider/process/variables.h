@@ -1,9 +1,20 @@
 // The contents of `variables` and of `globals/NAME`.
 #pragma once
 
-#include "provider/process/native_variables.h"
+#include "provider/entry/file_query.h"
+#include "provider/process/capture/target.h"
 
 namespace tgfs::process {
+
+struct VariableRead {
+  ProcessPointer process;
+  std::shared_ptr<ModuleCache> modules;
+  ByteRange range;
+};
+
+// Calls `read` now, and again on a worker thread whenever its missing answers have arrived.
+Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& queries,
+                                  std::function<Result<Bytes>(QueryContext&)> read);
 
 // Returns a line `FUNCTION.NAME: VALUE` for each argument and local variable of the main thread's frames.
 // A Python process first has a line `NAME: VALUE` for each global of the main script, and its Python frames.

@@ -23,6 +23,7 @@ std::vector<Binding> list_entries(ObjectReader& reader, uint64_t keys, uint64_t 
     if (reader.read_value<uint8_t>(keys + layout.keys_kind) != 0) hash_bytes = 0;  // All keys are strings.
   }
   const uint64_t entry_count = std::min(reader.read_word(keys + layout.keys_entry_count), kMaxDictEntryCount);
+  if (entry_count == kMaxDictEntryCount) reader.record_omission();
   std::vector<Binding> items;
   for (uint64_t index = 0; index < entry_count && items.size() < max_count; ++index) {
     const uint64_t entry = keys + layout.keys_indices + index_bytes + index * (hash_bytes + sizeof(Binding));
@@ -148,6 +149,7 @@ Locals read_locals(ObjectReader& reader, const Frame& frame) {
   const Layout& layout = reader.get_layout();
   const std::vector<LocalSlot> slots = list_local_slots(reader, frame.code->address);
   if (reader.take_failure()) return {};
+  if (slots.size() == kMaxLocalCount) reader.record_omission();
   std::vector<Binding> bindings;
   uint64_t address = frame.address + layout.frame_locals;
   for (const LocalSlot& slot : slots) {

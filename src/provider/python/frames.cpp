@@ -154,6 +154,20 @@ void assign_cframes(Stack& stack, const std::vector<uint64_t>& cframes) {
   }
 }
 
+// Orders the frames of a thread that has entered several interpreters. The native stack grows down.
+void append_stack(Stack& stack, Stack&& other) {
+  if (other.frames.empty()) return;
+  if (stack.frames.empty()) {
+    stack = std::move(other);
+    return;
+  }
+  stack.is_complete &= other.is_complete;
+  std::move(other.frames.begin(), other.frames.end(), std::back_inserter(stack.frames));
+  std::stable_sort(stack.frames.begin(), stack.frames.end(), [](const auto& left, const auto& right) {
+    return left.native_stack_address > right.native_stack_address;
+  });
+}
+
 }  // namespace
 
 std::optional<Stack> read_frames(ObjectReader& reader, uint64_t thread_state) {
@@ -176,6 +190,21 @@ std::optional<Stack> read_frames(ObjectReader& reader, uint64_t thread_state) {
   }
   reader.take_failure();
   return std::nullopt;
+}
+
+std::optional<Stack> read_thread_frames(ObjectReader& reader, std::span<const ThreadState> states,
+                                        pid_t thread_id) {
+  Stack stack;
+  for (const ThreadState& state : states) {
+    // The list is older than the snapshot: another thread may have taken over the address since.
+    if (state.thread_id != thread_id ||
+        read_thread_id(reader.get_interpreter(), reader.get_memory(), state.address) != thread_id)
+      continue;
+    auto frames = read_frames(reader, state.address);
+    if (!frames) return std::nullopt;
+    append_stack(stack, std::move(*frames));
+  }
+  return stack;
 }
 
 }  // namespace tgfs::python

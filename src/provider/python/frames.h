@@ -2,6 +2,7 @@
 #pragma once
 
 #include "provider/python/object_reader.h"
+#include "provider/python/runtime.h"
 
 namespace tgfs::python {
 
@@ -30,6 +31,9 @@ inline constexpr size_t kMaxFrameCount = 16384;
 // The thread must not run during the call. Returns nothing if the frames are inconsistent, as they may be for
 // a few instructions of each call.
 std::optional<Stack> read_frames(ObjectReader& reader, uint64_t thread_state);
+// The same for all interpreters that a thread has entered.
+std::optional<Stack> read_thread_frames(ObjectReader& reader, std::span<const ThreadState> states,
+                                        pid_t thread_id);
 
 // Removes the tag that 3.14 stores in a reference from a frame.
 inline uint64_t remove_reference_tag(uint64_t reference) { return reference & ~uint64_t{1}; }

@@ -44,6 +44,8 @@ class ObjectReader {
   ObjectReader(const Interpreter& interpreter, unwind::Memory& memory)
       : interpreter_(interpreter), memory_(memory) {}
 
+  const Interpreter& get_interpreter() const { return interpreter_; }
+  unwind::Memory& get_memory() const { return memory_; }
   const Layout& get_layout() const { return interpreter_.layout; }
   unsigned get_minor_version() const { return interpreter_.version.minor; }
 
@@ -51,6 +53,9 @@ class ObjectReader {
   // Returns whether a read has failed, and clears the flag.
   bool take_failure() { return std::exchange(has_failed_, false); }
   void set_failed() { has_failed_ = true; }
+  // Whether a limit has cut a search short.
+  bool has_omitted_objects() const { return has_omitted_objects_ || copied_byte_count_ > kMaxCopiedBytes; }
+  void record_omission() { has_omitted_objects_ = true; }
   // Whether a thread was paused in the middle of a change to an object that was read.
   bool has_seen_partial_update() const { return has_seen_partial_update_; }
   void record_partial_update() { has_seen_partial_update_ = true; }
@@ -81,6 +86,7 @@ class ObjectReader {
   std::unordered_map<uint64_t, TypeInfo> types_;
   size_t copied_byte_count_ = 0;
   bool has_failed_ = false;
+  bool has_omitted_objects_ = false;
   bool has_seen_partial_update_ = false;
 };
 

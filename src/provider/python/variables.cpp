@@ -36,15 +36,19 @@ std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& st
 
 std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack, uint64_t interpreter_state) {
   std::vector<Variable> variables;
+  const auto is_full = [&](size_t max_count) {
+    if (variables.size() == max_count) reader.record_omission();
+    return variables.size() == max_count;
+  };
   for (const Attribute& global : list_script_globals(reader, stack, interpreter_state)) {
-    if (variables.size() == kMaxVariableCount / 2) break;
+    if (is_full(kMaxVariableCount / 2)) break;
     if (global.name.starts_with("__")) continue;
     const Value value = read_value(reader, global.value);
     if (value.kind != Value::Kind::kDefinition) variables.push_back({global.name, format_value(value)});
   }
   for (const Frame& frame : stack.frames) {
     for (const Attribute& local : read_locals(reader, frame).variables) {
-      if (variables.size() == kMaxVariableCount) return variables;
+      if (is_full(kMaxVariableCount)) return variables;
       if (local.name.starts_with('.')) continue;  // The compiler's own.
       variables.push_back({fmt::format("{}.{}", frame.code->name, local.name),
                            format_value(read_value(reader, local.value))});
@@ -64,6 +68,9 @@ std::optional<Global> find_global_variable(ObjectReader& reader, const Stack& st
   if (is_in_module) object = find_module(reader, interpreter_state, names.front());
   for (size_t index = 1; index < names.size() && object != 0; ++index)
     object = find_member(reader, object, names[index]);
+  if (object == 0 && reader.has_omitted_objects())
+    return Global{
+        make_error(E2BIG, "{} is not among the first {} entries of its dictionary", path, kMaxMemberCount)};
   if (object == 0) return std::nullopt;
   return Global{format_value(read_value(reader, object)), is_in_module};
 }

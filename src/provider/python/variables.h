@@ -17,7 +17,7 @@ inline constexpr size_t kMaxVariableCount = 8192;
 std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack, uint64_t interpreter_state);
 
 struct Global {
-  std::string value;
+  Result<std::string> value;
   bool is_in_module = false;  // The path starts with a module that is no global of the main script.
 };
 

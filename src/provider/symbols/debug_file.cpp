@@ -115,6 +115,10 @@ ElfFilePointer DebugFileSearch::find_file_with(std::string_view section_name) {
 }
 
 ElfFilePointer DebugFileSearch::find_linked_file(const DebugLink& link) {
+  if (!link.build_id.empty()) {
+    return find_file(link.build_id, {link.file_name},
+                     [&](ElfFile& candidate) { return candidate.read_build_id() == link.build_id; });
+  }
   std::vector<path> paths;
   if (!link.file_name.empty()) {
     const path directory = path(loaded_file_.path).parent_path();
@@ -134,8 +138,10 @@ ElfFilePointer DebugFileSearch::find_supplementary_file(const ElfFile& file, con
                                                         const std::string& build_id) {
   std::error_code error;
   const auto file_path = std::filesystem::read_symlink(get_descriptor_path(file.get_descriptor()), error);
-  return find_file(build_id, {file_path.parent_path() / path},
-                   [&](ElfFile& candidate) { return candidate.read_build_id() == build_id; });
+  DebugLink link{.file_name = file_path.parent_path() / path, .build_id = build_id};
+  ElfFilePointer found = find_linked_file(link);
+  if (!found) missing_link_ = std::move(link);
+  return found;
 }
 
 ElfFilePointer open_embedded_debug_file(ElfFile& file) {

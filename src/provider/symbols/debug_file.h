@@ -16,8 +16,9 @@ struct DebugLink {
   std::string file_name;     // From `.gnu_debuglink`, or empty. For a `.dwo` file, relative to `directory`.
   uint64_t checksum = 0;     // For a `.dwo` file, the ID of its unit.
   std::string directory;
+  std::string build_id;  // Only of a supplementary file, whose path is `file_name`.
 
-  TGFS_FIELDS(section_name, file_name, checksum, directory)
+  TGFS_FIELDS(section_name, file_name, checksum, directory, build_id)
 };
 
 // Opens a loaded file and its debug files. Searches gdb's default locations, first under the root directory
@@ -43,7 +44,7 @@ class DebugFileSearch {
   const std::vector<ElfFilePointer>& get_opened_files() const { return opened_files_; }
   // Whether a search has ended before its download.
   bool is_download_pending() const { return is_download_pending_; }
-  // The debug file that `find_file_with` did not find, if another host could have one.
+  // The debug file that a search did not find, if another host could have one.
   const std::optional<DebugLink>& get_missing_link() const { return missing_link_; }
 
  private:

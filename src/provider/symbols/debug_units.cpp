@@ -37,7 +37,7 @@ class DebugUnits::Table final : public FileTable {
       for (const std::string& question : questions) answers.push_back({answer_question_(no_units, question)});
     } else if (const auto texts = process_->answer_questions(questions)) {
       for (std::string_view text : *texts) {
-        missing_link = take_value<std::string>(text);
+        if (auto link = take_value<std::string>(text); !link.empty()) missing_link = std::move(link);
         answers.push_back({std::string(text)});
       }
     } else {
@@ -85,7 +85,8 @@ class DebugUnits::Table final : public FileTable {
 
 LoadedTable DebugUnits::load_table(DebugFileSearch& search, Answerer answer_question) {
   auto table = std::make_unique<Table>(search, std::move(answer_question));
-  return {table->has_debug_file() ? AnswerQuality::kFull : search.get_quality_without_debug_file(),
+  return {table->has_debug_file() && !search.get_missing_link() ? AnswerQuality::kFull
+                                                                : search.get_quality_without_debug_file(),
           std::move(table)};
 }
 

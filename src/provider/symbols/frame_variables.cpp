@@ -26,15 +26,17 @@ std::string format_frame_variables(const InterpretedVariables& interpreted,
   const unwind::Registers no_registers;
   std::set<std::string_view> unread_files;
   std::string text = interpreted.text;
+  bool has_omissions = interpreted.has_omissions;
   size_t line_count = std::ranges::count(text, '\n');
   const auto append_line = [&](std::string_view name, std::string_view value) {
     if (line_count++ < kMaxLineCount) text += format_variable_line(name, value);
   };
-  for (auto frame = frames.begin(); frame != frames.end() && line_count < kMaxLineCount; ++frame) {
+  for (auto frame = frames.begin(); frame != frames.end() && line_count <= kMaxLineCount; ++frame) {
     if (!frame->file || (interpreted.hides_frame && interpreted.hides_frame(*frame))) continue;
     const auto variables = find_frame_variables(queries, *frame);
     if (!variables && unread_files.insert(frame->file->get_name()).second)
       append_line(fmt::format("[{}]", frame->file->get_name()), "<debug information not read>");
+    has_omissions |= variables && variables->size() == kMaxFrameVariableCount;
     const bool has_frame_address =
         frame->frame_address != 0 && (mark == frames.end() || frame > first_proven);
     const ValueContext context{
@@ -46,6 +48,8 @@ std::string format_frame_variables(const InterpretedVariables& interpreted,
       append_line(variable.name, format_value(variable, context));
     }
   }
+  if (has_omissions || line_count > kMaxLineCount)
+    text += format_variable_line("[omitted variables]", "<too many>");
   return text;
 }
 

@@ -11,6 +11,7 @@ namespace tgfs::symbols {
 struct InterpretedVariables {
   std::string text;
   std::function<bool(const unwind::Frame&)> hides_frame;  // May be empty.
+  bool has_omissions = false;
 };
 
 std::string format_variable_line(std::string_view name, std::string_view value);

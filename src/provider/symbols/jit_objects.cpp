@@ -14,6 +14,7 @@ constexpr size_t kMaxEntryCount = 65536;
 constexpr size_t kMaxSectionCount = size_t{1} << 18;
 constexpr size_t kMaxTableBytes = size_t{4} << 20;
 constexpr size_t kMaxNameBytes = 4096;
+constexpr size_t kMaxHintCount = 32;
 
 struct Descriptor {
   uint32_t version;
@@ -60,12 +61,16 @@ std::string erase_abi_tags(std::string name) {
 }  // namespace
 
 JitObjects::JitObjects(unwind::Memory& memory, std::span<const uint64_t> descriptors,
-                       std::span<const uint64_t> hints) {
+                       std::shared_ptr<JitHints> hints)
+    : hints_(std::move(hints)) {
   for (const uint64_t address : descriptors) {
     const auto descriptor = memory.read_value<Descriptor>(address);
     if (descriptor && descriptor->version == 1) list_positions_.push_back(descriptor->first_entry);
   }
-  std::ranges::copy_if(hints, std::back_inserter(hinted_entries_), [&](uint64_t address) {
+  std::unique_lock lock(hints_->mutex);
+  const std::vector<uint64_t> entries = hints_->entries;
+  lock.unlock();
+  std::ranges::copy_if(entries, std::back_inserter(hinted_entries_), [&](uint64_t address) {
     const auto entry = memory.read_value<ListEntry>(address);
     return entry &&
            (entry->previous_entry == 0 ? std::ranges::count(list_positions_, address) > 0
@@ -119,35 +124,39 @@ const Elf64_Sym* JitObjects::find_function(unwind::Memory& memory, Object& objec
   return function != object.functions->end() ? &*function : nullptr;
 }
 
-std::optional<uint64_t> JitObjects::find_entry(unwind::Memory& memory, uint64_t address) {
-  const Object* object = find_object(memory, address);
-  return object != nullptr ? std::optional(object->entry_address) : std::nullopt;
+unwind::GeneratedFunction JitObjects::describe_function(unwind::Memory& memory, uint64_t address) {
+  const auto [position, is_new] = functions_.try_emplace(address);
+  unwind::GeneratedFunction& function = position->second;
+  Object* object = is_new ? find_object(memory, address) : nullptr;
+  const Elf64_Sym* symbol = object != nullptr ? find_function(memory, *object, address) : nullptr;
+  if (symbol == nullptr) return function;
+  function.name =
+      erase_abi_tags(demangle_symbol(read_string(memory, object->address, object->strings, symbol->st_name)));
+  if (auto rules = find_rules(memory, *object, address)) {
+    rules->function_start = symbol->st_value;
+    function.rules = std::make_shared<const unwind::FrameRules>(std::move(*rules));
+  }
+  const std::lock_guard lock(hints_->mutex);
+  std::vector<uint64_t>& entries = hints_->entries;
+  std::erase(entries, object->entry_address);
+  if (entries.size() == kMaxHintCount) entries.erase(entries.begin());
+  entries.push_back(object->entry_address);
+  return function;
 }
 
-std::string JitObjects::find_name(unwind::Memory& memory, uint64_t address) {
-  Object* object = find_object(memory, address);
-  const Elf64_Sym* function = object != nullptr ? find_function(memory, *object, address) : nullptr;
-  if (function == nullptr) return {};
-  return erase_abi_tags(
-      demangle_symbol(read_string(memory, object->address, object->strings, function->st_name)));
-}
-
-std::optional<unwind::FrameRules> JitObjects::find_rules(unwind::Memory& memory, uint64_t address) {
-  Object* object = find_object(memory, address);
-  const Elf64_Sym* function = object != nullptr ? find_function(memory, *object, address) : nullptr;
-  if (function == nullptr || object->header.e_shstrndx >= object->sections.size()) return std::nullopt;
+std::optional<unwind::FrameRules> JitObjects::find_rules(unwind::Memory& memory, const Object& object,
+                                                         uint64_t address) {
+  if (object.header.e_shstrndx >= object.sections.size()) return std::nullopt;
   // The object's own copy of the section is not relocated, so this takes the loaded one.
-  const auto section = std::ranges::find_if(object->sections, [&](const Elf64_Shdr& other) {
+  const auto section = std::ranges::find_if(object.sections, [&](const Elf64_Shdr& other) {
     return other.sh_addr != 0 && (other.sh_flags & SHF_EXECINSTR) == 0 &&
-           read_string(memory, object->address, object->sections[object->header.e_shstrndx], other.sh_name) ==
+           read_string(memory, object.address, object.sections[object.header.e_shstrndx], other.sh_name) ==
                ".eh_frame";
   });
-  if (section == object->sections.end()) return std::nullopt;
+  if (section == object.sections.end()) return std::nullopt;
   const auto records = read_table<char>(memory, section->sh_addr, section->sh_size);
-  auto rules =
-      unwind::decode_frame_rules(object->header, {records.data(), records.size()}, section->sh_addr, address);
-  if (rules) rules->function_start = function->st_value;
-  return rules;
+  return unwind::decode_frame_rules(object.header, {records.data(), records.size()}, section->sh_addr,
+                                    address);
 }
 
 }  // namespace tgfs::symbols

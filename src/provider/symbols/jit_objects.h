@@ -2,30 +2,34 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "provider/unwind/elf_image.h"
-#include "provider/unwind/frame_rules.h"
+#include "provider/unwind/code_map.h"
 
 namespace tgfs::symbols {
 
 // The variable that heads a compiler's list of objects.
 inline constexpr std::string_view kJitDescriptorName = "__jit_debug_descriptor";
 
-// Serves one read of one process: a compiler can replace its code at any time.
+// The list entries in which earlier reads of a process have found code. Reading them first saves a walk over
+// thousands of objects.
+struct JitHints {
+  std::mutex mutex;
+  std::vector<uint64_t> entries;
+};
+
+// Serves one snapshot of one process: a compiler can replace its code at any time.
 class JitObjects {
  public:
-  // `descriptors` are the addresses of kJitDescriptorName. The entries at `hints` are read first if they are
-  // still in a list, which saves a walk over thousands of objects.
-  JitObjects(unwind::Memory& memory, std::span<const uint64_t> descriptors, std::span<const uint64_t> hints);
+  // `descriptors` are the addresses of kJitDescriptorName.
+  JitObjects(unwind::Memory& memory, std::span<const uint64_t> descriptors, std::shared_ptr<JitHints> hints);
 
-  // Returns the address of the list entry whose object has the code at `address`.
-  std::optional<uint64_t> find_entry(unwind::Memory& memory, uint64_t address);
-  // Returns the demangled name of the function at `address`, or an empty string.
-  std::string find_name(unwind::Memory& memory, uint64_t address);
-  std::optional<unwind::FrameRules> find_rules(unwind::Memory& memory, uint64_t address);
+  // The result is empty unless an object has the code at `address`.
+  unwind::GeneratedFunction describe_function(unwind::Memory& memory, uint64_t address);
 
  private:
   struct Object {
@@ -39,7 +43,11 @@ class JitObjects {
 
   Object* find_object(unwind::Memory& memory, uint64_t address);
   static const Elf64_Sym* find_function(unwind::Memory& memory, Object& object, uint64_t address);
+  static std::optional<unwind::FrameRules> find_rules(unwind::Memory& memory, const Object& object,
+                                                      uint64_t address);
 
+  std::shared_ptr<JitHints> hints_;
+  std::map<uint64_t, unwind::GeneratedFunction> functions_;
   std::deque<Object> objects_;            // Those that were read so far.
   std::vector<uint64_t> hinted_entries_;  // Unread.
   std::vector<uint64_t> list_positions_;  // The next unread entry of each list.

@@ -1,10 +1,13 @@
 #include "provider/symbols/variable_binding.h"
 
+#include <absl/strings/str_replace.h>
 #include <dwarf.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/common/text.h"
+#include "provider/symbols/variable_tables.h"
 
 namespace tgfs::symbols {
 
@@ -66,6 +69,39 @@ Status VariableBinder::bind_global(std::span<const unwind::LoadedFilePointer> fi
     expression.front().number = copy.address + (own_address - own_symbol->address);
   }
   return {};
+}
+
+Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind::Memory& memory,
+                                                  std::vector<unwind::LoadedFilePointer> files,
+                                                  std::string_view program_path, const std::string& name) {
+  const auto libraries = std::stable_partition(files.begin(), files.end(),
+                                               [&](const auto& file) { return file->path == program_path; });
+  const std::string path = absl::StrReplaceAll(name, {{"::", "."}, {"%", "."}, {"->", "."}});
+  // The libraries, some of which have large debug files, are searched only for a name that the program lacks.
+  for (const auto group : {std::span(files.begin(), libraries), std::span(libraries, files.end())}) {
+    std::vector<std::pair<unwind::LoadedFilePointer, GlobalVariable>> definitions;
+    bool has_all_answers = true;
+    for (const unwind::LoadedFilePointer& file : group) {
+      auto found = find_global_variables(queries, file, path);
+      has_all_answers &= found.has_value();
+      for (auto& global : std::move(found).value_or(std::vector<GlobalVariable>()))
+        definitions.emplace_back(file, std::move(global));
+    }
+    if (!has_all_answers) return std::nullopt;
+    if (definitions.empty()) continue;
+    VariableBinder binder(memory);
+    const auto& [first_file, first_global] = definitions.front();
+    for (auto& [file, global] : definitions) {
+      if (const Status bound = binder.bind_global(files, *file, global); !bound) return forward_error(bound);
+      if (encode_value(global.variable.location) != encode_value(first_global.variable.location)) {
+        return make_error(ENOTUNIQ, "the global variable {} has a definition in {} and another in {}",
+                          quote_json(name), first_file->get_name(), file->get_name());
+      }
+    }
+    return first_global.variable;
+  }
+  return make_error(ENOENT, "the process has no global variable {}, or no debug information for it",
+                    quote_json(name));
 }
 
 }  // namespace tgfs::symbols

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "provider/entry/file_query.h"
 #include "provider/symbols/variable.h"
 #include "provider/unwind/dynamic_symbols.h"
 
@@ -30,5 +31,10 @@ class VariableBinder {
   unwind::Memory& memory_;
   std::map<uint64_t, Bindings> bindings_;  // By base address.
 };
+
+// Returns the global of a process with `files`, nothing if an answer is missing, ENOENT, or ENOTUNIQ.
+Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind::Memory& memory,
+                                                  std::vector<unwind::LoadedFilePointer> files,
+                                                  std::string_view program_path, const std::string& name);
 
 }  // namespace tgfs::symbols

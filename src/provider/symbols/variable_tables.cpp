@@ -14,7 +14,6 @@
 namespace tgfs::symbols {
 namespace {
 
-constexpr size_t kMaxFrameVariableCount = 1024;
 // More than one is an error.
 constexpr size_t kMaxDefinitionCount = 2;
 

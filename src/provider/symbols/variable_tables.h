@@ -7,6 +7,8 @@
 
 namespace tgfs::symbols {
 
+inline constexpr size_t kMaxFrameVariableCount = 1024;
+
 LoadedTable load_frame_variable_table(DebugFileSearch& search);
 LoadedTable load_global_variable_table(DebugFileSearch& search);
 

@@ -1,6 +1,8 @@
 """`variables` and `globals/NAME` of Python processes."""
 
 import contextlib
+import errno
+import os
 import subprocess
 import sys
 
@@ -128,6 +130,19 @@ def test_globals_of_script_without_a_frame(statement, function, read_process_fil
         wait_until(lambda: function in read_process_file(process.pid, "stack"), function)
         assert read_process_file(process.pid, "globals/epoch") == "8\n"
         assert read_process_file(process.pid, "variables").startswith("epoch: 8\n")
+
+
+def test_limits_are_not_silent(read_process_file):
+    source = """
+table = {f"key_{index}": index for index in range(70000)}
+globals().update(list(table.items())[:5000])
+print(flush=True), input()
+"""
+    with run_target(sys.executable, "-c", source) as process:
+        assert read_process_file(process.pid, "variables").endswith("\n[omitted variables]: <too many>\n")
+        assert read_process_file(process.pid, "globals/table.key_60000") == "60000\n"
+        with pytest.raises(OSError, match=os.strerror(errno.E2BIG)):
+            read_process_file(process.pid, "globals/table.key_69999")
 
 
 def test_variables_include_a_native_library(read_process_file, tmp_path):

@@ -110,10 +110,11 @@ def test_split_file_beside_one_copy_serves_ranks_that_were_read_before(hosts, tm
     assert hosts.last_process.returncode == 0
 
 
-def test_split_file_that_is_installed_during_the_session_is_used(hosts, tmp_path):
-    hosts.start_hosts([build_solver(tmp_path, f"{SCRIPTS_WITH_LINES['split_dwarf_5']}; mv *.dwo hidden")])
+@pytest.mark.parametrize(("variant", "name"), [("split_dwarf_5", "solver.dwo"), ("dwz", "shared.debug")])
+def test_part_that_is_installed_during_the_session_is_used(hosts, tmp_path, variant, name):
+    hosts.start_hosts([build_solver(tmp_path, f"{SCRIPTS_WITH_LINES[variant]}; mv {name} hidden")])
     assert hosts.session.run("read", "jobs/solver/@0/globals/is_done").returncode == 3
-    (tmp_path / "hidden").rename(tmp_path / "solver.dwo")
+    (tmp_path / "hidden").rename(tmp_path / name)
     wait_until(
         lambda: hosts.session.run("read", "jobs/solver/@0/globals/is_done").returncode == 0, "the variable"
     )

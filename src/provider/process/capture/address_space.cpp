@@ -25,9 +25,9 @@ bool is_device(const Mapping& mapping) {
 }
 
 // Whether `mapping` holds a part of the object's file where the loader would put it.
-bool is_segment_of(const Mapping& mapping, const unwind::ElfImage& image, uint64_t load_bias) {
+bool is_segment_of(const Mapping& mapping, const unwind::ElfImage& image, uint64_t header_address) {
   return mapping.inode != 0 && std::ranges::any_of(image.segments, [&](const Elf64_Phdr& segment) {
-           const uint64_t start = load_bias + segment.p_vaddr;
+           const uint64_t start = header_address - image.get_header_address() + segment.p_vaddr;
            return segment.p_type == PT_LOAD && mapping.start < start + segment.p_filesz &&
                   start < mapping.end && mapping.start - mapping.file_offset == start - segment.p_offset;
          });
@@ -127,12 +127,15 @@ std::optional<unwind::Stack> AddressSpace::unwind_snapshot(const unwind::Registe
     pages_ = PageCache(*memory_);
     return std::nullopt;
   }
+  // A JIT compiler reuses its memory without a page fault.
+  const bool is_generated = std::exchange(epoch_.has_generated_function, false);
+  if (is_generated) epoch_.jit_objects = {};
   // The descriptors may be those of a thread that has exited, or of memory that has outlived an execve.
   if (!stack.is_complete && has_earlier_descriptors_) {
     refresh_layout();
     return std::nullopt;
   }
-  if (epoch_.check_time >= start_time && !is_thread_paused()) return std::nullopt;
+  if ((is_generated || epoch_.check_time >= start_time) && !is_thread_paused()) return std::nullopt;
   return stack;
 }
 
@@ -162,6 +165,7 @@ void AddressSpace::refresh_layout() {
   const std::shared_ptr<CodeLayout> previous = std::exchange(layout_, std::make_shared<CodeLayout>());
   layout_->memory = previous->memory;
   layout_->maps_file = previous->maps_file;
+  layout_->jit_hints = previous->jit_hints;
   // After an execve during this read, the caller must start again.
   if (std::exchange(has_earlier_descriptors_, false) && !memory_->is_released()) {
     layout_->memory = *memory_ = open_memory(process_).value_or(previous->memory);
@@ -314,48 +318,31 @@ std::optional<FileAttributes> AddressSpace::read_attributes(const MappedFile& fi
 }
 
 AddressSpace::FilePointer AddressSpace::load_file(const Mapping& mapping) {
-  if (mapping.path == "[vdso]") {
-    auto image = read_image(pages_, mapping, mapping);
-    return image ? make_file(mapping, mapping.start, std::move(*image)) : nullptr;
-  }
   // A file of huge pages may also start with a header, but it is only a copy.
-  if (mapping.inode == 0 || mapping.path.find("huge") != std::string::npos) {
-    if (auto file = load_remapped_file(mapping); file || mapping.inode == 0) return file;
-  }
-  const auto try_header = [&](const Mapping& header) -> FilePointer {
-    auto image = header.inode == mapping.inode && header.path == mapping.path
-                     ? read_image(pages_, header, mapping)
-                     : std::nullopt;
-    if (!image || !is_segment_of(mapping, *image, header.start - image->get_header_address())) return nullptr;
-    return make_file(mapping, header.start, std::move(*image));
-  };
-  if (epoch_.all_mappings.empty()) {
-    // GNU ld keeps the distances of the file in memory. lld adds a page for each segment.
-    const auto header = query_mapping(*layout_->maps_file, mapping.start - mapping.file_offset);
-    if (auto file = header ? try_header(*header) : nullptr) return file;
+  const bool is_copy = mapping.inode == 0 || mapping.path.find("huge") != std::string::npos;
+  // GNU ld keeps the distances of the file in memory. lld adds a page for each segment.
+  const bool is_vdso = mapping.path == "[vdso]";
+  const auto usual_header =
+      is_vdso ? mapping : query_mapping(*layout_->maps_file, mapping.start - mapping.file_offset);
+  if (is_vdso || (!is_copy && usual_header && usual_header->inode == mapping.inode)) {
+    auto image = read_image(pages_, *usual_header, mapping);
+    if (image && (is_vdso || is_segment_of(mapping, *image, usual_header->start)))
+      return make_file(mapping, usual_header->start, std::move(*image));
   }
   const auto& mappings = get_all_mappings();
-  for (size_t index = mappings.size(); index-- > 0;) {
-    if (auto file = mappings[index].start <= mapping.start ? try_header(mappings[index]) : nullptr)
-      return file;
-  }
-  return load_remapped_file(mapping);
-}
-
-// A copy has replaced the code, for example on huge pages. The object's other segments still name its file.
-AddressSpace::FilePointer AddressSpace::load_remapped_file(const Mapping& mapping) {
-  const auto& mappings = get_all_mappings();
-  const auto end = std::ranges::upper_bound(mappings, mapping.start, {}, &Mapping::start);
-  if (end == mappings.begin() || end[-1].inode != mapping.inode) return nullptr;  // It was just unmapped.
-  for (auto header = end; header != mappings.begin() && end - header < kMaxHeaderDistance;) {
-    --header;
-    auto image =
-        header->inode != 0 || header->is_executable ? read_image(pages_, *header, mapping) : std::nullopt;
+  const Mapping* last = find_mapping(mappings, mapping.start);
+  if (last == nullptr || last->inode != mapping.inode) return nullptr;  // It was just unmapped.
+  for (ptrdiff_t distance = 0; distance <= last - mappings.data(); ++distance) {
+    const Mapping& header = last[-distance];
+    const bool is_near = distance < kMaxHeaderDistance && (header.inode != 0 || header.is_executable);
+    if (!is_near && (mapping.inode == 0 || header.inode != mapping.inode)) continue;
+    auto image = read_image(pages_, header, mapping);
     if (!image) continue;
-    const auto source = std::find_if(mappings.rbegin(), mappings.rend(), [&](const Mapping& other) {
-      return is_segment_of(other, *image, header->start - image->get_header_address());
-    });
-    if (source != mappings.rend()) return make_file(*source, header->start, std::move(*image));
+    const auto is_segment = [&](const Mapping& other) { return is_segment_of(other, *image, header.start); };
+    if (!is_copy && is_segment(mapping)) return make_file(mapping, header.start, std::move(*image));
+    // A copy has replaced the code, for example on huge pages. The other segments still name the file.
+    const auto source = std::find_if(mappings.rbegin(), mappings.rend(), is_segment);
+    if (source != mappings.rend()) return make_file(*source, header.start, std::move(*image));
   }
   return nullptr;
 }

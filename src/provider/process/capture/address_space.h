@@ -6,7 +6,6 @@
 
 #include "provider/process/capture/page_cache.h"
 #include "provider/process/capture/target.h"
-#include "provider/symbols/jit_objects.h"
 #include "provider/unwind/unwinder.h"
 
 namespace tgfs::process {
@@ -65,7 +64,6 @@ class AddressSpace : public unwind::CodeMap {
   std::optional<FileAttributes> read_attributes(const MappedFile& file);
   std::vector<uint64_t> list_jit_descriptors(bool are_hidden);
   FilePointer load_file(const Mapping& mapping);
-  FilePointer load_remapped_file(const Mapping& mapping);
   FilePointer make_file(const Mapping& mapping, uint64_t header_address, unwind::ElfImage image);
 
   std::shared_ptr<CaptureTarget> target_;
@@ -92,7 +90,7 @@ class AddressSpace : public unwind::CodeMap {
     std::vector<Mapping> all_mappings;
     std::vector<Region> regions;
     std::array<std::unique_ptr<symbols::JitObjects>, 2> jit_objects;  // As Runtimes::jit_descriptors.
-    std::map<uint64_t, unwind::GeneratedFunction> generated_functions;
+    bool has_generated_function = false;
     // The file that `is_still_loaded` has last accepted, and the miss count of `pages_` then.
     std::pair<const unwind::LoadedFile*, size_t> verified_pages;
   } epoch_;

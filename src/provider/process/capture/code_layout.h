@@ -4,6 +4,7 @@
 #include "provider/process/capture/mapped_file.h"
 #include "provider/process/capture/remote_memory.h"
 #include "provider/python/discovery.h"
+#include "provider/symbols/jit_objects.h"
 
 namespace tgfs::process {
 
@@ -24,11 +25,11 @@ struct CodeLayout {
     std::optional<std::shared_ptr<const python::Installation>> python;  // Null if there is none.
     // The descriptors of the GDB JIT interface: the exported ones, and the others.
     std::array<std::optional<std::vector<uint64_t>>, 2> jit_descriptors;
-    std::vector<uint64_t> jit_entry_hints;  // See JitObjects.
   };
 
   RemoteMemory memory;
   std::shared_ptr<const FileDescriptor> maps_file;
+  std::shared_ptr<symbols::JitHints> jit_hints = std::make_shared<symbols::JitHints>();
   bool has_mapping_query = false;
   bool is_forked = false;         // After a vfork, the parent keeps the address space alive.
   CodeCheck check;                // The reading of `mappings`.

@@ -1,40 +1,23 @@
 // The part of AddressSpace that names and unwinds code which a JIT compiler has registered.
-#include <algorithm>
-
 #include "provider/process/capture/address_space.h"
 #include "provider/unwind/dynamic_symbols.h"
 
 namespace tgfs::process {
 
-constexpr size_t kMaxHintCount = 32;
-
 unwind::GeneratedFunction AddressSpace::find_generated_function(uint64_t address) {
-  const auto [position, is_new] = epoch_.generated_functions.try_emplace(address);
-  unwind::GeneratedFunction& function = position->second;
-  if (!is_new) return function;
   // A hidden descriptor costs the resolvers a search of every file, and so comes last.
   for (const bool are_hidden : {false, true}) {
     auto& objects = epoch_.jit_objects[are_hidden ? 1 : 0];
     if (!objects) {
       const std::vector<uint64_t> descriptors = list_jit_descriptors(are_hidden);
-      std::unique_lock lock(layout_->mutex);
-      const std::vector<uint64_t> hints = layout_->runtimes.jit_entry_hints;
-      lock.unlock();
-      objects = std::make_unique<symbols::JitObjects>(get_memory(), descriptors, hints);
+      objects = std::make_unique<symbols::JitObjects>(get_memory(), descriptors, layout_->jit_hints);
     }
-    const std::optional<uint64_t> entry = objects->find_entry(get_memory(), address);
-    if (!entry) continue;
-    function.name = objects->find_name(get_memory(), address);
-    if (auto rules = objects->find_rules(get_memory(), address))
-      function.rules = std::make_shared<const unwind::FrameRules>(std::move(*rules));
-    const std::lock_guard lock(layout_->mutex);
-    std::vector<uint64_t>& hints = layout_->runtimes.jit_entry_hints;
-    std::erase(hints, *entry);
-    if (hints.size() == kMaxHintCount) hints.erase(hints.begin());
-    hints.push_back(*entry);
-    break;
+    unwind::GeneratedFunction function = objects->describe_function(get_memory(), address);
+    if (function.name.empty()) continue;
+    epoch_.has_generated_function = true;
+    return function;
   }
-  return function;
+  return {};
 }
 
 std::vector<uint64_t> AddressSpace::list_jit_descriptors(bool are_hidden) {

@@ -11,20 +11,6 @@ namespace {
 
 constexpr Duration kRetryTimeout = std::chrono::milliseconds(200);
 
-// Orders the frames of a thread that has entered several interpreters. The native stack grows down.
-void append_stack(python::Stack& stack, python::Stack&& other) {
-  if (other.frames.empty()) return;
-  if (stack.frames.empty()) {
-    stack = std::move(other);
-    return;
-  }
-  stack.is_complete &= other.is_complete;
-  std::move(other.frames.begin(), other.frames.end(), std::back_inserter(stack.frames));
-  std::stable_sort(stack.frames.begin(), stack.frames.end(), [](const auto& left, const auto& right) {
-    return left.native_stack_address > right.native_stack_address;
-  });
-}
-
 std::shared_ptr<const python::Installation> find_installation(AddressSpace& address_space) {
   if (const std::lock_guard lock(address_space.get_layout().mutex);
       const auto& known = address_space.get_layout().runtimes.python)
@@ -82,29 +68,13 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
   };
   PageCache memory(address_space_.get_memory(), exchange_ranges({}));
   if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
-  const pid_t namespace_id = get_namespace_thread_id(thread_id);
   python::ObjectReader reader(*interpreter, memory);
-  auto& stack = stacks_[thread_id];
-  stack.emplace();
-  for (const python::ThreadState& state : *thread_states_) {
-    // The list is older than the snapshot: another thread may have taken over the address since.
-    if (state.thread_id != namespace_id ||
-        python::read_thread_id(*interpreter, memory, state.address) != namespace_id) {
-      continue;
-    }
-    auto frames = python::read_frames(reader, state.address);
-    if (!frames) return stack.reset();
-    append_stack(*stack, std::move(*frames));
-  }
+  const auto& stack = stacks_[thread_id] =
+      python::read_thread_frames(reader, *thread_states_, get_namespace_thread_id(thread_id));
+  if (!stack) return;
   if (!gil_) gil_ = python::read_gil(*interpreter, memory);
   exchange_ranges(memory.list_used_ranges());
   if (hook) hook(thread_id, reader, *stack);
-}
-
-const python::Stack* PythonCapture::find_frames(pid_t thread_id) const {
-  const auto entry = stacks_.find(thread_id);
-  return entry != stacks_.end() && entry->second && !entry->second->frames.empty() ? &*entry->second
-                                                                                   : nullptr;
 }
 
 bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
@@ -124,14 +94,14 @@ bool PythonCapture::is_waiting_for_gil(const ThreadSnapshot& snapshot) const {
   if (snapshot.blocked_context && snapshot.blocked_context->system_call.value_or(SYS_futex) != SYS_futex &&
       snapshot.blocked_context->system_call != SYS_restart_syscall)
     return false;
-  const auto gil = gil_ ? gil_ : python::read_gil(*find_interpreter(), address_space_.get_memory());
-  return gil && gil->start_address <= argument && argument < gil->end_address;
+  return gil_ && gil_->start_address <= argument && argument < gil_->end_address;
 }
 
 void PythonCapture::insert_frames(CapturedThread& thread) const {
   if (!installation_) return;
   auto& frames = thread.stack.frames;
-  if (const python::Stack* python_frames = find_frames(thread.snapshot.thread_id)) {
+  if (const auto entry = stacks_.find(thread.snapshot.thread_id);
+      entry != stacks_.end() && entry->second && !entry->second->frames.empty()) {
     // Whether a thread holds the GIL or waits for it depends on the other threads, and would split classes.
     if (is_waiting_for_gil(thread.snapshot)) {
       const auto caller = std::find_if(frames.rbegin(), frames.rend(), [&](const unwind::Frame& frame) {
@@ -139,7 +109,7 @@ void PythonCapture::insert_frames(CapturedThread& thread) const {
       });
       if (caller != frames.rend()) frames.erase(caller.base(), frames.end());
     }
-    return python::interleave_frames(thread.stack, *python_frames, *installation_);
+    return python::interleave_frames(thread.stack, *entry->second, *installation_);
   }
   const auto position = std::ranges::find_if(
       frames, [&](const unwind::Frame& frame) { return python::is_evaluation_frame(frame, *installation_); });

@@ -28,8 +28,6 @@ class PythonCapture {
 
   // For a SnapshotHook.
   void record_frames(pid_t thread_id, const FramesHook& hook = {});
-  // Returns the frames of the thread's last snapshot, or null if it has none.
-  const python::Stack* find_frames(pid_t thread_id) const;
   // Whether the snapshot of `thread` caught the interpreter in the middle of a change.
   bool is_inconsistent(const CapturedThread& thread) const;
   // For a ThreadVisitor. Returns false if another snapshot may be consistent while this one is not.
@@ -49,11 +47,11 @@ class PythonCapture {
   Status read_objects(const ObjectHook& hook, TimePoint deadline);
 
   std::optional<python::Gil> read_gil();
-  bool is_waiting_for_gil(const ThreadSnapshot& snapshot) const;
   // Returns the ID that the thread has in the process's own PID namespace.
   pid_t get_namespace_thread_id(pid_t thread_id);
 
  private:
+  bool is_waiting_for_gil(const ThreadSnapshot& snapshot) const;
   // Omits the threads that have exited.
   std::vector<pid_t> find_threads(const std::vector<pid_t>& namespace_ids);
 
