@@ -1,4 +1,4 @@
-"""The pytest plug-in of an emulated machine. It selects a shard, isolates each test, and logs durations."""
+"""The pytest plug-in of an emulated machine. It claims tests, isolates them, and logs their durations."""
 
 import contextlib
 import os
@@ -14,21 +14,17 @@ KTHREADD_PID = 2
 os.environ["TGFS_TEST_PID_NAMESPACE"] = "1"
 
 
-def pytest_addoption(parser):
-    parser.addoption(
-        "--shard",
-        nargs=2,
-        type=int,
-        default=(0, 1),
-        metavar=("INDEX", "COUNT"),
-        help="run every COUNTth test",
-    )
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    index, count = config.getoption("shard")
-    items[:] = items[index::count]
+def pytest_runtestloop(session):
+    """Run each test that no other machine has claimed."""
+    if session.testsfailed:  # pytest's own loop reports the errors of the collection.
+        return None
+    for index, item in enumerate(session.items):
+        try:
+            Path(f"/claims/pytest.{index}").mkdir()
+        except FileExistsError:
+            continue
+        item.config.hook.pytest_runtest_protocol(item=item, nextitem=None)
+    return True
 
 
 def pytest_report_teststatus(report):
