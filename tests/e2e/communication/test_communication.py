@@ -2,6 +2,7 @@
 
 import json
 import os
+import platform
 import re
 import subprocess
 import sys
@@ -127,6 +128,8 @@ def test_messages(transport, session, tmp_path):
     }
     if transport in LIMITED_TRANSPORTS:
         expected["1"][1] = "send unknown unknown 21 unknown"  # The caller has not kept its communicator.
+        if platform.machine() == "aarch64":  # GCC describes no argument that it has loaded from the GOT.
+            expected["2"][1] = "receive unknown unknown 23 0"
         wait_for_classes(session, {ranks: ["unknown", *lines[1:]] for ranks, lines in expected.items()})
         return
     texts = wait_for_classes(session, expected)

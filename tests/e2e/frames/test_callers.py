@@ -166,7 +166,9 @@ def test_unnamed_function_has_the_offset_of_its_start(session, tmp_path):
 def test_library_that_takes_the_address_of_another_has_its_own_frames(session, tmp_path, build_id):
     session.start(mount=False)
     names = ["read_mesh", "read_grid"]
-    paths = [compile_library(tmp_path / f"{name}.so", name, f"-Wl,--build-id={build_id}") for name in names]
+    # On aarch64, the code of a call through the PLT would depend on the name.
+    link_options = f"-Wl,--build-id={build_id},-Bsymbolic-functions"
+    paths = [compile_library(tmp_path / f"{name}.so", name, link_options) for name in names]
     with run_target(compile_program(tmp_path), "libraries", *paths) as process:
         for name in names:
             # Without build IDs, the two functions have equal code in files with equal headers, like copies.
