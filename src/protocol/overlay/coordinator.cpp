@@ -107,12 +107,12 @@ void Coordinator::apply_health_report() {
   // Repairs by a front end that is cut off would take apart a tree that works.
   if (!is_isolated(report, *route_, fan_out_) && std::exchange(needs_repair_, false))
     schedule_plan(kRepairPlanDelayPerDaemon);
-  if (!roster_.get_failed_daemons().empty()) schedule_health_check();
+  if (roster_.has_unconfirmed_faults() || !roster_.get_failed_daemons().empty()) schedule_health_check({});
 }
 
-void Coordinator::schedule_health_check() {
+void Coordinator::schedule_health_check(Duration delay) {
   if (std::exchange(has_health_check_timer_, true)) return;
-  start_timer(get_time() + timing_.heartbeat_interval / 2, [this] { check_suspect_nodes(); });
+  start_timer(get_time() + delay, [this] { check_suspect_nodes(); });
 }
 
 // A report of a node's recovery waits for each hung relay above it to be replaced, whereas an operation
@@ -126,7 +126,7 @@ void Coordinator::check_suspect_nodes() {
                   .targets = std::move(targets),
                   .deadlines = compute_deadlines(timing_.suspect_timeout),
                   .on_done = [](const Coverage& /*coverage*/) {}});
-  schedule_health_check();
+  schedule_health_check(timing_.heartbeat_interval / 2);
 }
 
 void Coordinator::update_wakeup() {

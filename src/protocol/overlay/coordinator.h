@@ -122,7 +122,7 @@ class Coordinator final : public StateMachine {
   void save_changed_roster();
   void schedule_plan(Duration delay_per_daemon);
   void update_plan();
-  void schedule_health_check();
+  void schedule_health_check(Duration delay);
   void check_suspect_nodes();
   void apply_result(ResultEvent event);
   void deliver_results();

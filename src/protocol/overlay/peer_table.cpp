@@ -235,7 +235,8 @@ bool PeerTable::is_host_silent(const Peer& peer) const {
   return peer.link_fault == LinkFault::kNoRoute || environment_.is_host_silent(peer.link);
 }
 
-void PeerTable::drop_stale_suspicion(Peer& peer) {
+void PeerTable::drop_stale_suspicion(Peer& peer, bool is_health_check) {
+  if (is_health_check && std::exchange(peer.is_checked, true)) return;
   if (peer.health != Health::kSuspect || environment_.get_time() < peer.suspicion_expiry) return;
   disconnect_peer(peer);
   peer.health = Health::kUp;
@@ -278,6 +279,7 @@ Peer* PeerTable::record_message(LinkId link) {
   const bool was_isolated = std::exchange(idle_time_, {}) >= timing_.suspect_timeout;
   record_recovery(peer, timing_);
   peer.reset_count = 0;
+  peer.is_checked = false;
   idle_interval_count_ = 0;
   if (!std::exchange(peer.has_answered, true)) {
     ++connected_count_;

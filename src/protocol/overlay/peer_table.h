@@ -45,6 +45,7 @@ struct Peer {
   Duration overload_time_left{};  // Positive for a while after the peer has declined to act as a proxy.
   // Set for a peer that is suspect because its host was silent. See `drop_stale_suspicion`.
   TimePoint suspicion_expiry = kNever;
+  bool is_checked = false;  // A health check has asked for the peer since its last message.
   RoutePointer sent_route;
   RoutePointer monitored_route;  // Set while this daemon reports the peer's health.
   RoutePointer daemon;           // Gives the peer's role, incarnation and address.
@@ -99,7 +100,8 @@ class PeerTable {
   Duration get_host_silence(const Route& route) const;
   // The front end skips the nodes whose failure it has accepted. If it targets one that has long been suspect
   // here, this daemon may have been the one that was cut off, so it presumes the node up again.
-  void drop_stale_suspicion(Peer& peer);
+  // Health checks go on after the front end has accepted the failure, so only the first one counts.
+  void drop_stale_suspicion(Peer& peer, bool is_health_check);
   // Discards the silence that was counted while this daemon received nothing at all.
   void discard_silence();
 

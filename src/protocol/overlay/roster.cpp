@@ -210,7 +210,7 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
 }
 
 void Roster::record_unreachable(const RangeSet& nodes, uint32_t plan_number) {
-  refuted_faults_ -= nodes;
+  unconfirmed_faults_ -= nodes;
   ((nodes & nodes_) - failed_daemons_).for_each([&](uint64_t id) {
     // The failure of one incarnation is no evidence about its successor.
     if (entries_[id].first_plan_number <= plan_number) unreachable_nodes_.insert(id);
@@ -222,7 +222,7 @@ RangeSet Roster::choose_health_check_targets(uint64_t max_unmonitored_count) {
   const RangeSet unmonitored = suspects - reported_faults_;
   unchecked_nodes_ = unchecked_nodes_ & unmonitored;
   if (unchecked_nodes_.empty()) unchecked_nodes_ = unmonitored;
-  RangeSet targets = (suspects & reported_faults_) | refuted_faults_;
+  RangeSet targets = (suspects & reported_faults_) | unconfirmed_faults_;
   for (uint64_t count = 0; count < max_unmonitored_count && !unchecked_nodes_.empty(); ++count) {
     targets.insert(unchecked_nodes_.front());
     unchecked_nodes_.erase(unchecked_nodes_.front());
@@ -233,7 +233,7 @@ RangeSet Roster::choose_health_check_targets(uint64_t max_unmonitored_count) {
 void Roster::record_recovery(const RangeSet& nodes, uint32_t plan_number) {
   (nodes - down_daemons_).for_each([&](uint64_t id) {
     if (update_health(id, Health::kUp, {}, plan_number) && reported_faults_.contains(id))
-      refuted_faults_.insert(id);
+      unconfirmed_faults_.insert(id);
   });
 }
 
@@ -258,11 +258,14 @@ bool Roster::apply_report(const HealthReport& report) {
   reported_faults_ = {};
   for (const Fault& fault : report.faults) {
     reported_faults_ |= fault.daemons;
+    // A relay that was cut off in one direction suspects healthy nodes, so a health check must confirm that.
+    if (fault.health == Health::kSuspect)
+      unconfirmed_faults_ |= (fault.daemons & nodes_) - failed_daemons_ - unreachable_nodes_;
     const RangeSet daemons =
-        fault.health == Health::kSuspect ? fault.daemons - refuted_faults_ : fault.daemons;
+        fault.health == Health::kSuspect ? fault.daemons - unconfirmed_faults_ : fault.daemons;
     daemons.for_each([&](uint64_t id) { apply_health(id, fault.health, fault.reason); });
   }
-  refuted_faults_ = refuted_faults_ & reported_faults_;
+  unconfirmed_faults_ = unconfirmed_faults_ & reported_faults_;
   // The parents of these nodes have failed too, as on one hung machine. Each new parent presumes its children
   // up, so operations would otherwise wait for them once for each level.
   (unreachable_nodes_ - report.up).for_each([&](uint64_t id) {

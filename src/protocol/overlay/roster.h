@@ -98,6 +98,7 @@ class Roster {
   // Returns kNoNode for an unknown or removed daemon.
   NodeId find_daemon(const std::string& name) const;
   const RangeSet& get_nodes() const { return nodes_; }
+  bool has_unconfirmed_faults() const { return !unconfirmed_faults_.empty(); }
   const RangeSet& get_failed_daemons() const { return failed_daemons_; }
   // Returns the entry kUnknownNodesName, or an empty set if the roster lacks no node.
   const RangeSet& get_unknown_nodes() const { return unknown_nodes_; }
@@ -133,7 +134,7 @@ class Roster {
   RangeSet down_daemons_;
   RangeSet unreachable_nodes_;
   RangeSet reported_faults_;
-  RangeSet refuted_faults_;
+  RangeSet unconfirmed_faults_;  // Reported as suspect, but no operation has failed to reach them since.
   RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.
   RangeSet unsaved_daemons_;
   uint64_t name_checksum_ = 0;

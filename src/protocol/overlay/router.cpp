@@ -68,7 +68,7 @@ void Router::dispatch_to_children(Gather& gather, const Route& route, const Rang
 void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets) {
   if (targets.empty()) return;
   Peer& peer = peers_.use_peer(route);
-  if (route->role == Role::kNode && !gather.request.is_health_check) peers_.drop_stale_suspicion(peer);
+  if (route->role == Role::kNode) peers_.drop_stale_suspicion(peer, gather.request.is_health_check);
   if (is_usable(gather, peer)) {
     const size_t index = gather.attempts.size();
     send_request(gather, route, peer, targets);

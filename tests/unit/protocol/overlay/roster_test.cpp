@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 namespace tgfs {
 namespace {
 
@@ -35,6 +37,25 @@ TEST(RosterTest, SavedRosterStaysSmallWhileADaemonIsReplaced) {
   Roster restored;
   ASSERT_TRUE(restored.restore_daemons(saved));
   EXPECT_EQ(restored.get_entries().front().generation, 1000U);
+}
+
+TEST(RosterTest, ReportedSuspicionOfANodeNeedsConfirmation) {
+  Roster roster;
+  ASSERT_TRUE(roster.join_daemon({{.name = "cn0", .incarnation = 1}}));
+  roster.set_parents(std::array{kNoNode});
+  const RangeSet node = RangeSet::from_value(0);
+  const HealthReport report{.faults = {{node, Health::kSuspect, "no answer"}}};
+  roster.apply_report(report);
+  EXPECT_TRUE(roster.get_failed_daemons().empty());
+  EXPECT_EQ(roster.choose_health_check_targets(/*max_unmonitored_count=*/0), node);
+
+  roster.record_unreachable(node, roster.get_plan_number());
+  roster.apply_report(report);
+  EXPECT_EQ(roster.get_failed_daemons(), node);
+
+  roster.record_recovery(node, roster.get_plan_number());
+  roster.apply_report(report);
+  EXPECT_TRUE(roster.get_failed_daemons().empty());
 }
 
 }  // namespace
