@@ -12,6 +12,8 @@ static_assert(kMaxBufferedBytes * 2 < kMaxMessageBytes);
 
 // Late results and health changes that arrive within this time share one message.
 constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
+// A relay does not hold its results for this fraction of its targets: its crash would lose them all.
+constexpr uint64_t kEarlyFlushDivisor = 16;
 
 }  // namespace
 
@@ -56,6 +58,7 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .attempt = request.attempt,
                .operation = std::move(operation),
                .memory = std::move(*memory),
+               .target_count = request.targets.size(),
                .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2),
                .keepalive_time = now + get_config().timing.get_keepalive_interval(),
                .deadline = now + request.budget + kMaxFilterJobWait};
@@ -100,10 +103,13 @@ void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet&
     for (const std::string& content : result.first_read->contents) request.attached_bytes += content.size();
     if (request.attached_bytes > kMaxBufferedBytes) result.first_read->contents.clear();
   }
+  request.covered_count += result.covered.size();
+  const bool is_nearly_done =
+      request.target_count - request.covered_count <= request.target_count / kEarlyFlushDivisor;
   request.results.push_back(std::move(result));
   if (is_last || !can_buffer || request.buffered_bytes >= kMaxBufferedBytes) {
     flush_results(gather, request);
-  } else if (request.has_flushed) {
+  } else if (request.has_flushed || is_nearly_done) {
     request.flush_time = std::min(request.flush_time, get_environment().get_time() + kBatchDelay);
   }
   request.has_last_result = is_last;

@@ -32,6 +32,8 @@ class Relay final : public ChildDaemon {
     SharedReservation memory;            // Counts the request and `buffered_bytes`.
     size_t buffered_bytes = 0;
     size_t attached_bytes = 0;  // Of all first reads' contents so far.
+    uint64_t target_count = 0;
+    uint64_t covered_count = 0;
     TimePoint flush_time;
     TimePoint keepalive_time;
     TimePoint deadline;

@@ -165,6 +165,28 @@ TEST(OverloadedClusterTest, LateRelaysCostTheFrontEndBoundedLinks) {
   EXPECT_EQ(scheduler.get_violation().value_or(""), "");
 }
 
+TEST(EarlyFlushTest, CrashOfARelayThatWaitsForOneNodeRepeatsOnlyThatNode) {
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler, {.model = {.node_count = 64, .rank_count = 64},
+                              .relay_count = 2,
+                              .fan_out = 32,
+                              .has_preferred_parents = true});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  scheduler.run_for(15s);
+  cluster.get_model().get_latest_process(0).delay = 50ms;
+  const Operation& open = recorder.open_group({});
+  scheduler.run_for(1s);
+  cluster.get_daemon(kFrontEndHost).take_usage();
+  const Operation& read = recorder.read_group(*open.group);
+  scheduler.run_for(20ms);
+  cluster.crash_daemon(kLeafRelay);
+  ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1s));
+  // The node, and the attempts to reach the relay.
+  EXPECT_LE(cluster.get_daemon(kFrontEndHost).take_usage().new_link_count, 3);
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
 TEST(LostRelayHostsTest, FirstOperationReachesEveryNode) {
   constexpr uint32_t kLargeNodeCount = 2048;
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
