@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import platform
 import re
 import subprocess
 import sys
@@ -121,7 +122,10 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
     lines = source.read_text().splitlines()
     numbers = [number for number, line in enumerate(lines, 1) if line.endswith(f" at {scenario}")]
-    if numbers:
+    if platform.machine() == "aarch64" and scenario == "inherited_lock":
+        # `flock` keeps its return address in a register that /proc does not show.
+        assert "[unknown function]" in diagnosis["suspects"][0]["frames"]
+    elif numbers:
         frames = "\n".join(diagnosis["suspects"][0]["frames"])
         assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
 

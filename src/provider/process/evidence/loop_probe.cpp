@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include "provider/arch/instruction.h"
 #include "provider/communication/mpi.h"
 #include "provider/unwind/dynamic_symbols.h"
 
@@ -115,7 +116,8 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
   Breakpoints& breakpoints = *breakpoints_;
   const std::lock_guard lock(breakpoints.mutex);
   if (is_new) {
-    breakpoints.request = *request;
+    const auto code = address_space.get_code_memory().read_value<uint32_t>(request->address);
+    breakpoints.request = {kind_, code ? arch::choose_breakpoint_address(*code, request->address) : 0};
     breakpoints.counts = {};
     breakpoints.poll_functions =
         kind_ == Kind::kPossiblePoller

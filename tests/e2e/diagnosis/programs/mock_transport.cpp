@@ -24,10 +24,13 @@ extern "C" [[gnu::noipa]] void MPI_Barrier() {  // NOLINT(readability-identifier
   for (long count = 0; count < poll_count; ++count) continue;
 }
 
-// One long transfer, which writes each page once.
+// One long transfer, which writes each page once. As with a network adapter, its 800 kB/s do not depend on
+// the CPU.
 extern "C" [[gnu::noipa]] void MPI_Recv() {  // NOLINT(readability-identifier-naming)
-  for (size_t index = 0; index < kCellCount; ++index) {
-    for (int count = 0; count < 20'000; ++count) cells[index] = 2;
+  auto time = std::chrono::steady_clock::now();
+  for (size_t index = 0;; ++index, time += std::chrono::microseconds(10)) {
+    while (std::chrono::steady_clock::now() < time) continue;
+    ++cells[index % kCellCount];
   }
 }
 
