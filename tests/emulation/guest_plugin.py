@@ -9,9 +9,9 @@ import psutil
 import pytest
 
 KTHREADD_PID = 2
-
-# A PID namespace needs another pytest, which takes 8 s to start here. clean_up_machine replaces it.
-os.environ["TGFS_TEST_PID_NAMESPACE"] = "1"
+# A PID namespace needs another pytest, which takes 8 s to start here. These tests use one only to hide
+# other jobs and to end their processes, which clean_up_machine does too.
+FILES_WITHOUT_NAMESPACE = ("test_communication.py", "test_scenarios.py")
 
 
 def pytest_runtestloop(session):
@@ -50,9 +50,12 @@ def list_mount_points():
 
 
 @pytest.fixture(autouse=True)
-def clean_up_machine():
+def clean_up_machine(request, monkeypatch):
     """Remove the processes and mounts that the test has left. The machine runs nothing else."""
     assert "TGFS_TEST_GUEST" in os.environ, "this plug-in needs scripts/run-in-guest"
+    monkeypatch.delenv("PYTEST_ADDOPTS")  # With this plug-in, a nested pytest would find its test claimed.
+    if request.path.name in FILES_WITHOUT_NAMESPACE:
+        monkeypatch.setenv("TGFS_TEST_PID_NAMESPACE", "1")
     earlier_processes, earlier_mount_points = list_user_processes(), list_mount_points()
     yield
     while processes := list_user_processes() - earlier_processes:
