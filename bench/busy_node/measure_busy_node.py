@@ -121,31 +121,38 @@ def measure_node(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> 
     mount = directory / "mount"
     mount.mkdir()
     wrapper = [sys.executable, str(OLD_KERNEL_WRAPPER)] if arguments.old_kernel else []
+    if arguments.unprivileged:
+        wrapper = ["setpriv", "--bounding-set=-sys_nice", *wrapper]
     subprocess.check_output([*wrapper, arguments.tgfs, "up", "--mount", mount])
     stack.callback(lambda: subprocess.check_output([arguments.tgfs, "down"]))
     topology = json.loads(subprocess.check_output([arguments.tgfs, "topology", "--format", "json"]))
     daemons = {daemon["role"]: psutil.Process(daemon["pid"]) for daemon in topology}
     for thread in daemons["front_end"].threads():
-        os.sched_setaffinity(thread.id, [front_end_core])
+        with contextlib.suppress(ProcessLookupError):  # The thread that writes the log is brief.
+            os.sched_setaffinity(thread.id, [front_end_core])
     os.sched_setaffinity(0, [client_core])
 
     (job,) = (mount / "jobs").iterdir()
     path = job / "@all:format=json" / ("thread_stacks" if thread_count > 1 else "stack")
     first_seconds = time_read(path, rank_count, thread_count)
     initial_cpu_seconds = sum(daemons["node"].cpu_times()[:2])
-    read_seconds, floor_seconds = [], []
+    read_seconds, floor_seconds, after_sleep_seconds = [], [], []
     for _ in range(ROUND_COUNT):
+        # The floor's stops count as sleeps, after which an interrupt must wait.
+        after_sleep_seconds += repeat_measurement(lambda: time_read(path, rank_count, thread_count), 1)
         read_seconds += repeat_measurement(
             lambda: time_read(path, rank_count, thread_count), arguments.reads // ROUND_COUNT
         )
+        time.sleep(0.03)  # The last read's tracers detach after its reply.
         floor_seconds += repeat_measurement(lambda: time_floor(floor), arguments.reads // ROUND_COUNT)
     cpu_seconds = sum(daemons["node"].cpu_times()[:2]) - initial_cpu_seconds
     return {
         "thread_count": len(thread_ids),
         "first": round(first_seconds * 1000, 1),
         "open_read": compute_percentiles(read_seconds),
+        "after_sleep": compute_percentiles(after_sleep_seconds[1:])["p50"],
         "floor": compute_percentiles(floor_seconds),
-        "cpu_us_per_thread": round(cpu_seconds * 1e6 / len(read_seconds) / len(thread_ids)),
+        "cpu_us_per_thread": round(cpu_seconds * 1e6 / (len(read_seconds) + ROUND_COUNT) / len(thread_ids)),
     }
 
 
@@ -160,6 +167,7 @@ def main() -> None:
     parser.add_argument(
         "--old-kernel", action="store_true", help="refuse perf_event_open, and what Linux 4.18 lacks"
     )
+    parser.add_argument("--unprivileged", action="store_true", help="as root, run tgfs without CAP_SYS_NICE")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         print(json.dumps(measure_node(stack, arguments)))

@@ -48,7 +48,7 @@ Status run_daemon(const DaemonOptions& options) {
   };
   enable_compact_heap(settings->config.identity.role);
   if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
-  request_short_time_slice();
+  request_prompt_wakeups();
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);
   // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.

@@ -49,9 +49,9 @@ class Startup {
 // any thread starts: afterwards each doubling, from 64 on, waits for an RCU grace period of 10 to 40 ms.
 void reserve_descriptors(int descriptor_count);
 
-// Asks for a short time slice, for this thread and those that it starts. From Linux 6.12 on, such a
-// thread runs sooner after a wake-up on a saturated host, without a larger share of the CPU. Needs no
-// privileges.
-void request_short_time_slice();
+// Makes this thread, and those that it starts, run sooner after a wake-up on a saturated host: by a short
+// time slice, from Linux 6.12 on, and by a higher weight of the process's own session, if it has the
+// privilege.
+void request_prompt_wakeups();
 
 }  // namespace tgfs

@@ -7,7 +7,7 @@ namespace tgfs {
 namespace {
 
 // On a saturated host, a thread that outlasts its time slice waits several milliseconds for the next.
-constexpr Duration kTimePerWorker = std::chrono::microseconds(600);
+constexpr Duration kTimePerWorker = std::chrono::microseconds(450);
 constexpr size_t kMaxInitialWorkerCount = 6;
 
 }  // namespace

@@ -100,7 +100,7 @@ class ProcessProvider {
 
   // Returns the directory that holds `proc/` and `jobs/`.
   virtual EntryPointer get_root() = 0;
-  // Starts work that the first request would otherwise wait for. Does not block.
+  // Starts work that the first request would otherwise wait for. Waits 10 ms at most.
   virtual void prepare_first_request() {}
   // Resumes every process that a `stop` through this provider left stopped. Does not block.
   virtual void resume_stopped_processes() = 0;

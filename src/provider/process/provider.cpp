@@ -1,5 +1,6 @@
 #include "provider/process/provider.h"
 
+#include <future>
 #include <thread>
 
 #include "base/common/codec.h"
@@ -12,6 +13,8 @@ namespace tgfs::process {
 namespace {
 
 constexpr Duration kExitCheckInterval = std::chrono::seconds(2);
+// A read that overlaps the preparation competes with it for the CPUs.
+constexpr Duration kMaxPreparationDelay = std::chrono::milliseconds(25);
 
 // `proc/`
 class ProcessListDirectory : public Directory {
@@ -113,11 +116,12 @@ class JobListDirectory : public Directory {
   StatePointer state_;
 };
 
-void prepare_ranks(const StatePointer& state) {
+// The last job destroys `end`, which makes its future ready.
+void prepare_ranks(const StatePointer& state, const std::shared_ptr<std::promise<void>>& end) {
   const auto snapshot = state->scanner.scan_processes();
   if (!snapshot) return;
   for (const auto& [pid, rank] : (*snapshot)->ranks)
-    get_background_threads().submit_job([state, rank = rank] { prepare_target(*rank, state->modules); });
+    get_background_threads().submit_job([state, rank = rank, end] { prepare_target(*rank, state->modules); });
 }
 
 // Closes the descriptors of a job that has ended, even if no request follows. Ends with the provider.
@@ -145,8 +149,12 @@ class ProcfsProvider : public RealProcessProvider {
   // Later scans read only the processes that have changed.
   void prepare_first_request() override {
     get_background_threads().submit_job(prepare_user_mode_timers);
-    get_background_threads().submit_job([state = state_] { prepare_ranks(state); });
+    auto end = std::make_shared<std::promise<void>>();
+    const std::future<void> preparation = end->get_future();
+    get_background_threads().submit_job(
+        [state = state_, end = std::move(end)] { prepare_ranks(state, end); });
     get_background_threads().submit_job([state = std::weak_ptr(state_)] { release_exited_processes(state); });
+    preparation.wait_for(kMaxPreparationDelay);
   }
 
   void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }

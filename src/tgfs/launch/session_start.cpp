@@ -2,7 +2,9 @@
 
 #include <sys/file.h>
 
+#include "base/common/thread_pool.h"
 #include "client/client.h"
+#include "provider/process/capture/user_mode_timer.h"
 #include "provider/simulated/workload.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/agent.h"
@@ -54,6 +56,7 @@ Result<MessagesByName> start_simulation(const SessionDirectory& session, const L
 Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
   if (const std::string warning = explain_ptrace_restriction(); !warning.empty())
     print_diagnostic("warning: " + warning);
+  get_background_threads().submit_job(process::prepare_user_mode_timers);
   const DaemonOptions front_end_options = make_local_daemon_options(session, plan, DaemonMode::kFrontEnd);
   const DaemonOptions node_options = make_local_daemon_options(session, plan, DaemonMode::kNode);
   StartingDaemon front_end(get_session_tag(session), format_daemon_arguments(front_end_options));

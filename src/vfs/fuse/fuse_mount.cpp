@@ -16,7 +16,7 @@ namespace {
 constexpr unsigned kMaxTransferBytes = 1U << 20;
 static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
 // The kernel faults in the client's buffer for a whole request, which takes 0.7 ms for a new buffer of 1 MiB.
-constexpr unsigned kSmallReadBytes = 64U << 10;
+constexpr unsigned kSmallReadBytes = 128U << 10;
 
 // From Linux 6.5 on, sendfile reads through the page cache. Up to 5.18, copy_file_range copies between file
 // systems, and stops at the inode's size. This protocol version, of Linux 6.2, lies between them.

@@ -103,8 +103,8 @@ Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext
   if (const StackSetPointer stacks = find_sleeping_stack(read).stacks)
     return format_stacks(read, stacks, {}, queries);
   std::atomic<Duration>& read_time = target.read_times[static_cast<size_t>(read.selection)];
-  const StepHints hints{read_time.load() != Duration() ? read_time.load() : kFirstReadTime,
-                        target.get_thread_record(target.process->get_pid())->sampled_cpu};
+  if (read_time.load() == Duration()) read_time = kFirstReadTime;
+  const StepHints hints{read_time, target.get_thread_record(target.process->get_pid())->sampled_cpu};
   auto run_step =
       [read, hints, &read_time, total_time = Duration(),
        task = std::shared_ptr<StepTask<Result<Bytes>>>()](QueryContext& context) mutable -> StepResult {
@@ -126,6 +126,7 @@ Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext
 }
 
 void prepare_target(const Process& process, ModuleCache& modules) {
+  if (modules.get_target(process)->read_times[0].load() != Duration()) return;  // A read has come first.
   auto address_space = open_address_space(process, modules);
   if (!address_space) return;
   const PythonCapture python(*address_space);

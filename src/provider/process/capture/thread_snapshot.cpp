@@ -29,8 +29,9 @@ constexpr Duration kMinAttemptTimeout = 100ms;
 // A stop ends by itself, in case its inspection blocks. Each attempt that was too slow gets a longer pause.
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kMaxPause = 500ms;
-// A thread that has a CPU gives its sample within this time.
-constexpr Duration kSampleDelay = 60us;
+// A thread that gets the caller's CPU gives its sample within this time, unless the caller preempts it.
+constexpr Duration kSampleDelay = 150us;
+constexpr Duration kSamplePollInterval = 60us;
 
 }  // namespace
 
@@ -46,11 +47,11 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
     if (timer_) {
       co_yield Clock::now() + kSampleDelay;
       // The thread may be waiting for the caller's CPU, so the caller sleeps once before the first check.
-      for (TimePoint check_time = Clock::now() + 2 * kSampleDelay; !copy_sample();) {
+      for (TimePoint check_time = Clock::now() + kSampleDelay; !copy_sample();) {
         const TimePoint now = Clock::now();
         if (now >= attempt_deadline || (now >= check_time && !is_in_context(process_, thread_id_, {}))) break;
         if (now >= check_time) check_time = now + (now - attempt_time);
-        co_yield now + std::clamp<Duration>((now - attempt_time) / 16, kSampleDelay, 5ms);
+        co_yield now + std::clamp<Duration>((now - attempt_time) / 16, kSamplePollInterval, 5ms);
       }
       is_complete = record->was_sampled = !timer_ || copy_sample();
       timer_.reset();
