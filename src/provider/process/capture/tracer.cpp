@@ -16,6 +16,9 @@
 #include "base/common/thread_pool.h"
 #include "provider/process/stop_state.h"
 
+// glibc's other name of sigaction. ThreadSanitizer intercepts the usual one, and delays the handler.
+extern "C" decltype(sigaction) set_immediate_handler asm("__sigaction");
+
 namespace tgfs::process {
 namespace {
 
@@ -46,11 +49,10 @@ bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
   action.sa_sigaction = [](int /*signal_number*/, siginfo_t* /*info*/, void* context) {
     arch::cancel_system_call(*static_cast<ucontext_t*>(context), SYS_ptrace);
   };
-  // ThreadSanitizer would delay the handler of a signal that is usually asynchronous.
-  sigevent event{.sigev_signo = SIGSYS, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un = {._tid = thread_id}};
+  sigevent event{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un = {._tid = thread_id}};
   const itimerspec period{{0, kPollInterval.count()}, {0, kPollInterval.count()}};
-  return sigaction(SIGSYS, &action, nullptr) == 0 && timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 &&
-         timer_settime(timer, 0, &period, nullptr) == 0;
+  return set_immediate_handler(SIGURG, &action, nullptr) == 0 &&
+         timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 && timer_settime(timer, 0, &period, nullptr) == 0;
 }
 
 }  // namespace
