@@ -128,3 +128,47 @@ every run on a loaded machine. Our first guess was too many runnable workers, bu
 reads and digests off the event loop did not help. A profile showed page faults as half of the daemons' time: the mmap
 threshold of 1 MiB gave each content fresh pages. With a threshold of 4 MiB, and contents above 256 KiB digested on a worker,
 two of two runs passed at a load average of 115. The two changes were not measured separately on a quiet machine.
+
+That did not end the failures. The same load on a busy machine, one run of 10-15 s for each row, with the small read in ms:
+
+| design | p50 | worst | large reads that succeeded |
+| --- | --- | --- | --- |
+| Before (three runs) | 439-554 | 782-909, and partial twice | 3-9 of about 500 |
+| One thread a node computes at a time ([patch](alternatives/compute-permits.patch), two runs) | 395-425 | 809-887 | 6-8 |
+| Workers at nice 10 | 295 | 710 | 12 |
+| Workers at nice 19 | 593 | 925, and partial seven times | 2 |
+| Workers with a time slice of 50 ms | 396 | 639 | 6 |
+| No fetch before the last state | 469 | 593 | 7 |
+| A window of 512 KiB | 341 | 527 | 0 |
+| **A read reserves the size of its predecessor before its trip** | **84** | **537 for the first, then 179** | **36** |
+
+The cause was refused work. The front end learns a result's size only after every node has read and digested its files. The 24 reads
+grew together until most were refused, and their clients repeated them. That kept 50 workers runnable, and by `schedstat` a relay's event
+loop waited for a core during 10 of 15 s. We first blamed the number of threads, then their priority, then the window. A low priority
+is worse than none; our guess is that a starved worker holds the mmap lock. The first burst of equal reads still does all its work.
+
+## What was still outside the budget
+
+| memory | how a client raised it | now |
+| --- | --- | --- |
+| Four caches of 8 to 32 MiB | Distinct contents or symbols | They use the free part of the budget, and a reservation evicts them. |
+| Receive buffers, 64 MiB a link | A listing of a large directory on many nodes | Reserved from the frame's header. A refused reply is replaced by a failure of its nodes, which its first bytes name. |
+| Send queues, 64 MiB a link | The same, and long options, once for each link | The same for replies. A request is charged for each link at its call. A stalled queue closes its link after 10 s. |
+| Error messages | A field name of 2 MiB, repeated for each member: 79 MiB on a node of 32 ranks | The name is cut. |
+| Cached filters, `stat` hints | Long options and paths | One long filter at most; hints by digest. |
+| Connections, partial requests, the topology, pending questions, labels, files of named groups | Their number | Reserved. |
+| Inodes | `find` | See below. |
+
+Refusing every large reply was our mistake: a read that has filled the budget then can't receive the contents that it has reserved.
+Replies to fetches are exempt, since the window bounds them. Letting a refused frame wait in its socket was not built, because the
+heartbeats behind it would make a healthy child suspect.
+
+No way to make the kernel forget an inode works below an open directory on all kernels without the lock above. So the front end forgets
+unused inodes itself and answers `ESTALE`, at which the kernel repeats the lookup. It can't do that for a working directory or an `O_PATH`
+descriptor, so directories that were entered or named outlast those of a walk.
+
+## Listings of 160,000 nodes
+
+One of three concurrent listings of 5,120,000 ranks succeeded. Each node's run was an entry of 640 bytes, and the socket's reply was
+encoded at once, in 112 MB. Relays now join adjacent runs, and the reply is encoded as the client reads it. Our first version joined
+only exclusive entries, which a job's ranks are not; a test of 32 nodes did not notice.

@@ -214,7 +214,9 @@ def test_find_stays_within_the_budget_and_keeps_directories_in_use(start_cluster
     command = ["sh", "-c", "read line; cat status ../3/status"]
     with subprocess.Popen(command, cwd=job / "2", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
         with expect_peak_growth_below(cluster, 6):
-            listing = subprocess.check_output(["find", job, "-mindepth", "1", "-maxdepth", "1", "-printf", "%s\\n"])
+            listing = subprocess.check_output(
+                ["find", job, "-mindepth", "1", "-maxdepth", "1", "-printf", "%s\\n"]
+            )
         assert re.findall(rb"rank: (\d+)", shell.communicate()[0]) == [b"2", b"3"]
     assert listing.count(b"\n") == 40000
     assert os.stat("stack", dir_fd=descriptor).st_size == 0
