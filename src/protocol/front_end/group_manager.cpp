@@ -193,7 +193,9 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
                 .map([&](SharedReservation memory) {
                   return SharedOpen{{{.group = group->id}, membership, path, std::move(memory)}, first_read};
                 }));
-        if (first_read && first_read->is_ready()) render_first_read(path, first_read);
+        // A single file has no report, and `read_file` takes the results itself.
+        if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
+          render_first_read(path, first_read);
         first_reads_.discard_read(first_read);
         queues_.release_queue(queue);
       });
