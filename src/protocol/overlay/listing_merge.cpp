@@ -1,6 +1,7 @@
 #include "protocol/overlay/listing_merge.h"
 
 #include <algorithm>
+#include <functional>
 #include <unordered_map>
 
 namespace tgfs {
@@ -56,10 +57,10 @@ bool extend_entry(ListingEntry& entry, const ListingEntry& next) {
 }
 
 void join_adjacent_runs(std::vector<ListingEntry>& entries) {
-  const auto tail = std::ranges::stable_partition(entries, std::not_fn(is_joinable));
+  const auto tail = std::stable_partition(entries.begin(), entries.end(), std::not_fn(is_joinable));
   std::vector<ListingEntry> runs =
-      transpose_cycles({std::move_iterator(tail.begin()), std::move_iterator(tail.end())});
-  entries.erase(tail.begin(), tail.end());
+      transpose_cycles({std::move_iterator(tail), std::move_iterator(entries.end())});
+  entries.erase(tail, entries.end());
   sort_entries(runs);
   for (ListingEntry& run : runs) {
     if (&run == runs.data() || !extend_entry(entries.back(), run)) entries.push_back(std::move(run));

@@ -1,7 +1,6 @@
 #include "vfs/socket/encoded_listing.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace tgfs {
 namespace {
@@ -11,10 +10,17 @@ class EncodedEntries final : public LazyText {
   explicit EncodedEntries(Listing listing) : listing_(std::move(listing)) {
     const auto get_size = [this](size_t index) { return encode_value(listing_.get_entry(index)).size(); };
     for (size_t begin = 0, end = 0; begin < listing_.size(); begin = end) {
-      // The sizes ascend within a run.
-      const auto indexes = std::views::iota(begin, listing_.get_run_end(begin));
       const size_t entry_size = get_size(begin);
-      end = begin + (std::ranges::upper_bound(indexes, entry_size, {}, get_size) - indexes.begin());
+      // A binary search, since the sizes ascend within a run.
+      end = begin + 1;
+      for (size_t limit = listing_.get_run_end(begin); end < limit;) {
+        const size_t middle = end + (limit - end) / 2;
+        if (get_size(middle) == entry_size) {
+          end = middle + 1;
+        } else {
+          limit = middle;
+        }
+      }
       if (segments_.empty() || segments_.back().entry_size != entry_size)
         segments_.push_back({size_, begin, entry_size});
       size_ += (end - begin) * entry_size;
