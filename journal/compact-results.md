@@ -37,7 +37,7 @@ Huge pages for the library's buffer take a read in C from 109-116 ms to 90-103. 
    With the new layout, the first read at 160,000 nodes fell from 18 ms to 9, and the further reads from 53 to 37 (one run each).
 4. **One store for each token** instead of two gained nothing.
 
-Replies are not sorted as they arrive, because a member's index is known only when the open has ended.
+[The serial part](serial-part.md) has the later designs, such as storing labels as they arrive.
 
 ## What remains
 

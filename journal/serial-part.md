@@ -1,0 +1,94 @@
+# The serial part of an open and read
+
+## Problem
+
+At 160,000 nodes, 48 ms of an open and read lay outside the trip through the tree. At 1,024 nodes, that part is most of the
+distance to tuned MRNet.
+
+## Timeline
+
+Medians in ms, before the changes below. The client is Python, and reads 1 MiB at a time through the mount. The first three columns
+are the middle of three runs on an idle 32-core AMD EPYC VM; the last is one run on 33 VMs of 8 cores.
+
+| part | 1,024 nodes | 16,000 | 2,500 of 2,048 ranks | 160,000 |
+| --- | --- | --- | --- | --- |
+| From `open()` to the first request | 0.19 | 0.23 | 0.4 | 0.6 |
+| From the last reply to the open's return | 0.10 | 0.10 | 0.1 | 0.2 |
+| Counting and storing the labels | 0.13 | 0.51 | 1.9 | 2.0 |
+| Sorting them, and escaping the stacks | 0.30 | 0.72 | 4.2 | 3.4 |
+| Printing the ranks | 0.05 | 0.76 | 7.0 | 7.8 |
+| The kernel's copy to the client | 0.12 | 0.72 | 6.8 | 7.3 |
+| The remainder: the client's buffers, and wake-ups | 0.5 | 1.4 | 22 | 31 |
+| **All** | 1.43 | 4.46 | 42.9 | 53.0 |
+
+The kernel faults in the client's buffer before it sends a read request, so the front end can't shorten most of the remainder.
+
+## Designs
+
+The serial part, as the range of three runs on the same machines. The designs alternate within one session
+([patch](alternatives/serial-part-switches.patch) on 2b5bd35, with the letter of each switch). A run has 50, 12, 7 and 4 reads of
+each, so the last two columns resolve only about 4 ms.
+
+| design | 1,024 | 16,000 | 2,500 of 2,048 | 160,000 |
+| --- | --- | --- | --- | --- |
+| Before | 1.42-1.53 | 4.3-4.6 | 42-43 | 50-55 |
+| **Render at the open's end, not at the read call** (E) | 1.27-1.35 | 3.9-4.6 | 39-42 | 44-48 |
+| **Store labels as they arrive, under the previous open's offsets** (F) | 1.37-1.45 | 3.8-3.9 | 37-40 | 41-50 |
+| Poll `/dev/fuse` for 1 ms after a reply (P) | 1.31-1.45 | 4.0-4.2 | 39-42 | 42-47 |
+| Helper threads poll between the parallel phases (S) | | 4.0-4.5 | 39-42 | 46-51 |
+| S, and each reply printed by eight threads (R) | | | 39-42 | 45-50 |
+| Print the next range ahead on the event loop (A) | | | 43-47 | 44-53 |
+| Print it ahead on a worker (W) | | 4.7 | 46-48 | |
+| Reuse a closed file's inode, which saves a lookup (L) | 1.45-1.60 | | | |
+| Escape stacks in blocks of 16 bytes (J) | 1.46-1.54 | | | |
+| `max_read` of 128 KiB; 256 KiB | 1.45-1.55; 1.39-1.55 | | | |
+| E, F and P, with L or S or both, and W in the middle two | 1.05-1.15 | 3.7-3.8 | 37-38 | 39-45 |
+
+Polling gains on an idle host, but on a loaded one it took the serial part at 1,024 nodes from 2.0 ms to 3.2-3.4, so neither P nor S
+is used. We expected printing ahead to hide 7 ms; it lost on a worker as it had on the event loop. A smaller `max_read` saves page
+faults at the end of the file, and spends that on more requests. The escaping was not the cost that we took it for: that was
+printing the first 10,000 ranks by string appends, and a UTF-8 check by bytes (0.50 to 0.39 ms for the fourth row, on a loaded host).
+
+E at first also took the first read of a single file, which has no report, and that read then timed out.
+
+## `tgfs stacks --format folded`
+
+Most of "the tool's own time" was spent on the nodes. At 16,000 nodes, medians of seven in each of nine rounds:
+
+| | ms |
+| --- | --- |
+| Open plus read; the same without rank sets, as the tool reads | 67-74; 63-68 |
+| The tool, with each node listing its jobs for a survey that nothing used | 74-82 |
+| **The tool** | 73-80 |
+| The tool with `--no-cut` | 67-77 |
+| `tgfs stacks --help`; `true`, both under `timeout` | 4.0-5.3; 2.4-3.5 |
+
+In all rows the stacks bypass the JSON parser, which had taken a quarter of the tool's CPU time. The cut digests each stack a second time.
+
+## The first read, and the diagnosis, at 160,000 nodes
+
+One launch for each row, on VMs that had run one before ([patch](alternatives/first-read-and-diagnosis-switches.patch) on 92a3101).
+
+| design | first read | later p50 | ratio |
+| --- | --- | --- | --- |
+| **Nodes attach at most 8 KiB of stacks** | 506 | 178 | 2.8 |
+| One node in 61 attaches all its stacks, to save the fetch | 817 | 230 | 3.6 |
+| The front end reads the job every 0.5 s while nodes join | 270 | 214 | 1.26 |
+
+In one first read of 540 ms, the trip took 319 and the fetch about 28. So the cost is each daemon's first pass, and only an earlier read
+removes it. That meets the target, but is not used: it samples a job that nobody asked about, with a stop where perf events are not allowed.
+
+`tgfs diagnose` took 5.5 s, of which 1.0 s followed the last sample. It copied the suspects' rank sets, and counted their ranks in each
+comparison of a sort. Without that, and with a faster trip, it takes 4.5 s and then 4.1. Reading the evidence at its open, and the stop
+states during the verdict, gave 3.9 and 3.8 s. That is not used, because an extended diagnosis would report old states.
+
+## Targets
+
+| target | figure | designs built | figure of each |
+| --- | --- | --- | --- |
+| 160,000 nodes: 2x and 2.5x the floor (63, 85) | Missed: 189, 245 | E, F, P, S, R, A | 44-48, 41-50, 42-47, 46-51, 45-50, 44-53 outside the trip, from 50-55 |
+| 16,000 nodes on one machine: 2x the floor | The serial part is under 4 ms; the trip decides | E, F, P, S, W | 3.9-4.6, 3.8-3.9, 4.0-4.2, 4.0-4.5, 4.7, from 4.3-4.6 |
+| 1,024 nodes: ahead of MRNet (4.1-4.6) | Missed by these changes alone: 6.0-6.5 at best, from 6.4-6.7 | E, F, P, L, J, `max_read` | 6.2-6.7, 6.5-6.9, 6.3-6.7, 6.5-7.0, 6.4-6.9, 6.4-6.9 |
+| Folded: 1.2x | Met on 2b5bd35: 1.06-1.10x | With and without the survey | 74-82, 73-80 |
+| First read at 160,000 nodes: 1.3x | Missed: 2.8x | More attachments; reads during the launch | 3.6x; 1.26x |
+| Diagnosis at 160,000 nodes: 5 s | Met: 4.1-4.5 s | No copies; also overlapped reads | 4.1-4.5; 3.8-3.9 |
