@@ -100,3 +100,5 @@ OpenSSL has deprecated, another linker, and a list of symbols that goes stale.
 **Why twice the floor is missed.** The daemons' 117 us a node are 58 ms on 32 cores, and for another 14 ms cores are idle, 8 of them
 while the front end's one thread works. The kernel's part alone, about 29 us in a node server and 26 in a relay, equals the whole floor.
 Kernel TLS was not available. No other TLS library was measured.
+
+[working-set.md](working-set.md) continues this entry.
