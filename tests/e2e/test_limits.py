@@ -236,7 +236,7 @@ def test_connections_beyond_the_budget_are_refused_with_the_cause(start_cluster)
     wait_until(lambda: cluster.run("ls", "jobs", check=False).returncode == 0, "the release")
 
 
-def test_replies_beyond_the_budget_fail_only_their_nodes(start_cluster, tmp_path):
+def test_large_listing_of_many_nodes_is_refused_within_the_budgets(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "target").touch()
     for index in range(15000):
