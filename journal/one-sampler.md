@@ -44,28 +44,77 @@ as unknown, and the sample is repeated only if the stack is then not proven.
 | 0.9 ms | 2.36, 89 us | 2.80, 136 us |
 | 0.45 ms | 2.08, 120 us | not run |
 
-The floor was 1.03-1.14 ms. The choice is 0.6 ms.
+The floor was 1.03-1.14 ms. The first choice was 0.6 ms, and is now 0.45 ms.
 
 A resumed rank keeps its CPU until the next tick, and the worker that shared that CPU waited 3-5 ms. Resuming all ranks after the
 unwinding gave 5.3 ms against 7.3 ms for `alternatives/resume-after-copy.patch`, on an overcommitted host.
 
 A scheduler trace showed 0.6 ms in the client itself. For direct I/O, FUSE faults in the buffer for a whole request, and
 Python's buffer of 1 MiB is new each time. Requests of 64 KiB gave 2.74 ms against 3.53 ms. Large results need more round trips
-then, so only small sessions use them.
+then, so only small sessions use them. They still cost those sessions 10-20% of a large file's throughput, so the size is now 128 KiB.
+MB/s in three alternating runs, and one run for the time:
+
+| request | an exported file, in reads of 128 KiB | in reads of 1 MiB | a group's result of 12 MB | time of a stack read, in floors |
+| --- | --- | --- | --- | --- |
+| 64 KiB | 265-271 | 259-303 | 202-213 | 1.9 |
+| **128 KiB** | 273-304 | 311-326 | 223-239 | not run alone |
+| 1 MiB, as in 0.2.0 | 298 | 290-345 | 233-273 | 2.6 |
+
+## The roofline
+
+A sampled rank needs four system calls and one for each file in its stack: two checks for an `execve`, the arming of the timer,
+`stat`, and `PROCMAP_QUERY`. Arming alone is 36% of the CPU time with one worker, or about 27 us. A scheduler trace of a read of 1.96 ms:
+
+| part | ms | wake-ups |
+| --- | --- | --- |
+| The client, FUSE and the front end, before and after the node | 0.66 | 5 of the front end |
+| The event loop: the open, and later the reply | 0.35 | 3 |
+| Four workers: arming, 0.8 ms in all, and unwinding | 0.95 | 10 |
+
+The floor program has none of the first two rows, which take as long as all of it. So twice the floor leaves 1 ms for 2.1 ms
+of CPU time, and needs at least three workers. Each further worker adds about 10 us to a rank's CPU time, for its wake-ups and cold caches.
+**The targets for the time and for the CPU time thus exclude each other in these VMs.**
+
+## Wake-ups
+
+A worker displaces the rank on its CPU, so it sleeps for that rank's sample first. The guess was that 60 us suffice. In a bare program
+a sleep of 60 or 90 us gave the sample in 2 of 80 attempts, of 120 us in 17, and of 150 us in 76. All workers had therefore been
+polling for each other's ranks for the last 0.2-0.5 ms of a read.
+
+The traces suggested four more designs. Each row of a table is one run of 150-200 reads, in which only the named part differs.
+
+| with `worker-affinity`, `worker-shares` and `completion-on-worker` | time | floor | CPU time | MPICH's time |
+| --- | --- | --- | --- | --- |
+| All three | 2.09 | 0.98 | 113 | 7.3 |
+| The event loop sends the reply | 1.86 | 1.01 | 115 | 10.7 |
+| The kernel chooses the workers' CPUs | 1.79 | 1.06 | 98 | 6.6 |
+| The last worker sleeps, and does not move to another CPU | 1.85 | 0.94 | 110 | 10.5 |
+| 0.4 ms of work for each worker, not 0.6 | 1.62 | 0.97 | 115 | 6.8 |
+| A time slice of 0.1 ms, not 0.7 | 1.84 | 1.01 | 112 | 7.0 |
+
+So the first two gain nothing, although the kernel did gather the workers on one or two CPUs, and although in the bare program a thread that
+had just run got another CPU within 89 us at p90 and its own within 3,685 us. `wake-on-other-cpu.patch`, a simpler affinity, took 1.96-2.55 ms
+against 2.10-2.41 ms in three alternating runs.
+
+With shares, the workers finish at different times, and the ranks that one resumes preempt the others: 5.0 ms without perf events.
+`joint-release.patch` made that 2.9 ms. But in 2 of 13 runs a tracer was then still attached 5 ms after a reply.
 
 ## MPICH
 
-MPICH's ranks took 5.6-7.4 ms with every time slice from 0.1 to 0.7 ms and every worker count, at the same CPU time as the test's
-loop. The probable cause is that Hydra gives each rank a session, and so with autogroups the weight of the whole node server. In
-traces, threads of the node server were woken on one CPU, and then waited a tick for the rank there.
-`alternatives/wake-on-other-cpu.patch` is the next thing to measure. Sampling the worker's own CPU first made no measurable difference.
+MPICH's ranks took 5.6-7.4 ms with every time slice and worker count, at the same CPU time as the test's loop. Hydra gives each
+rank a session, and so with autogroups the weight of the whole node server, whose threads share theirs. In traces a worker that had
+run for 1.1 ms then waited 12 ms for its CPU. With `SCHED_FIFO` the read took 2.1 ms against 6.5 ms, which confirms the cause.
+
+None of the designs above repairs it, and neither do pauses of 30 ms between reads. A nice value of -15 for the node server's own session does. That
+is about the weight that it has against the ranks of other launchers, which share one session. It needs a privilege.
+Not built: workers in processes with a session each, which would need none, but could not share the caches.
 
 ## Stale code
 
 | check | outcome |
 | --- | --- |
 | perf's mapping records | Not built: the event must stay enabled, and many hosts refuse it. |
-| The page fault count alone (`alternatives/page-fault-check.patch`) | One read of 3.4 us, but `mremap` moves code without a fault. |
+| The page fault count alone (`alternatives/page-fault-check.patch`) | 145-185 us of CPU time against 195-232 us without `PROCMAP_QUERY`, in three alternating runs. But `mremap` moves code without a fault. |
 | Each mapping that the stack uses (chosen) | 0.6 us with `PROCMAP_QUERY`, and 4 us with a link in `map_files`, on a loaded host. |
 
 That check follows the snapshot, so a rank that alternated two libraries at one address got the other's names. Comparing the
@@ -77,3 +126,23 @@ records the count that preceded its check. A process that keeps faulting is unwo
 The tracer passed the signal on, since the thread ignored it. A thread that installed a handler after its masks were read got
 it: 986 times in the test that now covers this. The tracer now suppresses it, and stays attached while it is pending. A thread that
 blocks it in that window and then calls `sigwait` still accepts it. Only `SIGSTOP` can't be blocked, and would stop the job if the node server died.
+
+## A seizure that waits for an execve
+
+The kernel restarts `PTRACE_SEIZE` after any handler. The first version therefore jumped out of the handler, when a worker noticed the
+delay. The outcome of the call was then unknown, and a blocked worker noticed nothing. Now the tracer has its own timer, whose handler
+returns, with the program counter after the system call and `EINTR` as its result. `pthread_cancel` was rejected because it loads `libgcc_s`,
+and a tracer for each process because of its wake-ups.
+
+## Results
+
+One run each unless a cell has a range. `docs/performance.md` has the chosen design's repeated runs.
+
+| target | figure | other designs, and their figures |
+| --- | --- | --- |
+| p50: 2 floors | 1.67-1.96 with shares | One worker: 2.5-3.1. `lingering-timer`: 2.0-2.3. `wake-on-other-cpu`: 1.9-2.7. |
+| CPU time: 60 us | Missed: 98-117 | One worker: 71-85. `lingering-timer`: 78-98. Both: 56-57, at 2.3 floors, and only for reads within 50 ms. |
+| First read: 10 ms | 4.4-9.4, with `tgfs up` at 54-61 | [Two designs](open-and-first-read.md) |
+| p50 without perf events | Missed: 2.0-2.8 floors | One worker: 2.8-3.5. `page-fault-check`: 1.9-2.7. `worker-shares` with `joint-release`: 1.8-2.4. |
+| CPU time without perf events | Missed: 192-232 | The same three: 97-120, 145-185 and 157-183. |
+| MPICH's p50 | With the privilege, 1.7-3.0 floors on an overcommitted host. Missed without it: 6.2-6.5 ms | `worker-affinity`, `worker-shares`, `completion-on-worker`: 6.6-10.7 ms. `SCHED_FIFO`: 2.1 ms. |

@@ -30,10 +30,17 @@ targets. The guess that those two would suffice was wrong. Timelines of the syst
 
 `tgfs up` ran the forks and execs of its two daemons in sequence, about 30 ms each on a saturated host. They now overlap.
 
-Two further designs were built. Neither they nor the overlap have been timed on an idle machine:
+The RCU grace period turned out to be nearly all of it. In one series the first read took 31-49 ms whenever the previous run had used no
+perf event, and otherwise 4-14 ms. Three alternating runs each, after the kernel had dropped its hooks, in ms:
 
-- `alternatives/wait-for-preparation.patch` spends up to 25 ms of the saved time on waiting for the preparation before `tgfs up` returns.
-- `alternatives/initial-worker-threads.patch` starts five worker threads with the node server.
+| design | `tgfs up` | first read |
+| --- | --- | --- |
+| `tgfs up` creates a perf event before it starts the daemons | 55-64 | 6.1-8.5 |
+| The node server waits up to 25 ms for its preparation before it joins | 65-69 | 4.5-7.8 |
+| Both | 70-82 | 5.1-6.3 |
+
+The choice is both, with a wait of 10 ms. These runs also started six workers in advance (`alternatives/worker-affinity.patch`), which
+was dropped: the series above reached 4 ms without it.
 
 ## The first `tgfs stacks` of 8 PyTorch ranks
 
