@@ -36,7 +36,9 @@ def parse_arguments() -> argparse.Namespace:
         if name in MACHINE_COMMANDS:
             add("--machine", type=int, required=True, help="this machine's index in --hostfile")
         if name in ("floor", "operations"):
-            add("--samples", type=int, default=200, help="for each figure; a tenth for stop and resume")
+            add("--samples", type=int, default=200, help="for each figure")
+        if name == "operations":
+            add("--stop-samples", type=int, default=50, help="for stop, resume and the read that follows")
         if name == "history":
             add("--duration", type=float, default=60, help="seconds to record")
             add("--interval", type=float, default=0.05, help="mean seconds between the calls of one client")
@@ -53,7 +55,7 @@ def run_front_end_command(layout: Layout, arguments: argparse.Namespace) -> dict
         if arguments.command == "launch":
             return front_end.measure_launch()
         if arguments.command == "operations":
-            return front_end.measure_operations(arguments.samples)
+            return front_end.measure_operations(arguments.samples, arguments.stop_samples)
         if arguments.command == "diagnose":
             return front_end.measure_diagnosis()
         return record_history(front_end, arguments.duration, arguments.interval)

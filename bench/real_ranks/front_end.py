@@ -115,7 +115,7 @@ class FrontEnd(Session):
             "class_count": len(json.loads(data)["result"]),
         }
 
-    def measure_operations(self, sample_count: int) -> Json:
+    def measure_operations(self, sample_count: int, stop_sample_count: int) -> Json:
         """Open plus read, read, stop and resume. After a resume, no rank's stack is known to be unchanged."""
         checker = self.create_checker(self.time_open_and_read()[1])
         latencies_s: dict[str, list[float]] = {
@@ -139,7 +139,7 @@ class FrontEnd(Session):
         control_file = self.open_group(f"jobs/{JOB_NAME}/@all:format=json/ctl")
         state_file = self.open_group(f"jobs/{JOB_NAME}/@all:format=json:field=state/status")
         state_file.read_bytes()
-        for command, state in [("stop", "stopped"), ("resume", "running")] * max(1, sample_count // 10):
+        for command, state in [("stop", "stopped"), ("resume", "running")] * stop_sample_count:
             start = time.perf_counter()
             try:
                 os.write(control_file.fileno(), f"{command}\n".encode())

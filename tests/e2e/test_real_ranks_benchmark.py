@@ -49,7 +49,7 @@ def test_real_ranks_benchmark_checks_its_answers(format_command):
         return json.loads(subprocess.check_output(format_command(*arguments)).splitlines()[-1])
 
     assert run_command("launch")["class_count"] > 10
-    assert run_command("operations", "--samples=5")["partial_result_count"] == 0
+    assert run_command("operations", "--samples=5", "--stop-samples=2")["partial_result_count"] == 0
     assert run_command("capture", "--machine=1")["capture_ms"] > 0
     assert "solve_density" in run_command("diagnose")["reason"]
     assert run_command("history", "--duration=2")["ranks_with_checked_counts"] == 48
