@@ -247,9 +247,8 @@ void PeerTable::discard_silence() {
   for (auto& [incarnation, peer] : peers_) {
     if (peer.has_answered && peer.silence == Duration{}) continue;
     record_recovery(peer, timing_);
-    if (!is_host_silent(peer)) continue;
     if (peer.health == Health::kSuspect) set_health(peer, Health::kUp, {});
-    reconnect_peer(peer);
+    if (is_host_silent(peer)) reconnect_peer(peer);
   }
 }
 

@@ -101,15 +101,17 @@ bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const Range
   return true;
 }
 
-// The front end has no parent to leave targets to, so it has a higher bound, and none behind a relay whose
-// host answers. Behind a silent host, only the links that nobody has answered count.
+// The front end has no parent to leave targets to, so it has a higher bound, and none behind a crashed relay.
+// Behind one that it has given up, only the links that nobody has answered count.
 bool Router::reserve_front_end_links(const Gather& gather, const RoutePointer& route,
                                      const RangeSet& targets) {
   const Peer& relay = peers_.use_peer(route);
   const size_t max_count = timing_.max_front_end_bypass_link_count;
   if (relay.health == Health::kDown) return true;
-  if (is_usable(gather, relay)) return peers_.reserve_peers(*route, targets, max_count / 2);
-  if (!peers_.is_host_silent(relay)) return true;
+  // An expired probe alone may be due to the front end's own backlog.
+  const bool has_failed =
+      relay.health == Health::kSuspect || (!is_usable(gather, relay) && peers_.is_host_silent(relay));
+  if (!has_failed) return peers_.reserve_peers(*route, targets, max_count / 2);
   // Each level leaves links to those below it, so some paths reach the nodes.
   size_t height = 0;
   for (const Route* level = route.get(); !level->children.empty(); level = level->children.front().get())
@@ -307,7 +309,7 @@ Duration Router::get_silence_limit(const Peer& peer) const {
   return peer.daemon->role == Role::kRelay ? hedge_policy_.get_delay() : timing_.hedge_delay;
 }
 
-// A peer that is slow but alive answers the probe, and gets the next one after the shortest probe timeout.
+// A peer that is slow but alive answers the probe, and gets the next one later.
 void Router::probe_silent_peers(Gather& gather) {
   for (Attempt& attempt : gather.attempts) {
     if (attempt.awaited.empty() || running_time_ < attempt.next_probe_time) continue;
@@ -315,7 +317,9 @@ void Router::probe_silent_peers(Gather& gather) {
     if (peer.probe_age ||
         (peer.has_answered && running_time_ - attempt.get_progress_time(peer) < get_silence_limit(peer)))
       continue;
-    attempt.next_probe_time = running_time_ + timing_.get_min_probe_timeout();
+    attempt.next_probe_time =
+        running_time_ +
+        (peer.daemon->role == Role::kRelay ? timing_.hedge_delay : timing_.get_min_probe_timeout());
     if (peer.has_answered && peer.daemon->role == Role::kRelay)
       peer.prior_host_silence = get_silence_limit(peer) - timing_.get_keepalive_interval();
     peers_.probe_peer(peer);

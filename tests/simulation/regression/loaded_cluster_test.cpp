@@ -92,7 +92,7 @@ TEST_F(LoadedClusterTest, LongPartitionOfAllTopRelaysCostsNoNodeOfAnotherMachine
 
 TEST_F(LoadedClusterTest, FrontEndThatWasCutOffRecoversWithFewLinks) {
   EXPECT_LT(run_partition({kFrontEndMachine}, 45s), 5s);
-  EXPECT_LT(cluster_.get_daemon(kFrontEndHost).take_usage().max_link_count, kNodeCount / 2);
+  EXPECT_LT(cluster_.get_daemon(kFrontEndHost).take_usage().max_link_count, kNodeCount / 5);
 }
 
 }  // namespace
