@@ -60,3 +60,16 @@ of that is the probe timeout, which a pause of under a second must not reach.
 Without a fault, the front end made 0 or 1 hedges in runs of about 30 reads. One earlier run made 953 around a single read of
 0.9 s, and another grew to 941 MiB with 233 hedges. Both causes are inferred: hedges around silent hosts had no rate limit even when
 no peer answered at all, and the front end had no bound on links for relays that were only late. Both limits now exist.
+
+## The probes of a lost machine
+
+Each level of a lost machine began its second of probing only when the bypass reached it. At 160,000 nodes, three machines with
+a top relay were cut off in turn, with one launch for each design. No other machine's node was absent.
+
+| design | the read during the cut, ms |
+| --- | --- |
+| A full second for each level | 1,547, 2,076, 2,052 |
+| 0.6 s for every new link to a silent host ([patch](alternatives/short-probe-for-new-links.patch)) | 1,405, 2,886, 1,815 |
+| **The silence of a relay counts, up to 0.5 s, for its children on the same host** | 1,819, 1,283, 1,265; 1,452 on other machines |
+
+The second design would also give up a host that pauses for less than a second.

@@ -49,9 +49,9 @@ The limit then moved to the machines, which each fork 5,153 daemons. Seconds for
 | --- | --- | --- | --- |
 | Batches of 1,024 nodes after all relays | 9.4, 12.3 | 6.6-8.4 | 3.1 GiB |
 | **Batches of 256 with their relays; the parser's buffers outside the heap** | 5.5, 6.8 | 4.0-4.7 | 2.5 GiB |
-| The same, and the parent keeps the link of the join ([patch](alternatives/join-link-reuse.patch)) | 5.6, 5.8 | 3.5-4.2 | 2.4 GiB |
+| The same, and the parent keeps the link of the join | 5.6, 5.8 | 3.5-4.2 | 2.4 GiB |
 
-The last saves a handshake and a third of the user time, but the kernel's forks and page faults dominate. It was not adopted,
+The last saves a handshake and a third of the user time, but the kernel's forks and page faults dominate. It was not adopted at first,
 because a host that accepts no connections would then look healthy until its relay fails.
 
 The whole launch takes 11.9 s on freshly booted machines (one run), with a peak of 179 MiB. That misses the target of 10 s: the
@@ -65,3 +65,23 @@ slowest machine forks for 7.6 s, and the 39 MB workload is parsed twice before t
   replies, so more daemons fall back. With 15 s, and at once only if the relay refuses or its host is silent, three launches peaked at 179-181 MiB.
 - **A wrong guess.** Launches of 25-33 s were blamed on routes that delay the replies to joins. In fact each machine first
   generated the benchmark's workload, in 13 to 37 s, and the clock started when the front end's machine had finished.
+
+## The last two seconds
+
+Seconds for one machine's daemons, the parse of the workload included. The 32 machines rotated through the designs in three later launches.
+
+| design | mean | slowest |
+| --- | --- | --- |
+| The parent connects to each node | 5.0 | 6.3 |
+| **A parent on the same host keeps the link of the join** | 4.5 | 5.8 |
+| The same, with the program's code on huge pages ([patch](alternatives/code-on-huge-pages.patch)) | 4.2 | 5.6 |
+
+Keeping the link only within a host removes the objection above, since no firewall was ever tested there. Huge pages help only
+a simulation, and hide its symbols from profilers.
+
+With the link kept, a launch on freshly booted machines took 11.1 s. `tgfs up --front-end-only` now validates the workload after
+the front end listens, and a large file is read into one buffer: together 9.6 s, on other machines. Later launches took 7.3 to 7.9 s
+before and after those two changes.
+
+Under srun, the launcher sends every agent the addresses of the first 32 relays that are ready; all 516 would be 165 MB through
+srun at 16,000 hosts. Each host still fetches the key from the front end. That launch was run only on six hosts.
