@@ -72,4 +72,6 @@ a top relay were cut off in turn, with one launch for each design. No other mach
 | 0.6 s for every new link to a silent host ([patch](alternatives/short-probe-for-new-links.patch)) | 1,405, 2,886, 1,815 |
 | **The silence of a relay counts, up to 0.5 s, for its children on the same host** | 1,819, 1,283, 1,265; 1,452 on other machines |
 
-The second design would also give up a host that pauses for less than a second.
+The second design would also give up a host that pauses for less than a second. A relay that had answered a probe got no other for 1 s.
+With 250 ms, four more cuts took 1,185, 1,230, 1,562 and 1,960 ms, so the target of 1,500 is met only in about half of the cuts. We did not
+find the cause of the slow ones. If some nodes of the machine answered before the cut, the next read waits about 1.2 s for those.

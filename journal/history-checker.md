@@ -167,7 +167,7 @@ direction for 12 s, one paused for 10 s, a power loss and a lost machine. Five c
 The second run, on f483b42, added three clients of the history checker.
 
 All 573 reads accounted for every rank within their deadlines, and 514 shared a trip. The 66 that overlapped no write showed the
-last one. The checker's 207 operations kept the five promises. These findings are **open**, and have no confirmed cause:
+last one. The checker's 207 operations kept the five promises. These findings led to [recovery-under-load.md](recovery-under-load.md):
 
 - In 3 of one client's 36 reads, 76 to 2,506 nodes of machines without a fault were absent, up to 13 s after a partition had ended.
   The first run did not record which nodes were absent.

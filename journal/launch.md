@@ -88,3 +88,13 @@ hosts, whose login tree has 10 inner hosts where the plan needs 11. A second rou
 Once the daemons ignored Slurm's SIGTERM, a job that ended with its session still up stayed in `COMPLETING` for all of
 `KillWait`: 20 s of 20 s in one run. Asking `squeue` from each node would flood the controller. Slurm ends a job with
 SIGCONT and SIGTERM, so the agent ends the daemons after that pair, once no other step of the job runs on its node.
+
+## A daemon that `down` cannot reach
+
+After the cut ends, its join is refused, as it also is after a crash of the front end. So it waited 10 minutes for a successor.
+
+| option | verdict |
+| --- | --- |
+| The daemon exits if some other daemons refuse connections too | Not built: a guess, which a few crashes make wrong |
+| The front end's port stays open, and refuses joins | Not built: the next session cannot have that port |
+| `down` leaves a process that dials those daemons | Chosen. The 5,163 daemons of a machine had ended within 5 s of its return. |

@@ -52,3 +52,10 @@ front end now uses what an operation has already established. A node that every 
 no monitoring parent reports it as up. That condition has to be kept and tested again at each report, because the hung
 relay's last report can still vouch for the node when the operation ends. An operation whose timeout is below about
 4 s gives up no node, so such operations still wait until the last level has been suspected.
+
+## Old daemons that are all silent
+
+No message can tell a front end of a roster whose daemons are all silent, so it needs state that survives its directory. The key
+must survive, so the roster's summary is now kept beside it. A file in the home directory would also have matched unrelated
+sessions with the same key and port. The front end renews the file, and one older than the orphan timeout is ignored: otherwise a
+session that a batch system had killed would make the next one partial.

@@ -38,8 +38,18 @@ partial listing, for one seed. The run is chaotic, so differences below 0.5 s me
 The retry gains nothing here. It serves `LostRelayHostsTest`, and a front end without descriptors. Faults now also travel as
 sets of daemons, not as a string for each; that gain was not measured.
 
+## At 160,000 nodes
+
+Four clients read, one wrote and one listed. In two runs, four machines were cut off in one direction for 12 s. No node of another
+machine was absent, and the reads that began 1 to 3 s after the end were complete. Without a fault, the front end made 1 or 2 hedges in a
+launch and 10 to 25 reads of one client. With five clients that saturate the machines, it made 29 needless ones in 10 s.
+
 ## What failed
 
+- **No bound behind a relay whose host answers.** When the front end's own cut of 12 s ended, it grew to 501 MiB. We infer that its
+  suspect relays then looked hung, so that it dialed all their children: 4,096 nodes did not reproduce it. With the bound, two
+  such cuts peaked at 201 MiB and 700 descriptors. The reads across one of them lacked 64 nodes that it had dialed during the cut, so
+  a daemon that hears from nobody now blames only its own children.
 - **A backoff after every hedge** took seconds for eight relays that really hung together. A hedge that delivers all nodes
   while its relay is still silent now resets it. Counting the first delivered node as a success was too generous: at 160,000
   nodes, some child always answers before its busy parent.

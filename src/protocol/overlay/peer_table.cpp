@@ -274,8 +274,8 @@ Peer* PeerTable::record_message(LinkId link) {
   const auto position = peers_by_link_.find(link);
   if (position == peers_by_link_.end()) return nullptr;
   Peer& peer = *position->second;
-  // The first answer after all children were silent shows that this daemon may have been the one cut off.
-  const bool was_isolated = std::exchange(idle_time_, {}) >= timing_.suspect_timeout;
+  const bool was_isolated = is_isolated();
+  idle_time_ = {};
   record_recovery(peer, timing_);
   peer.reset_count = 0;
   peer.is_checked = false;

@@ -80,6 +80,8 @@ class PeerTable {
   // Adds the children of `route` that have `targets`. Returns false instead if the peers that are not
   // monitored would exceed both `max_count` and the number of children of `route`.
   bool reserve_peers(const Route& route, const RangeSet& targets, size_t max_count);
+  // Returns whether no peer has answered for so long that this daemon may be the one that is cut off.
+  bool is_isolated() const { return idle_time_ >= timing_.suspect_timeout; }
   // Counts the peers that have answered on their current link.
   size_t get_connected_count() const { return connected_count_; }
   // Returns a responsive relay, preferably a child, that can act for the root of `route`, or null. The choice

@@ -76,7 +76,10 @@ void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const R
   } else if (route->role == Role::kRelay) {
     bypass_relay(gather, route, targets);
   } else if (peer.link_fault != LinkFault::kNoResources) {
-    gather.failed |= targets;
+    // Invariant: a daemon that hears from nobody is no witness of the failure of another's child.
+    if (peer.monitored_route || peer.health == Health::kDown || !peers_.is_isolated() ||
+        !peers_.is_host_silent(peer))
+      gather.failed |= targets;
   }
 }
 

@@ -135,6 +135,12 @@ TEST_F(BypassTest, FrontEndWithoutDescriptorsTriesAgain) {
   EXPECT_EQ(read_absent_members(group), "");
 }
 
+TEST_F(BypassTest, ReadThatOutlastsTheFrontEndsOwnCutLosesNoNode) {
+  Group& group = open_group({.timeout = 60s});
+  network_.isolate_hosts({kFrontEndHost}, 12s);
+  EXPECT_EQ(read_absent_members(group), "");
+}
+
 TEST_F(BypassTest, RelayThatHasJustReturnedEndsWithTheSession) {
   network_.isolate_hosts({kTopRelay}, 20s);
   scheduler_.run_for(20s);
