@@ -48,9 +48,8 @@ std::optional<Instruction> decode_instruction(std::span<const uint8_t> code, uin
 // Returns the sizes of the call instructions that can end at `return_address`, the most probable first.
 std::span<const size_t> list_call_sizes(uint64_t return_address);
 
-// Returns where a perf breakpoint can count the executions of the instruction at `address`, whose first bytes
-// are `code`.
-uint64_t choose_breakpoint_address(uint32_t code, uint64_t address);
+// Whether a perf breakpoint counts each execution of an instruction, and has no other effect on the thread.
+bool has_transparent_breakpoints();
 
 inline constexpr size_t kStubBytes = 12;
 // `code` is located at `address`. If it is a PLT entry, returns the address of the pointer that it jumps

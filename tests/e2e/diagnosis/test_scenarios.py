@@ -90,6 +90,18 @@ SOCKET_SCENARIOS = {
     "working_child": ("progressing", None),
     "slow_steps": ("progressing", None),
 }
+# Only breakpoints decide these, and tgfs sets none on aarch64.
+BREAKPOINT_SCENARIOS = {
+    "missing_file",
+    "polling_ring",
+    "rare_file_tests",
+    "read_beside_heartbeat",
+    "sleeping_calls",
+    "sleeping_pollers",
+    "spinning_calls",
+    "timed_waits",
+}
+UNDECIDABLE_SCENARIOS = BREAKPOINT_SCENARIOS if platform.machine() == "aarch64" else set()
 
 
 def diagnose_job(session, has_perf):
@@ -116,7 +128,7 @@ def build_program(program, *command):
 def check_diagnosis(session, directory, source, scenario, expected, has_perf=True):
     (directory / "started").touch()
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
-    verdict, culprits = expected
+    verdict, culprits = ("undetermined", None) if scenario in UNDECIDABLE_SCENARIOS else expected
     diagnosis = diagnose_job(session, has_perf)
     assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
@@ -170,6 +182,8 @@ def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
 def test_mock_transport(session, tmp_path, scenario, has_perf, verdict):
     source, program = PROGRAM_DIRECTORY / "mock_transport.cpp", tmp_path / "rank"
     build_program(program, "g++", "-g", "-O2", "-fno-optimize-sibling-calls", source)
+    if scenario in UNDECIDABLE_SCENARIOS:
+        verdict = "undetermined"
     with run_target(program, scenario, job="job"):
         assert re.fullmatch(verdict, diagnose_job(session, has_perf)["verdict"])
 

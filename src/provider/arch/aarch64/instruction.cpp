@@ -158,10 +158,8 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
   return (page_number << 12) + load.get_unsigned(10, 12) * 8;
 }
 
-// Linux single-steps the instruction at a breakpoint, and reports the step over SVC with a fatal SIGTRAP.
-uint64_t choose_breakpoint_address(uint32_t code, uint64_t address) {
-  constexpr uint32_t kSystemCallMask = 0xffe0001f, kSystemCall = 0xd4000001;
-  return (code & kSystemCallMask) == kSystemCall ? address + sizeof(code) : address;
-}
+// Linux single-steps the instruction at a breakpoint. A step over SVC ends with a fatal SIGTRAP, and a ptrace
+// detach during a step leaves the thread's breakpoints disabled: journal/emulated-tests.md.
+bool has_transparent_breakpoints() { return false; }
 
 }  // namespace tgfs::arch

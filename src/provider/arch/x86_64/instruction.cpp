@@ -263,6 +263,6 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
   return jump && jump->kind == kJumpSlot ? std::optional<uint64_t>(jump->value) : std::nullopt;
 }
 
-uint64_t choose_breakpoint_address(uint32_t /*code*/, uint64_t address) { return address; }
+bool has_transparent_breakpoints() { return true; }
 
 }  // namespace tgfs::arch

@@ -116,8 +116,7 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
   Breakpoints& breakpoints = *breakpoints_;
   const std::lock_guard lock(breakpoints.mutex);
   if (is_new) {
-    const auto code = address_space.get_code_memory().read_value<uint32_t>(request->address);
-    breakpoints.request = {kind_, code ? arch::choose_breakpoint_address(*code, request->address) : 0};
+    breakpoints.request = {kind_, arch::has_transparent_breakpoints() ? request->address : 0};
     breakpoints.counts = {};
     breakpoints.poll_functions =
         kind_ == Kind::kPossiblePoller
