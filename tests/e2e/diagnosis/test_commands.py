@@ -215,6 +215,15 @@ def test_earlier_observer_of_a_loop_leaves_breakpoints_for_a_later_one(session):
 
 
 @run_in_pid_namespace
+def test_python_loop_is_proven_without_address_randomization(session):
+    source = "import time\nprint(flush=True)\nwhile True: time.sleep(0.05)"
+    with run_target("setarch", "--addr-no-randomize", sys.executable, "-c", source, job="job"):
+        session.start(mount=False)
+        wait_until(lambda: "sleep" in session.run("read", "jobs/job/0/wait").stdout, "the first sleep")
+        assert session.run_json("diagnose", "--format", "json")["diagnosis"]["verdict"] == "hung"
+
+
+@run_in_pid_namespace
 def test_children_appear_below_their_rank(session):
     source = (
         "import os\ndef load_batch(): os.read(0, 1)\ndef wait_for_batch(): os.wait()\n"

@@ -103,6 +103,15 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
                               {.thread_id = thread_id, .keeps_registers = true, .deadline = deadline});
   if (!captured_threads) return forward_error(captured_threads);
 
+  // The interpreter's counters. Without address randomization, `maps` can show them as a part of the heap.
+  if (const auto& installation = python_.get_installation(); installation && !installation->is_embedded) {
+    for (const Elf64_Phdr& segment : installation->file->code->get_image().segments) {
+      const uint64_t start = installation->file->load_bias + segment.p_vaddr;
+      if (segment.p_type == PT_LOAD)
+        thread_memory_.addresses.insert_range(start & -8, (start + segment.p_memsz) & -8);
+    }
+  }
+
   std::vector<ThreadSample> threads;
   for (CapturedThread& captured : *captured_threads) {
     const ThreadSnapshot& snapshot = captured.snapshot;
