@@ -85,16 +85,26 @@ The node's code did not shrink. The rules went, but the comparison of all memory
 
 Seconds of `tgfs diagnose` with 2.7 s of intervals, on 32 cores, in three alternating runs:
 
-| job | 0.2.0 | now |
-| --- | --- | --- |
-| 32 spinning MPICH ranks, hung: first diagnosis of the session | 5.4-5.9 | 6.3-6.5 |
-| The second | 4.8-5.7 | 3.1-4.2 |
-| The same, healthy: first | 4.4-4.9 | 3.9-4.5 |
-| The second | 3.3-4.2 | 3.2-4.4 |
-| 16,000 simulated nodes | 3.3-4.5 | 3.1-3.5 |
+| job | 0.2.0 | first version of the proof | without needless scans and lines |
+| --- | --- | --- | --- |
+| 32 spinning MPICH ranks, hung: first diagnosis of the session | 5.4-5.9 | 6.3-6.5 | 4.7-5.5 |
+| The second | 4.8-5.7 | 3.1-4.2 | 2.9-3.2 |
+| The same, healthy: first | 4.4-4.9 | 3.9-4.5 | 3.4-3.5 |
+| The second | 3.3-4.2 | 3.2-4.4 | 2.8-2.9 |
+| 16,000 simulated nodes | 3.3-4.5 | 3.1-3.5 | |
 
-On saturated cores a read outlasts its interval. All ranks wait for one scan of the node's descriptors and sockets, which took
-0.1 s or more in most reads of 16 ranks.
+The last column is from three later runs of `bench/diagnosis_cost/run`. Before it, all ranks waited for one scan of the node's
+descriptors, only to name the peers of their libraries' event loops, and each new address inside MPI cost a round trip for its line.
+These two changes were not timed separately.
+
+The remaining 2 s of a first hung diagnosis were not in the samples, as had been assumed. They came from `communication`, for which
+each rank searched MPICH's data by itself. One search for the node, in 64 KiB reads, cut that read of 4 ranks from 0.31 to 0.11 s of CPU.
+
+A process whose `schedstat` is unchanged is not sampled again. For 512 ranks on one core, of which two spin, a diagnosis took the node
+servers 3.7-6.9 s of CPU for 5-7 samples, and now takes 1.0-1.5 s for 10 (two runs each, on a loaded host).
+
+Under emulation, a fixed 0.16 s for each read and 30 s in all left a loop too few samples to recur. Both now have a minimum count of samples,
+and an iteration is a wake or 5 ms of the thread's own CPU time.
 
 ## The wait-for graph
 
