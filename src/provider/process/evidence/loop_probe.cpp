@@ -66,8 +66,8 @@ struct LoopProbe::Breakpoints {
       events.emplace_back(
           syscall(SYS_perf_event_open, &attributes, thread_id, -1, leader, PERF_FLAG_FD_CLOEXEC));
     }
-    for (auto event = events.rbegin(); event != events.rend(); ++event)
-      counts.is_refused |= request.address == 0 || ioctl(event->get(), PERF_EVENT_IOC_REFRESH, 1) != 0;
+    for (size_t index = events.size(); index-- > 0;)
+      counts.is_refused |= request.address == 0 || ioctl(events[index].get(), PERF_EVENT_IOC_REFRESH, 1) != 0;
     if (counts.is_refused) events.clear();
   }
 
