@@ -48,7 +48,8 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
     const python::Frame& frame = stack.frames[index];
     FrameSample& sample = samples[index];
     sample.origin = classify_python_file(frame.code->file);
-    sample.instruction = frame.code->address + frame.instruction_offset;
+    // The offset of a call changes when the interpreter specializes it.
+    sample.instruction = frame.code->address + (uint64_t(frame.line.value_or(0)) << 48);
     sample.is_interpreted = true;
     sample.is_event_loop = frame.code->file.find("/asyncio/") != std::string::npos;
     // The frames of packages leave room for those of the program.
