@@ -348,6 +348,8 @@ static void run_polling_ring(void) {
   MPI_Request request;
   int is_done = 0;
   MPI_Irecv(&is_done, 1, MPI_INT, (rank + 1) % rank_count, 0, MPI_COMM_WORLD, &request);
+  // The first tests still return buffers of the earlier barrier to their senders, which is traffic.
+  for (int count = 0; count < 100; ++count, usleep(1000)) MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
   for (signal_if(1); !is_done; rank % 2 == 0 && usleep(200000))
     MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
 }
