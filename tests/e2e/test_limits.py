@@ -225,6 +225,15 @@ def test_find_stays_within_the_budget_and_keeps_directories_in_use(start_cluster
         assert f"rank: {rank}\n" in (job / f"{rank}/status").read_text()
 
 
+def test_working_directory_survives_a_program_that_enters_every_rank(start_cluster):
+    cluster = start_cluster(generate_workload(1, 3000), "--memory-budget", 8)
+    job = cluster.mount / "jobs/sim"
+    command = ["sh", "-c", "read line; cat status"]
+    with subprocess.Popen(command, cwd=job / "0", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        subprocess.check_call(["sh", "-ec", "for rank in $(seq 2999); do cd ../$rank; done"], cwd=job / "1")
+        assert b"rank: 0\n" in shell.communicate()[0]
+
+
 def test_connections_beyond_the_budget_are_refused_with_the_cause(start_cluster):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

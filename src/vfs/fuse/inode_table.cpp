@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <ctime>
+#include <filesystem>
+#include <optional>
 #include <vector>
 
 namespace tgfs::fuse {
@@ -60,6 +62,21 @@ void InodeTable::erase_inode(const Inode& inode) {
   inodes_.erase(id);
 }
 
+// readlink sends no request to a file system. The mount point may differ in another mount namespace, so each
+// suffix of a path is a candidate.
+std::vector<InodePointer> InodeTable::find_working_directories() const {
+  std::vector<InodePointer> inodes;
+  std::error_code error;
+  for (const auto& process : std::filesystem::directory_iterator("/proc", error)) {
+    const std::string path = std::filesystem::read_symlink(process.path() / "cwd", error);
+    for (size_t offset = 0; offset < path.size(); offset = path.find('/', offset + 1)) {
+      if (const auto found = directories_.find(path.substr(offset)); found != directories_.end())
+        inodes.push_back(inodes_.at(found->second));
+    }
+  }
+  return inodes;
+}
+
 void InodeTable::evict_inodes() {
   std::vector<const Inode*> unused;
   for (const auto& [id, inode] : inodes_) {
@@ -70,8 +87,11 @@ void InodeTable::evict_inodes() {
   std::ranges::sort(unused, {},
                     [](const Inode* inode) { return std::pair(inode->retention, inode->last_use); });
   const uint64_t step_bytes = max_byte_count_ / 4;
+  std::optional<std::vector<InodePointer>> pinned_inodes;
   for (const Inode* inode : unused) {
-    if (memory_.size() > max_byte_count_ - step_bytes) erase_inode(*inode);
+    if (memory_.size() <= max_byte_count_ - step_bytes) break;
+    if (inode->retention == Retention::kEntered && !pinned_inodes) pinned_inodes = find_working_directories();
+    if (inodes_.at(inode->id).use_count() == 1) erase_inode(*inode);
   }
   eviction_byte_count_ = std::max(memory_.size() + step_bytes, max_byte_count_);
 }

@@ -4,15 +4,17 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
+#include <vector>
+
 #include "protocol/front_end/group_service.h"
 
 namespace tgfs::fuse {
 
-// In the order of eviction. The kernel can't look up a working directory or an O_PATH descriptor again.
+// In the order of eviction. The kernel can't look up an O_PATH descriptor again.
 enum class Retention : uint8_t {
   kTransient,  // A file, or a directory that only walks such as `find` have visited.
   kNamed,      // A directory that was looked up while its parent was not open.
-  kEntered,    // A directory that may be a working directory.
+  kEntered,    // A directory that may be the working directory of a process that /proc doesn't show.
 };
 
 struct Inode;
@@ -51,6 +53,7 @@ class InodeTable {
 
  private:
   void erase_inode(const Inode& inode);
+  std::vector<InodePointer> find_working_directories() const;
   void evict_inodes();
 
   absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
