@@ -106,7 +106,10 @@ rank a session, and so with autogroups the weight of the whole node server, whos
 run for 1.1 ms then waited 12 ms for its CPU. With `SCHED_FIFO` the read took 2.1 ms against 6.5 ms, which confirms the cause.
 
 None of the designs above repairs it, and neither do pauses of 30 ms between reads. A nice value of -15 for the node server's own session does. That
-is about the weight that it has against the ranks of other launchers, which share one session. It needs a privilege.
+is about the weight that it has against the ranks of other launchers, which share one session. We kept it
+(`alternatives/session-priority.patch`) until a run with 512 ranks on one core: threads that polled for a stop then starved the ranks
+that had to run in order to stop. `stop` took 2,687 ms and was partial, against 342 ms without it, and 282 ms once the polls'
+interval could grow to 100 ms instead of 5. It also needs `CAP_SYS_NICE`, so it would improve only what root measures.
 Not built: workers in processes with a session each, which would need none, but could not share the caches.
 
 ## Stale code

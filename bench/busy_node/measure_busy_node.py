@@ -121,8 +121,6 @@ def measure_node(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> 
     mount = directory / "mount"
     mount.mkdir()
     wrapper = [sys.executable, str(OLD_KERNEL_WRAPPER)] if arguments.old_kernel else []
-    if arguments.unprivileged:
-        wrapper = ["setpriv", "--bounding-set=-sys_nice", *wrapper]
     subprocess.check_output([*wrapper, arguments.tgfs, "up", "--mount", mount])
     stack.callback(lambda: subprocess.check_output([arguments.tgfs, "down"]))
     topology = json.loads(subprocess.check_output([arguments.tgfs, "topology", "--format", "json"]))
@@ -167,7 +165,6 @@ def main() -> None:
     parser.add_argument(
         "--old-kernel", action="store_true", help="refuse perf_event_open, and what Linux 4.18 lacks"
     )
-    parser.add_argument("--unprivileged", action="store_true", help="as root, run tgfs without CAP_SYS_NICE")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         print(json.dumps(measure_node(stack, arguments)))

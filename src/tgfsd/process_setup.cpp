@@ -72,12 +72,6 @@ void reserve_descriptors(int descriptor_count) {
 }
 
 void request_prompt_wakeups() {
-  // Each session has a scheduling group, whose threads share one weight. A launcher such as Hydra gives every
-  // rank a session, and so the weight of this whole daemon. Without CAP_SYS_NICE or RLIMIT_NICE, this fails.
-  if (std::string_view nice_value = "-15"; getsid(0) == getpid()) {
-    const FileDescriptor group(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
-    std::ignore = write_all(group.get(), nice_value);
-  }
   // `struct sched_attr`, which glibc declares only from version 2.41 on.
   struct {
     uint32_t size, policy;

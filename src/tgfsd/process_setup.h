@@ -49,9 +49,8 @@ class Startup {
 // any thread starts: afterwards each doubling, from 64 on, waits for an RCU grace period of 10 to 40 ms.
 void reserve_descriptors(int descriptor_count);
 
-// Makes this thread, and those that it starts, run sooner after a wake-up on a saturated host: by a short
-// time slice, from Linux 6.12 on, and by a higher weight of the process's own session, if it has the
-// privilege.
+// Makes this thread, and those that it starts, run sooner after a wake-up on a saturated host, by a short
+// time slice. Has no effect before Linux 6.12.
 void request_prompt_wakeups();
 
 }  // namespace tgfs
