@@ -9,8 +9,9 @@ namespace tgfs::stacks {
 
 class ElasticLauncher {
  public:
-  // Returns the launcher above the job's rank 0, if it is such a one.
-  static std::optional<ElasticLauncher> find(client::Session& session, const std::string& job);
+  // Returns the launcher above the job's rank 0, if it is such a one, or the error that leaves this
+  // undecided. That is ENOENT or ESRCH if there is no rank 0.
+  static Result<std::optional<ElasticLauncher>> find(client::Session& session, const std::string& job);
 
   bool has_started(client::Session& session, const std::string& job) const;
   // False only if the launcher is known to have exited.

@@ -71,10 +71,18 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
   TimePoint next_window_time;
   std::string last_summary;
   std::optional<ElasticLauncher> launcher;
+  Status launcher_status;
   const auto find_job = [&]() -> Result<std::string> {
     if (options.group) return options.job;
     auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
-    if (job && !launcher) launcher = ElasticLauncher::find(session, *job);
+    if (job && !launcher) {
+      if (auto found = ElasticLauncher::find(session, *job)) {
+        launcher = std::move(*found);
+        launcher_status = {};
+      } else if (found.error().code != ENOENT && found.error().code != ESRCH) {
+        launcher_status = forward_error(found);
+      }
+    }
     if (job || job.error().code != ENOENT) return job;
     const auto listing = session.list_directory("jobs");
     if (!listing) return forward_error(listing);
@@ -84,7 +92,10 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
         return entry.name;
     }
     const bool may_continue = !listing->missing_nodes.empty() || (launcher && launcher->may_be_alive());
-    return may_continue ? make_error(EHOSTUNREACH, "the job has no visible rank") : job;
+    if (may_continue) return make_error(EHOSTUNREACH, "the job has no visible rank");
+    if (launcher_status) return job;
+    return make_error(EIO, "the job has ended or is restarting, and its launcher could not be read: {}",
+                      launcher_status.error().message);
   };
   while (true) {
     RankNames rank_names = options.make_rank_names();

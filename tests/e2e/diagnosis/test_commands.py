@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -152,6 +153,23 @@ def test_watch_ends_with_the_job(session, tmp_path):
         wait_until(session.count_open_groups, "the first sample")
     assert watch.communicate()[0] == ""
     assert (watch.returncode, list(tmp_path.iterdir())) == (0, [])
+
+
+@run_in_pid_namespace
+def test_watch_fails_if_a_restart_cannot_be_excluded(session, tmp_path):
+    def run_rank(rank):
+        variables = ["MASTER_ADDR=head", "MASTER_PORT=1", "WORLD_SIZE=2", f"RANK={rank}"]
+        return run_target("env", *variables, "sh", "-c", "echo; exec sleep 600")
+
+    session.start(mount=False)
+    # The launcher is the parent of rank 0, which is ambiguous.
+    with run_rank(0), run_rank(0), run_rank(1):
+        watch = start_watch(session, tmp_path / "report.json")
+        wait_until(session.count_open_groups, "the first sample")
+        watch.send_signal(signal.SIGSTOP)
+    watch.send_signal(signal.SIGCONT)
+    assert "its launcher could not be read" in watch.communicate()[1]
+    assert watch.returncode == 1
 
 
 @run_in_pid_namespace
