@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kUnchangedRoundCount = 21;
 constexpr int kResumedRoundCount = 5;
-constexpr auto kSettlingTime = std::chrono::milliseconds(150);
+constexpr auto kSignalDeliveryTime = std::chrono::milliseconds(150);
 
 double time_capture_ms(std::span<const EntryPointer> files, AnswerCache& answers) {
   const TimePoint start_time = Clock::now();
@@ -45,7 +45,7 @@ void measure_captures(std::span<char*> pids) {
   const double resumed_ms = measure_median(kResumedRoundCount, [&] {
     for (const int signal_number : {SIGSTOP, SIGCONT}) {
       for (const char* pid : pids) kill(std::stoi(pid), signal_number);
-      std::this_thread::sleep_for(kSettlingTime);
+      std::this_thread::sleep_for(kSignalDeliveryTime);
     }
     return time_capture_ms(files, answers);
   });

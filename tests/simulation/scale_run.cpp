@@ -33,7 +33,7 @@ class ScaleRun {
     cluster_.start_daemon(kFrontEndHost);
     get_front_end().measure_cpu_time();
     measure_phase("launch", [this] { cluster_.launch(); });
-    measure_phase("settle 11 s", [this] { scheduler_.run_for(11s); });
+    measure_phase("idle 11 s", [this] { scheduler_.run_for(11s); });
     measure_phase("idle 4 s", [this] { scheduler_.run_for(4s); });
     measure_phase("open", [this] { open_group(); });
     measure_phase("first read", [this] { read_group(); });

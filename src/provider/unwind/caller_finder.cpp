@@ -94,7 +94,7 @@ std::optional<Cursor> CallerFinder::find_exact_caller(const Cursor& cursor, cons
   // The flag keeps a chain of aligned frames from taking exponential time.
   if (callers.size() > 1 && !std::exchange(is_comparing_callers_, true)) {
     std::erase_if(callers, [&](const Cursor& caller) {
-      return judge_chain(caller, false, {}) == ChainVerdict::kInvalid;
+      return evaluate_chain(caller, false, {}) == ChainVerdict::kInvalid;
     });
     is_comparing_callers_ = false;
   }
@@ -112,7 +112,7 @@ std::vector<uint64_t> CallerFinder::list_return_slots(const Cursor& cursor, uint
   }
   Fit best_fit = Fit::kPossible;
   for (uint64_t slot = lowest_slot; slot <= lowest_slot + state.alignment_slack; slot += kWordBytes) {
-    const Fit fit = judge_call(cursor, slot, function_start).fit;
+    const Fit fit = evaluate_call(cursor, slot, function_start).fit;
     if (fit > best_fit) slots.clear();
     best_fit = std::max(best_fit, fit);
     if (fit == best_fit) slots.push_back(slot);
@@ -148,7 +148,7 @@ std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFil
                                            const FrameRules& rules, uint64_t slot,
                                            const std::optional<ReturnLocation>& location) {
   const auto known_start = get_function_start(file, rules);
-  const auto [fit, function_start, frame_address] = judge_call(cursor, slot, known_start);
+  const auto [fit, function_start, frame_address] = evaluate_call(cursor, slot, known_start);
   if (fit == Fit::kImpossible) return std::nullopt;
   const bool is_guess = fit == Fit::kPossible && !location;
 
@@ -162,13 +162,13 @@ std::optional<Step> CallerFinder::try_slot(const Cursor& cursor, const LoadedFil
         cursor, slot, location ? cursor.get_stack_pointer() + location->caller_stack_offset : frame_address);
   }
   if (!caller || caller->registers[kProgramCounter] != stack_.read_return_address(slot)) return std::nullopt;
-  const ChainVerdict verdict = judge_chain(*caller, is_guess, known_start);
+  const ChainVerdict verdict = evaluate_chain(*caller, is_guess, known_start);
   if (verdict == ChainVerdict::kInvalid) return std::nullopt;
   if (verdict == ChainVerdict::kUnverified && is_guess) {
     // Generated code that keeps a frame pointer offers a better candidate.
     const uint64_t frame_slot = cursor.registers[kFramePointer].value_or(0) + kReturnAddressOffset;
     if (frame_slot > slot && frame_slot - slot < kMaxUndescribedFrameBytes &&
-        judge_call(cursor, frame_slot, known_start).fit != Fit::kImpossible) {
+        evaluate_call(cursor, frame_slot, known_start).fit != Fit::kImpossible) {
       return std::nullopt;
     }
   }
@@ -189,12 +189,12 @@ std::optional<Cursor> CallerFinder::make_caller_at(const Cursor& cursor, uint64_
   return caller;
 }
 
-// Judges the value at `slot` as the return address of `callee`.
-CallerFinder::CallVerdict CallerFinder::judge_call(const Cursor& callee, uint64_t slot,
-                                                   std::optional<uint64_t> function_start) {
+// Evaluates the value at `slot` as the return address of `callee`.
+CallerFinder::CallVerdict CallerFinder::evaluate_call(const Cursor& callee, uint64_t slot,
+                                                      std::optional<uint64_t> function_start) {
   CallVerdict verdict{.function_start = function_start};
   if (!kHasLinkRegister) verdict.frame_address = slot + kCallStackBytes;
-  const auto state = judge_call_path(callee, stack_.read_return_address(slot), verdict);
+  const auto state = evaluate_call_path(callee, stack_.read_return_address(slot), verdict);
   if (!state) return verdict;
   if (!state->return_address_height) return state->is_dynamic ? verdict : CallVerdict();
   const uint64_t entry_stack_pointer = slot + *state->return_address_height;
@@ -205,8 +205,8 @@ CallerFinder::CallVerdict CallerFinder::judge_call(const Cursor& callee, uint64_
 }
 
 // Updates `verdict` with what the code alone shows. Returns the callee's state if the call leads to it.
-std::optional<StackState> CallerFinder::judge_call_path(const Cursor& callee, uint64_t return_address,
-                                                        CallVerdict& verdict) {
+std::optional<StackState> CallerFinder::evaluate_call_path(const Cursor& callee, uint64_t return_address,
+                                                           CallVerdict& verdict) {
   if (!code_map_.is_code(return_address - 1)) return std::nullopt;
   const auto call = code_map_.find_call(return_address);
   if (!call) {
@@ -231,8 +231,8 @@ std::optional<StackState> CallerFinder::judge_call_path(const Cursor& callee, ui
 }
 
 // A stale return address may fit its callee, but its own callers have been overwritten further up.
-CallerFinder::ChainVerdict CallerFinder::judge_chain(Cursor cursor, bool is_computed_call,
-                                                     std::optional<uint64_t> callee_start) {
+CallerFinder::ChainVerdict CallerFinder::evaluate_chain(Cursor cursor, bool is_computed_call,
+                                                        std::optional<uint64_t> callee_start) {
   for (size_t index = 0; index < kMaxCheckedFrameCount; ++index) {
     const auto region =
         code_map_.is_code(cursor.get_address()) ? code_map_.find_region(cursor.get_address()) : std::nullopt;

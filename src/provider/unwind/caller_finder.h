@@ -68,10 +68,10 @@ class CallerFinder {
                                uint64_t slot, const std::optional<ReturnLocation>& location);
   std::optional<Cursor> make_caller_at(const Cursor& cursor, uint64_t slot,
                                        std::optional<uint64_t> stack_pointer);
-  CallVerdict judge_call(const Cursor& callee, uint64_t slot, std::optional<uint64_t> function_start);
-  std::optional<StackState> judge_call_path(const Cursor& callee, uint64_t return_address,
-                                            CallVerdict& verdict);
-  ChainVerdict judge_chain(Cursor cursor, bool is_computed_call, std::optional<uint64_t> callee_start);
+  CallVerdict evaluate_call(const Cursor& callee, uint64_t slot, std::optional<uint64_t> function_start);
+  std::optional<StackState> evaluate_call_path(const Cursor& callee, uint64_t return_address,
+                                               CallVerdict& verdict);
+  ChainVerdict evaluate_chain(Cursor cursor, bool is_computed_call, std::optional<uint64_t> callee_start);
   bool can_call_reach(uint64_t return_address, uint64_t address, std::optional<uint64_t> function_start);
 
   // In link_register.cpp. Only an architecture with a link register uses these.

@@ -21,7 +21,7 @@ std::optional<Step> CallerFinder::try_link_register(const Cursor& cursor,
   // The register is stale if the function has made a call since its entry. Then the code does not lead here.
   const uint64_t return_address = cursor.get_link_address();
   CallVerdict verdict;
-  const auto state = judge_call_path(cursor, return_address, verdict);
+  const auto state = evaluate_call_path(cursor, return_address, verdict);
   if (verdict.fit == Fit::kImpossible) return std::nullopt;
   const bool is_proven = verdict.fit == Fit::kProven || location;
   const auto caller =
@@ -29,7 +29,7 @@ std::optional<Step> CallerFinder::try_link_register(const Cursor& cursor,
           ? search_caller_frame(return_address, stack_pointer, cursor.registers[kFramePointer])
           : Cursor::make_caller(return_address,
                                 stack_pointer + (location ? location->caller_stack_offset : state->height));
-  if (!caller || judge_chain(*caller, false, {}) == ChainVerdict::kInvalid) return std::nullopt;
+  if (!caller || evaluate_chain(*caller, false, {}) == ChainVerdict::kInvalid) return std::nullopt;
   return Step{*caller, !is_proven, verdict.function_start};
 }
 
@@ -71,7 +71,7 @@ std::optional<Step> CallerFinder::try_calls_of(uint64_t entry, const Cursor& lea
   Fit best_fit = Fit::kPossible;
   for (const uint64_t return_address : code_map_.list_calls(entry)) {
     CallVerdict verdict{.function_start = leaf_start};
-    judge_call_path(leaf, return_address, verdict);
+    evaluate_call_path(leaf, return_address, verdict);
     if (verdict.fit < best_fit) continue;
     const Cursor caller = Cursor::make_caller(return_address, frame_address);
     const auto is_slot_proven = check_return_slot(caller, slot);
@@ -95,7 +95,7 @@ std::optional<bool> CallerFinder::check_return_slot(const Cursor& cursor, uint64
   if (const auto caller = find_exact_caller(cursor, file.get(), *rules)) {
     const bool fits = caller->registers[kProgramCounter] == stack_.read_return_address(slot) &&
                       slot < caller->get_stack_pointer() &&
-                      judge_chain(*caller, false, {}) != ChainVerdict::kInvalid;
+                      evaluate_chain(*caller, false, {}) != ChainVerdict::kInvalid;
     return fits ? std::optional(true) : std::nullopt;
   }
   const auto step = try_slot(cursor, file.get(), *rules, slot, std::nullopt);
@@ -119,14 +119,14 @@ std::optional<Cursor> CallerFinder::search_caller_frame(uint64_t return_address,
       const Cursor caller = Cursor::make_caller(return_address, top - offset);
       const auto next = find_exact_caller(caller, file.get(), *rules);
       if (next && next->get_stack_pointer() > record && next->registers[kProgramCounter] == next_address &&
-          judge_chain(*next, false, {}) != ChainVerdict::kInvalid) {
+          evaluate_chain(*next, false, {}) != ChainVerdict::kInvalid) {
         return caller;
       }
     }
   }
   for (uint64_t offset = 0; offset <= kMaxSmallFrameBytes; offset += kStackAlignment) {
     const Cursor caller = Cursor::make_caller(return_address, start + offset);
-    if (judge_chain(caller, true, {}) == ChainVerdict::kValid) return caller;
+    if (evaluate_chain(caller, true, {}) == ChainVerdict::kValid) return caller;
   }
   return std::nullopt;
 }

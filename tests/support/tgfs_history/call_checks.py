@@ -23,7 +23,7 @@ def check_deadlines(history: History, tolerance_s: float) -> Iterator[Violation]
 
 def _is_documented_error(event: Event) -> bool:
     if event.kind == "probe":
-        return True  # check_probes judges it.
+        return True  # check_probes evaluates it.
     if event.kind == "write":
         return event.error == "EIO" and bool(event.report)
     if event.kind == "open" and event.path.startswith("groups/") and event.error == "ENOENT":

@@ -40,7 +40,7 @@ class Client:
         self._named_groups: list[str] = []
 
     def run_until(self, end_time: float) -> None:
-        """An unexpected error is recorded for the checker to judge, and the client connects again."""
+        """An unexpected error is recorded for the checker to evaluate, and the client connects again."""
         while time.monotonic() < end_time:
             try:
                 self._run_connection(end_time)
