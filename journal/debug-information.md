@@ -94,3 +94,6 @@ unwinder's expression evaluator. A path of members becomes further operations of
 - Searching `ceph-osd` for one global took 7.5-8.7 s, for each name. An index of the names, built by the first search,
   takes the later ones to 0.04-0.11 s.
 - gdb recovers some arguments from the caller's call site (`DW_OP_entry_value`). Here they are `<optimized out>`.
+
+A global behind a pointer showed a value that it never had, when a thread swapped two buffers between the two reads. Reading twice
+does not help, since both reads can be torn alike. Such a global is read while all threads are paused.

@@ -137,7 +137,7 @@ class ProcessFile : public ProcessEntry {
       case Content::kGlobal:
         return read_global_variable({process_, get_modules(), range}, global_name_, queries);
       case Content::kLoadedFiles:
-        return read_loaded_files(process, state_->modules).map(select_text);
+        return read_loaded_files(process, state_->modules, queries).map(select_text);
       case Content::kProgress:
         return state_->progress.read_progress(process, state_->get_evidence_sources(), range, queries);
       case Content::kRegisters:

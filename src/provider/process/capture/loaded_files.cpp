@@ -16,19 +16,20 @@ std::string format_version(const unwind::ElfImage& image) {
 
 }  // namespace
 
-Result<std::string> read_loaded_files(const Process& process, ModuleCache& modules) {
+Result<std::string> read_loaded_files(const Process& process, ModuleCache& modules, QueryContext& queries) {
   auto address_space = open_address_space(process, modules);
   if (!address_space) return forward_error(address_space);
   const std::vector<Mapping> mappings = address_space->get_complete_layout().mappings;
-  if (mappings.empty()) return make_exited_error();
   std::set<std::string> lines;
   for (const Mapping& mapping : mappings) {
     const auto region = mapping.path == "[vdso]" ? std::nullopt : address_space->find_region(mapping.start);
     if (!region || region->label == kGeneratedCodeFrame) continue;
     const unwind::LoadedFilePointer& file = region->file;
+    if (!file) queries.add_failure({EIO, "the headers of a mapped file are unreadable"});
     lines.insert(fmt::format("{} {}\n", escape_control_characters(file ? file->path : get_file_path(mapping)),
                              file ? format_version(file->code->get_image()) : "unreadable"));
   }
+  if (mappings.empty() || address_space->get_memory().is_released()) return make_exited_error();
   return fmt::to_string(fmt::join(lines, ""));
 }
 
