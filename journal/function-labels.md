@@ -79,3 +79,7 @@ no library on its stack can have been unloaded. Or each file's check had ended b
 from before that check still held after the last page was read. That needs only `stat`, `maps` and `map_files`. With an unchanged
 count, the warm path no longer reads the build IDs. Generated code always needs the first proof. Two `mremap` calls that swap code
 in and out around a sample cause no fault, and only a stop for every read would see them.
+
+Those two proofs were not enough. A thread that loops over `usleep(1)` beside one that keeps faulting has neither, and its read timed
+out. And `stat` sums over all threads, so `thread_stacks` of 4,000 threads took 1.6 s instead of 0.5. In these two cases a read compares the
+dynamic loader's data, which counts every `dlopen`. Code that a program maps by itself is then checked only after the snapshot.

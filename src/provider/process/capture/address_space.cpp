@@ -12,6 +12,10 @@ namespace {
 // Of a file without a build ID: its headers, which have the size of every segment.
 constexpr size_t kMaxFingerprintBytes = 1024;
 constexpr size_t kMaxOpenInodeCount = 16;
+// Beyond these counts, a read relies on the dynamic loader's data: a thread that wakes often cannot be
+// paused, and the time to read the fault count grows with the thread count.
+constexpr size_t kMaxUnprovenCount = 3;
+constexpr size_t kMaxCountedSnapshotCount = 256;
 // The header of remapped code is in the mapping itself, or in one of the few before it.
 constexpr ptrdiff_t kMaxHeaderDistance = 4;
 constexpr size_t kScanBytes = 64 << 10;
@@ -115,28 +119,50 @@ std::optional<unwind::Stack> AddressSpace::unwind_snapshot(const unwind::Registe
                                                            const unwind::UnwindOptions& options,
                                                            TimePoint start_time,
                                                            absl::FunctionRef<bool()> is_thread_paused) {
-  if (const uint64_t fault_count = read_fault_count(); fault_count != epoch_.fault_count) {
+  const bool has_many_threads = ++snapshot_count_ > kMaxCountedSnapshotCount;
+  const bool skips_count = has_many_threads && is_loader_unchanged(start_time);
+  if (const uint64_t fault_count = skips_count ? get_fault_count() : read_fault_count();
+      fault_count != epoch_.fault_count) {
     epoch_ = {fault_count};
     pages_.clear_pages();
   }
-  is_thread_paused_ = &is_thread_paused;
+  const auto is_pinned = [&] { return is_thread_paused() || is_loader_unchanged(start_time); };
+  const absl::FunctionRef<bool()> is_code_pinned = is_pinned;
+  is_code_pinned_ = &is_code_pinned;
   unwind::Stack stack = unwind::unwind_stack(registers, stack_copy, *this, options);
-  is_thread_paused_ = nullptr;
+  is_code_pinned_ = nullptr;
+  bool is_proven = !has_code_changed_ && ((!skips_count && epoch_.check_time < start_time) || is_pinned());
+  // A JIT compiler reuses its memory without a page fault.
+  if (std::exchange(epoch_.has_generated_function, false)) {
+    epoch_.jit_objects = {};
+    is_proven = is_proven && is_thread_paused();
+  }
+  // The descriptors may be those of a thread that has exited, or of memory that has outlived an execve.
+  if (is_proven && !stack.is_complete && has_earlier_descriptors_) {
+    refresh_layout();
+    is_proven = false;
+  }
+  const bool needs_loader_data =
+      is_proven ? has_many_threads && !skips_count : ++unproven_count_ > kMaxUnprovenCount;
+  if (needs_loader_data && !is_loader_unchanged(kNever)) {
+    loader_data_ = read_loader_data();
+    loader_read_time_ = Clock::now();
+    has_code_changed_ = true;  // The checks of this epoch are older.
+  }
   if (std::exchange(has_code_changed_, false)) {
     epoch_ = {};
-    pages_ = PageCache(*memory_);
-    return std::nullopt;
+    pages_.clear_pages();
   }
-  // A JIT compiler reuses its memory without a page fault.
-  const bool is_generated = std::exchange(epoch_.has_generated_function, false);
-  if (is_generated) epoch_.jit_objects = {};
-  // The descriptors may be those of a thread that has exited, or of memory that has outlived an execve.
-  if (!stack.is_complete && has_earlier_descriptors_) {
-    refresh_layout();
-    return std::nullopt;
-  }
-  if ((is_generated || epoch_.check_time >= start_time) && !is_thread_paused()) return std::nullopt;
-  return stack;
+  return is_proven ? std::optional(std::move(stack)) : std::nullopt;
+}
+
+std::optional<std::string> AddressSpace::read_loader_data() const {
+  return unwind::read_loader_data(*memory_,
+                                  process_.read_thread_file(memory_->get_thread_id(), "auxv").value_or(""));
+}
+
+bool AddressSpace::is_loader_unchanged(TimePoint start_time) const {
+  return loader_data_ && loader_read_time_ < start_time && read_loader_data() == loader_data_;
 }
 
 bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
@@ -146,7 +172,7 @@ bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
   // The fingerprint alone would accept a file that was replaced and loaded again.
   const bool is_loaded =
       memory_->read_with_timeout(mapped.fingerprint_address, mapped.fingerprint.size()) == mapped.fingerprint;
-  if (is_thread_paused_ != nullptr && read_fault_count() != epoch_.fault_count && !(*is_thread_paused_)())
+  if (is_code_pinned_ != nullptr && read_fault_count() != epoch_.fault_count && !(*is_code_pinned_)())
     has_code_changed_ = true;
   if (is_loaded && !has_code_changed_) epoch_.verified_pages = pages;
   return pages == epoch_.verified_pages;
@@ -252,6 +278,7 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     if (mapping == nullptr) return std::nullopt;
     const size_t failed_read_count = get_failed_read_count();
     slot.file = load_file(*mapping);
+    if (*slot.file) loader_data_.reset();
     epoch_.check_time = Clock::now();
     // The header may be that of a file which has taken the mapping's place.
     if (*slot.file ? read_fault_count() != fault_count && !has_mapping(*mapping) : memory_->is_released())

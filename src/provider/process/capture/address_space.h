@@ -34,6 +34,7 @@ class AddressSpace : public unwind::CodeMap {
   // run since. Returns nothing if the code at the snapshot may have differed from the code that was read.
   // That is ruled out if the thread is still paused, because a library with a frame on its stack stays
   // loaded, or if the code was checked before the snapshot and the process has had no page fault since.
+  // The last resort is that the dynamic loader has loaded nothing, and no check has found other code.
   std::optional<unwind::Stack> unwind_snapshot(const unwind::Registers& registers, unwind::Memory& stack_copy,
                                                const unwind::UnwindOptions& options, TimePoint start_time,
                                                absl::FunctionRef<bool()> is_thread_paused);
@@ -57,6 +58,8 @@ class AddressSpace : public unwind::CodeMap {
 
   uint64_t read_fault_count() const;
   uint64_t get_fault_count();
+  std::optional<std::string> read_loader_data() const;
+  bool is_loader_unchanged(TimePoint start_time) const;
   void refresh_layout();
   const std::vector<Mapping>& get_all_mappings();
   bool has_mapping(const Mapping& mapping) const;
@@ -95,8 +98,13 @@ class AddressSpace : public unwind::CodeMap {
     std::pair<const unwind::LoadedFile*, size_t> verified_pages;
   } epoch_;
 
+  size_t snapshot_count_ = 0;
+  size_t unproven_count_ = 0;
+  std::optional<std::string> loader_data_;  // Reset when other code is found.
+  TimePoint loader_read_time_;
+
   // During `unwind_snapshot`.
-  const absl::FunctionRef<bool()>* is_thread_paused_ = nullptr;
+  const absl::FunctionRef<bool()>* is_code_pinned_ = nullptr;
   bool has_code_changed_ = false;
 };
 

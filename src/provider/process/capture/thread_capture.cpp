@@ -34,18 +34,21 @@ bool plan_better_snapshot(SnapshotTaker& taker, const StackCopy& copy, const unw
          !std::exchange(taker.options.needs_all_registers, true);
 }
 
-// A process that keeps faulting is unwound during a stop, unless that would take an interrupt.
-void plan_stop(SnapshotTaker& taker, const Process& process) {
-  taker.options.needs_all_registers |= taker.can_get_all_registers();
+// A process that keeps faulting is unwound during a stop, unless that would take an interrupt. The timer may
+// never stop a thread that sleeps often, which shows in a change from the previous `sleep_count`.
+void plan_stop(SnapshotTaker& taker, const Process& process, std::optional<uint64_t>& sleep_count) {
   if (!taker.is_sample()) return;
   const auto thread = read_thread_status(process, taker.snapshot.thread_id);
-  taker.options.needs_stop = thread && choose_ignored_signal(*thread) != 0 && !taker.record->uses_signal_wait;
+  taker.options.needs_stop = thread &&
+                             std::exchange(sleep_count, thread->sleep_count) == thread->sleep_count &&
+                             choose_ignored_signal(*thread) != 0 && !taker.record->uses_signal_wait;
 }
 
 StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, SnapshotTaker& taker,
                                 StackCopy& copy, const ThreadVisitor& visit) {
   ThreadRecord& record = *taker.record;
   taker.options.needs_stop |= record.exceeded_sample_size != 0;
+  std::optional<uint64_t> sleep_count;
   for (int snapshot_count = 1, code_change_count = 0; code_change_count < kMaxCodeChangeCount;) {
     auto task = taker.take_snapshot();
     while (const NextStep time = task.advance()) co_yield *time;
@@ -61,7 +64,8 @@ StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, Snaps
     if (status) status = copy.get_status();
     if (!status) co_return status;
     if (!stack) {
-      if (++code_change_count > 1) plan_stop(taker, *address_space.get_target().process);
+      ++code_change_count;
+      plan_stop(taker, *address_space.get_target().process, sleep_count);
       continue;
     }
     // The check costs a system call, and a snapshot from another address space does not unwind to its end.

@@ -60,6 +60,14 @@ INSTANTIATE_TEST_SUITE_P(Modes, ReplacedLibraryTest,
                          testing::Values("alternate", "alternate_sleep", "alternate_fault",
                                          "alternate_sleep_fault"));
 
+TEST_F(PreparedTargetTest, ReadsPollingThreadOfProcessThatKeepsFaulting) {
+  const Target target = start_copy(fmt::format("exec '{}' poll_fault ./library.so", RELOADING_PROGRAM));
+  const auto read_stack = [&] { return read_path(target.get_path("stack")); };
+  ASSERT_TRUE(wait_until(kTestTimeout, [&] { return read_stack().find("usleep") != std::string::npos; }));
+  for (int index = 0; index < 50; ++index)
+    ASSERT_THAT(read_stack(), HasSubstr("\nmain\ncall_from_library\n"));
+}
+
 TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
   if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   const Target target = start_target("recurse 100");

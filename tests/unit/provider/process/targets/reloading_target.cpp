@@ -3,6 +3,7 @@
 // address as MODE says, and spins below that. Writes its PID before each spin. A mode that starts with
 // `alternate` switches all the time. With `sleep` it sleeps instead, and with `fault` another thread keeps
 // faulting.
+// The mode `poll_fault` keeps the first library, and wakes all the time.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
@@ -101,6 +102,13 @@ int main(int /*argument_count*/, char** arguments) {
   }
   void* library = dlopen(arguments[2], RTLD_NOW);
   Function function = find_function(library);
+  if (mode == "poll_fault") {
+    dprintf(STDOUT_FILENO, "%d\n", getpid());
+    function([] {
+      while (usleep(1) == 0) {
+      }
+    });
+  }
   if (mode == "mremap") find_function(dlopen(arguments[3], RTLD_NOW))([] {});
   const std::vector<Range> first_ranges = list_mappings(arguments[2]);
   const std::vector<Range> second_ranges = list_mappings(arguments[3]);
