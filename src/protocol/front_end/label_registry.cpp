@@ -9,9 +9,10 @@ namespace {
 
 // For two owners that claim one label. See journal/function-labels.md.
 bool is_same_function(const LabelOrigin& left, const LabelOrigin& right) {
-  if (left.build == right.build || (left.source != 0 && right.source != 0 && left.source != right.source))
-    return false;
-  if (left.module == 0 || right.module == 0) return true;
+  // Two builds without a build ID can have equal headers.
+  if (left.build == right.build && (left.address == 0 || left.address != right.address)) return false;
+  if (left.source != 0 && right.source != 0 && left.source != right.source) return false;
+  if (left.module == 0 || right.module == 0 || left.path == right.path) return true;
   if (left.sources.empty() || right.sources.empty())
     return left.module == right.module ||
            (left.is_program && right.is_program && left.machine != right.machine);

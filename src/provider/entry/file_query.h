@@ -47,14 +47,16 @@ enum class AnswerQuality : uint8_t {
 // Tells whether two builds have the same function, or only the same name. Names are digests, and 0 is
 // unknown.
 struct LabelOrigin {
-  Digest build;                   // Equal for copies of a file.
+  Digest build;          // Equal for copies of a file.
+  uint64_t address = 0;  // Of the symbol.
+  uint32_t path = 0;
   uint32_t module = 0;            // The name of the program or library, without its version.
   uint32_t source = 0;            // The source file of a static function.
   std::vector<uint32_t> sources;  // All source files of the module, sorted, or none.
   uint16_t machine = 0;
   bool is_program = false;
 
-  TGFS_FIELDS(build, module, source, sources, machine, is_program)
+  TGFS_FIELDS(build, address, path, module, source, sources, machine, is_program)
 };
 
 // Asks the front end to append the label of `owner`, a function of one build, to an answer. An owner keeps

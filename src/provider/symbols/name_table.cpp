@@ -45,6 +45,7 @@ LabelOrigin describe_module(const unwind::LoadedFile& file) {
   const unwind::ElfImage& image = file.code->get_image();
   std::string name(file.get_name());
   LabelOrigin origin{.build = compute_digest(image.serialize_headers()),
+                     .path = digest_name(file.path),
                      .machine = image.header.e_machine,
                      .is_program = image.header.e_entry != 0 && name.find(".so") == std::string::npos};
   if (RE2::FullMatch(name, *kCLibrary)) name = "libc";
@@ -131,8 +132,7 @@ class NameTable final : public FileTable {
       } else {
         claim.origin.source = digest_source_name(symbol.source_name);
       }
-      // Without its code, the function may be that of an intact copy.
-      if (!has_build_id && !file_) claim.origin.build = claim.owner;
+      claim.origin.address = symbol.start;
       return claim;
     }
     const Digest owner = compute_owner(question.address, has_build_id ? "" : read_code(question.address));
