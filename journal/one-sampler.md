@@ -122,7 +122,7 @@ Not built: workers in processes with a session each, which would need none, but 
 
 That check follows the snapshot, so a rank that alternated two libraries at one address got the other's names. Comparing the
 fault counts before and after still failed about once in 20,000 stacks: a library is mapped a moment before its first fault. Now each file
-records the count that preceded its check. A process that keeps faulting is unwound during a stop. The tables above predate this further read of `stat`.
+records the count that preceded its check. A process that keeps faulting is unwound during a stop. The tables above predate this further read of `stat`. `function-labels.md` has the remaining races.
 
 ## The timer's signal
 

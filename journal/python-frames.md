@@ -67,4 +67,40 @@ symbol table, and remembering the PID namespace, lowered the reader's share of t
 ratio then was 1.42, in one run on a loaded machine.
 
 The reader keeps no code objects between reads. Python's allocator reuses addresses at once, so a cache by address could
-give the name of a function that no longer exists. It reads whole pages instead, about 20 for 40 frames.
+give the name of a function that no longer exists. It copies the bytes that the previous snapshot used, from about 20 pages for 40 frames.
+
+### Spinning ranks
+
+`bench/busy_node/run`, 30 ranks on an idle 32-core AMD EPYC VM, three alternating runs of 300 reads, near 9394d66:
+
+| design | p50 in ms | times native | CPU us a rank |
+| --- | --- | --- | --- |
+| Native ranks | 2.35-2.51 | 1 | 117-133 |
+| **A stop, and a copy of the used bytes** | 3.33-3.60 | 1.34-1.46 | 379-382 |
+| A stop, and a copy of whole pages | 3.13-4.17 | 1.25-1.77 | 380-397 |
+| A sample, and frames from the running thread (`alternatives/python-without-stop.patch`) | 2.84-3.31 | 1.15-1.41 | 186-202 |
+
+The stop costs about 190 us a rank, but without it `test_running_thread` got wrong or missing frames on 7 of 9 interpreters.
+A wrong guess was that copying and allocation mattered. Removing the object reader's own copy of each page gave 376 against 413 us
+in one run, and fewer allocations for each frame gave nothing measurable.
+
+### The first read
+
+8 PyTorch ranks on such a VM, the medians of 7 commands in each of three alternating runs, in ms. `py-spy dump` on all at once took 26.4-26.8.
+
+| version | `tgfs stacks` | with `--lines` |
+| --- | --- | --- |
+| 0965db2 | 17.9-20.4 | 52-54 |
+| 91d584e | 10.8-12.9 | 60-64 |
+| zlib's recent output is kept | 11.4-13.7 | 47-53 |
+| And the reader process gets 64 KiB at a time (1a20975) | 11.8-13.3 | 46-49 |
+| And four times as many slices of a symbol table (not kept) | 11.7-12.7 | 45-50 |
+
+The lines of three frames in libc dominate. libdw jumps to a unit and then visits all earlier headers, so 1.9 MB were inflated twice.
+The reader process had added a fork and 77 round trips to that.
+
+## Values that other threads assign
+
+With only the main thread paused, a `float` that another thread kept assigning was `<unreadable>` within 100 reads. Reading twice
+cannot prove a value, because the allocator reuses an address at once. Objects change only under the GIL, so the reader pauses its last
+holder, and checks afterward that no other thread has taken it. A free-threaded build needs all its threads paused.

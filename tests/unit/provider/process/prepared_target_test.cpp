@@ -61,7 +61,8 @@ INSTANTIATE_TEST_SUITE_P(Modes, ReplacedLibraryTest,
                                          "alternate_sleep_fault"));
 
 TEST_F(PreparedTargetTest, ReadsPollingThreadOfProcessThatKeepsFaulting) {
-  const Target target = start_copy(fmt::format("exec '{}' poll_fault ./library.so", RELOADING_PROGRAM));
+  const Target target =
+      start_copy(fmt::format("exec '{}' poll_fault ./library.so ./library.so", RELOADING_PROGRAM));
   const auto read_stack = [&] { return read_path(target.get_path("stack")); };
   ASSERT_TRUE(wait_until(kTestTimeout, [&] { return read_stack().find("usleep") != std::string::npos; }));
   for (int index = 0; index < 50; ++index)
