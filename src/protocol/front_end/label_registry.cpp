@@ -25,19 +25,28 @@ bool is_same_function(const LabelOrigin& left, const LabelOrigin& right) {
 
 const std::string& LabelRegistry::assign_label(const LabelClaim& claim) {
   constexpr size_t kEntryBytes = 320;
-  const auto [position, is_new] = labels_.try_emplace(claim.owner, claim.label);
-  std::string& label = position->second;
+  constexpr size_t kMaxOriginCount = 16;
+  const auto [position, is_new] = owners_.try_emplace(claim.owner, Owner{claim.label});
+  std::string& label = position->second.label;
+  std::vector<LabelOrigin>& origins = position->second.origins;
+  if (origins.size() < kMaxOriginCount &&
+      std::ranges::count(origins, claim.origin.module, &LabelOrigin::module) == 0) {
+    origins.push_back(claim.origin);
+    byte_count_ += kEntryBytes + label.size() + std::span(claim.origin.sources).size_bytes();
+  }
   if (!is_new) return label;
-  byte_count_ += kEntryBytes + label.size() + std::span(claim.origin.sources).size_bytes();
+  const auto is_other_build = [&](const Owner* other) {
+    return std::ranges::any_of(other->origins, std::bind_front(is_same_function, std::cref(claim.origin)));
+  };
   // A symbol may itself end like an ordinal, so a numbered label is claimed too.
   while (true) {
     std::vector<Function>& functions = functions_[compute_digest(label)];
     const auto is_match = [&](const Function& function) {
-      return std::ranges::all_of(function, std::bind_front(is_same_function, std::cref(claim.origin)));
+      return std::ranges::all_of(function, is_other_build);
     };
     const size_t index = std::ranges::find_if(functions, is_match) - functions.begin();
     if (index == functions.size()) functions.emplace_back();
-    functions[index].push_back(claim.origin);
+    functions[index].push_back(&position->second);
     if (index == 0) return label;
     label += fmt::format("{}{}", kOrdinalPrefix, index + 1);
   }

@@ -15,9 +15,13 @@ class LabelRegistry {
   size_t get_byte_count() const { return byte_count_; }
 
  private:
-  using Function = std::vector<LabelOrigin>;  // One for each build.
+  struct Owner {
+    std::string label;
+    std::vector<LabelOrigin> origins;  // One for each name that copies of its file have.
+  };
+  using Function = std::vector<const Owner*>;  // One for each build.
 
-  std::map<Digest, std::string> labels_;               // By owner.
+  std::map<Digest, Owner> owners_;
   std::map<Digest, std::vector<Function>> functions_;  // By claimed label, in the order of their ordinals.
   size_t byte_count_ = 0;
 };
