@@ -28,23 +28,45 @@ less load on the host. Disabling OpenSSL's AES instructions gained nothing: 16 s
 | The overlay test | No overlayfs. | The module, and the option in the 64 KiB kernel. |
 | Job-control signals | The test had 500 ms to see a pending read. | The read is of a file whose server the test suspends and resumes. |
 | The hung executable | By reading: the test suspended the file server when the rank had printed, which is before the rank has paged in its call of `pause`. | It waits for that call, and for the server's stop. |
-| The hung executable, again | That guess was not enough: the open itself exceeded the test's timeout of 200 ms. | It waits for three reads that open. |
-| Variables were `<debug information not read>`, and the reader of a deep stack exited. | A first read took more than the default 5 s. | Those tests set a `timeout`. |
 | `test_interrupted_read_leaves_no_thread_stopped` | It looked for a short ptrace stop every 50 ms. Where unwinding is slow, stops are rare: under ThreadSanitizer it saw none in 60 s. | It polls without sleeping. |
-| Continuous sampling had not ended after 5 minutes on aarch64. | It transfers 2 GB at least twice, beside one reader for each file. | A tenth of the work in a guest, with the same minimum of samples. Later runs read only the files that lack them. |
+| Continuous sampling had not ended after 5 minutes on aarch64. | It transfers 2 GB at least twice, beside one reader for each file. | A tenth of the work in a guest, with the same minimum of samples. |
 | The socket transfer | The interrupt after 50 ms: see [stopping threads](stopping-threads.md). | In the product. |
 | `mpirun` aborted on aarch64 in 2 of 16 starts. | Unknown. It did not recur in 88 starts, with both page sizes, with 2 and 6 processors, and in a PID namespace. | None. |
 | A stopped process was shown as running, and its lease was lost. | A thread that a read has woken counted as running after 4 ms of CPU time. Presumably the guest charged it for the time in which the host had descheduled the processor. | The CPU time must also have grown in four separate steps. |
 
-## What is left out
+## A slower clock
 
-A pass with all 77 scenarios of the diagnosis and the tests of `communication` took over 8 minutes on 56 cores.
+With those fixes 38 of 48 shards passed, and 23 on a loaded host. Each failure got a longer timeout or a retry in its test, which
+weakened the native runs too, and 58 of the diagnosis's 77 scenarios were left out because proofs of loops ended as `undetermined`. That
+was the wrong level: tgfs has about a hundred durations of its own, which no constant in a test reaches. Those changes are reverted.
 
-- On x86-64 and aarch64, the proofs of a loop ended as `undetermined`, for too few comparable samples in 33 s. A proof
-  reads the rank's memory at least twice, for a limited time in each sample. With a limit that grows from the tenth
-  sample on, 5 of 7 scenarios passed on two processors, and all on five. That host was idler, and there was no control.
-- Three scenarios of a progressing job failed too. The two that were examined were `undetermined`.
-- On aarch64, the tests of `communication` timed out with both of Debian's MPI libraries, and the diagnosis knew no peers.
-  The layouts were derived on x86-64.
+Two scenarios on x86-64, once each, on an overloaded host:
 
-The machines therefore run the scenarios that system calls and process states decide.
+| clock | result | CPU time |
+| --- | --- | --- |
+| Real time | `cyclic_list` failed. | 188 s |
+| `-icount shift=0`, two processors | No test had ended after 4 minutes. | |
+| `-icount shift=0`, one processor | Passed. It does not depend on the host's load, but no thread runs during a read. | 144 s |
+| **libfaketime around QEMU**, a fifth of real time | Passed. | 195 s |
+
+The default is a quarter, because spinning ranks cost CPU time for as long as a test waits. An x86-64 machine then sees a TSC of 10 GHz,
+at which the kernel's check of its timer fails, so that check is off.
+
+## The cost
+
+| change | gain |
+| --- | --- |
+| No second pytest for a scenario's PID namespace | 8 s a scenario. Doing without for all tests was wrong: one stops every process that it sees. |
+| A scenario's program is compiled once for each machine. | 7 to 12 s a scenario |
+| `norandmaps`, so that QEMU reuses its translations | A start of `tgfs` takes 0.07 s instead of 0.25 s. |
+| Machines claim the next test from a shared directory. | Fixed shards took from 5 to over 15 minutes. |
+
+## What the scenarios found
+
+| failure | cause | fix |
+| --- | --- | --- |
+| `communication` knew no peers on aarch64. | A mutex has 48 bytes there, not 40, and the base of Open MPI's free list is 8 bytes smaller. | The layouts of both versions 4 |
+| The diagnosis killed a sleeping rank on aarch64. | Linux single-steps over a perf breakpoint, and a stopped sleeper's address is that of its `svc`. A small program with a breakpoint on `svc` died of SIGTRAP at the first hit; at five other settings it survived over 6,000. | First, the next instruction's address |
+| Then breakpoints never fired in 5 of 19 observations of a running loop. | Not proven. A ptrace detach cancels a pending step, and only the step enables the thread's breakpoints again. That does not explain the two that were a process's first. | No breakpoints on aarch64. Eight scenarios are `undetermined` there. |
+| A slow TCP transfer was `hung` without socket diagnostics. | A failed query looked like no traffic. | It is unknown. |
+| `NamesTheLibraryThatWasLoadedAtTheSnapshot` ran for over 10 minutes. | Its target waited 300 us between loads that took far longer, so few snapshots were below the library. | The wait is at least four times the fastest load. |
