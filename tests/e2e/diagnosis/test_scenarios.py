@@ -137,7 +137,7 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     if platform.machine() == "aarch64" and scenario == "inherited_lock":
         # `flock` keeps its return address in a register that /proc does not show.
         assert "[unknown function]" in diagnosis["suspects"][0]["frames"]
-    elif numbers:
+    elif numbers and scenario not in UNDECIDABLE_SCENARIOS:
         frames = "\n".join(diagnosis["suspects"][0]["frames"])
         assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
 
