@@ -139,7 +139,8 @@ and a tracer for each process because of its wake-ups.
 
 ## Results
 
-One run each unless a cell has a range. `docs/performance.md` has the chosen design's repeated runs.
+A range covers all runs of a design, on up to three machines. The chosen combination (a shared queue, a sleep of 150 us, 0.45 ms a
+worker) was not timed against the others, so the second column is from its nearest variants. `docs/performance.md` has its own figures.
 
 | target | figure | other designs, and their figures |
 | --- | --- | --- |
