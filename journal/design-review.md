@@ -17,7 +17,7 @@ tables. The real repetition was in functions of 3 to 15 lines with different nam
 | Escaping for `dot` and `folded` | 2 | `common/stack_formats.h` |
 | Joining chunks | 4 | `common/bytes.h` |
 | Attribute constants, in two headers that no file could include together | 2 | `common/file_types.h` |
-| Yama's setting and remedy | 2 | `src/provider/process/capture/yama.h` |
+| Yama's setting and remedy | 2 | `src/provider/process/capture/trace_refusal.h` |
 | The progress line; duration options of `tgfs` | 2; 4 | `command/` |
 | Temporary directories of unit tests | 3 | `tests/unit/base/common/` |
 

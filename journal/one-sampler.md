@@ -149,4 +149,4 @@ worker) was not timed against the others, so the second column is from its neare
 | First read: 10 ms | 4.4-9.4, with `tgfs up` at 54-61 | [Two designs](open-and-first-read.md) |
 | p50 without perf events | Missed: 2.0-2.8 floors | One worker: 2.8-3.5. `page-fault-check`: 1.9-2.7. `worker-shares` with `joint-release`: 1.8-2.4. |
 | CPU time without perf events | Missed: 192-232 | The same three: 97-120, 145-185 and 157-183. |
-| MPICH's p50 | With the privilege, 1.7-3.0 floors on an overcommitted host. Missed without it: 6.2-6.5 ms | `worker-affinity`, `worker-shares`, `completion-on-worker`: 6.6-10.7 ms. `SCHED_FIFO`: 2.1 ms. |
+| MPICH's p50 | Missed: 6.2-6.5 ms | `session-priority`: 1.7-3.0 floors on an overcommitted host. `worker-affinity`, `worker-shares`, `completion-on-worker`: 6.6-10.7 ms. `SCHED_FIFO`: 2.1 ms. |
