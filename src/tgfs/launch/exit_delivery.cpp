@@ -15,7 +15,8 @@
 namespace tgfs {
 namespace {
 
-constexpr Duration kForegroundTimeout = std::chrono::seconds(1);
+// Counts from the last confirmed exit, because thousands of healthy relays take longer in total.
+constexpr Duration kStallTimeout = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::seconds(2);
 constexpr size_t kMaxLinkCount = 512;
 
@@ -34,6 +35,7 @@ class ExitSender final : public StateMachine {
     // The daemon is gone unless the failure is this host's or the network's.
     if (classify_link_error(error.code) != LinkFault::kNone) return;
     daemons_by_link_.erase(link);
+    deadline_ = std::max(deadline_, environment_.get_time() + kStallTimeout);
     send_exits();
   }
 
@@ -88,7 +90,7 @@ Status deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
                      Duration timeout) {
   // Relays come first, because each also ends its subtree.
   std::ranges::stable_sort(daemons, {}, &DaemonIdentity::role);
-  const auto unreached = run_exit_sender(daemons, key, should_resume, kForegroundTimeout);
+  const auto unreached = run_exit_sender(daemons, key, should_resume, kStallTimeout);
   if (!unreached) return forward_error(unreached);
   if (unreached->empty()) return {};
   const Result<pid_t> pid = fork_child({.has_own_session = true});
