@@ -63,13 +63,14 @@ StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, Snaps
                                                taker.attempt_time, [&] { return taker.is_still_paused(); });
     if (status) status = copy.get_status();
     if (!status) co_return status;
+    // The check costs a system call, and a snapshot from another address space does not unwind to its end.
+    if ((!stack || !stack->is_complete) && address_space.get_memory().is_released())
+      co_return make_exited_error();
     if (!stack) {
       ++code_change_count;
       plan_stop(taker, *address_space.get_target().process, sleep_count);
       continue;
     }
-    // The check costs a system call, and a snapshot from another address space does not unwind to its end.
-    if (!stack->is_complete && address_space.get_memory().is_released()) co_return make_exited_error();
     if (taker.is_sample() && copy.has_missed())
       record.exceeded_sample_size = std::max<size_t>(copied_size, 1);
     if (snapshot_count < kMaxSnapshotCount && plan_better_snapshot(taker, copy, *stack)) {

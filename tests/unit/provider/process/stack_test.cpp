@@ -151,6 +151,20 @@ TEST_F(StackTest, ReadsDeletedProgramAndLibrary) {
   });
 }
 
+TEST_F(StackTest, CaptureNoticesExecveOfThreadThatIsNeverPaused) {
+  // The timer samples a thread that blocks all signals, but can't stop it.
+  Target target(fmt::format("echo $$; kill -STOP $$; exec env --block-signal '{}' spin", TARGET_PROGRAM));
+  ASSERT_TRUE(target.wait_for_state('T'));
+  const ProcessPointer process = Process::open(target.get_pid()).value();
+  ModuleCache modules;
+  auto address_space = open_address_space(*process, modules);
+  ASSERT_TRUE(process->send_signal(SIGCONT));
+  target.read_number();
+  const auto threads = capture_threads(address_space.value(), ThreadSelection::kMain);
+  ASSERT_FALSE(threads);
+  EXPECT_EQ(threads.error().code, ESRCH) << threads.error().message;
+}
+
 TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
   const Target target = start_copy("exec ./program library ./library.so");
   const std::string expected = read_spinning_stack(target);
