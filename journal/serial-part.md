@@ -65,6 +65,34 @@ Most of "the tool's own time" was spent on the nodes. At 16,000 nodes, medians o
 
 In all rows the stacks bypass the JSON parser, which had taken a quarter of the tool's CPU time. The cut digests each stack a second time.
 
+## `tgfs stacks > FILE`
+
+At 160,000 nodes the 39 MB of text took 305-358 ms, against 159 for an open and read. We expected copies and scans, but they were 6% of
+the tool's profile. The kernel's zeroing of new pages was 74%. The VM reports free blocks of 2 MiB or more to its host, so we infer
+that a new huge page faults on the host, while small pages come from fragments that were never reported.
+
+One overloaded 32-core VM (load 280-520), 500 nodes of 10,240 ranks, output on ext4. Each cell is the range of the runs' medians in ms,
+with 4-7 alternating calls in a run ([patch](alternatives/text-output-switches.patch) on 8b5febc). Not every run has every design.
+
+| design | runs | from the open's return to the exit | the tool's CPU time | page faults |
+| --- | --- | --- | --- | --- |
+| Before | 9 | 233-322 | 159-232 | 480 |
+| Populate the receive buffer on eight threads (P) | 4 | 176-354 | 89-156 | 500 |
+| Free each written part of it, for the page cache to reuse (R) | 4 | 96-208 | 79-129 | 480 |
+| **No huge pages in the tool** (S) | 6 | 91-177 | 45-100 | 10,080 |
+| **Write at most 256 KiB at a time** (W) | 3 | 133-234 | 99-199 | 480 |
+| **`fallocate` before the writes** (F) | 2 | 257-355 | 197-231 | 480 |
+| **S, W and F** | 3 | 102-174 | 57-73 | 10,080 |
+| Python's reads through the mount | 6 | 41-96 | | |
+
+Those runs do not resolve W and F. Added to S, W saved 0, 18, 26 and 30 ms of CPU time. A loop that only writes the same sets and closes
+the file reuses its pages; in three runs of 15 it took 22-31 ms of CPU time, 26-27 with W, 13-23 with F, and 16-17 with both.
+P had no idle cores, and may do better with them. Where huge pages are cheap, S gives up
+[their gain](compact-results.md) of about 15 ms, so the library keeps them.
+
+The daemons' CPU time for one call was 1.0-1.1 s for `folded` with `--no-cut`, 2.4-2.9 with the cut, 2.6-2.8 for the text (which has
+the survey of stopped ranks) with `--no-cut`, and 4.2-4.5 with the cut. On one machine, that decides the whole command's time.
+
 ## The first read, and the diagnosis, at 160,000 nodes
 
 One launch for each row, on VMs that had run one before ([patch](alternatives/first-read-and-diagnosis-switches.patch) on 92a3101).
@@ -90,5 +118,6 @@ states during the verdict, gave 3.9 and 3.8 s. That is not used, because an exte
 | 16,000 nodes on one machine: 2x the floor | The serial part is under 4 ms; the trip decides | E, F, P, S, W | 3.9-4.6, 3.8-3.9, 4.0-4.2, 4.0-4.5, 4.7, from 4.3-4.6 |
 | 1,024 nodes: ahead of MRNet (4.1-4.6) | Missed by these changes alone: 6.0-6.5 at best, from 6.4-6.7 | E, F, P, L, J, `max_read` | 6.2-6.7, 6.5-6.9, 6.3-6.7, 6.5-7.0, 6.4-6.9, 6.4-6.9 |
 | Folded: 1.2x | Met on 2b5bd35: 1.06-1.10x | With and without the survey | 74-82, 73-80 |
+| Text at 160,000 nodes: 1.5x | 1.9-2.3x before S, W and F, and not measured there with them. Missed on one overloaded machine: 1.7-2.2x, from 1.8-2.5x | P, R, S, W, F | 89-156, 79-129, 45-100, 99-199, 197-231 of CPU time, from 159-232 |
 | First read at 160,000 nodes: 1.3x | Missed: 2.8x | More attachments; reads during the launch | 3.6x; 1.26x |
 | Diagnosis at 160,000 nodes: 5 s | Met: 4.1-4.5 s | No copies; also overlapped reads | 4.1-4.5; 3.8-3.9 |

@@ -1,7 +1,10 @@
 #include "tgfs/stacks/stacks_command.h"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <re2/re2.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 #include "base/selectors/options.h"
 #include "base/sets/name_set.h"
@@ -32,12 +35,25 @@ Chunks render_report(const Report& report, const std::string& format) {
                               .has_color = is_terminal && std::getenv("NO_COLOR") == nullptr});
 }
 
+Status write_chunks(const Chunks& chunks) {
+  // Saves ext4's delayed allocation of each block. A failure, as on a pipe, does not affect the writes.
+  ::fallocate(STDOUT_FILENO, FALLOC_FL_KEEP_SIZE, ::lseek(STDOUT_FILENO, 0, SEEK_CUR),
+              static_cast<off_t>(count_bytes(chunks)));
+  // For a write of 2 MiB or more, the page cache allocates huge pages; see `print_stacks` for their cost.
+  constexpr size_t kMaxSliceBytes = size_t{256} << 10;
+  for (const Bytes& chunk : chunks) {
+    for (size_t offset = 0; offset < chunk.view.size(); offset += kMaxSliceBytes) {
+      if (Status status = write_output(chunk.view.substr(offset, kMaxSliceBytes)); !status) return status;
+    }
+  }
+  return {};
+}
+
 Result<ExitStatus> print_report(Report report, const Options& options) {
   if (options.format != "text") tools::print_problems(report.accounting.problems);
   if (options.compare_path.empty()) {
-    for (const Bytes& chunk : render_report(report, options.format)) {
-      if (const Status status = write_output(chunk.view); !status) return forward_error(status);
-    }
+    if (const Status status = write_chunks(render_report(report, options.format)); !status)
+      return forward_error(status);
     return get_exit_status(report.is_complete());
   }
   const auto earlier = load_report(options.compare_path);
@@ -91,6 +107,10 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
 
 Result<ExitStatus> print_stacks(client::Session& session, const std::string& session_directory,
                                 Options options) {
+  // A VM with free page reporting returns free huge pages to its host, and their next use costs several times
+  // the page faults that they save (journal/serial-part.md). Child processes inherit this setting, so it
+  // follows the start of a temporary session.
+  ::prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
   if (options.selects_group())
     return select_group(session, options).and_then([&] {
       return print_job(session, session_directory, options);
