@@ -178,3 +178,71 @@ last one. The checker's 207 operations kept the five promises. These findings le
 
 Not covered: Python frames, plug-ins, hung file systems, a node server's full budget, and invariants 7 to 9 and 11. The loss of the roster was
 exercised only in the first pass.
+
+## Independent check of the single read path and of recovery under load
+
+The promises are those of the two sections above. The manual adds that sessions don't disturb each other's stop states, that equal
+names get different labels, that walks and working directories outlast the eviction of inodes, and that a diagnosis changes nothing.
+
+### Method
+
+The history checker's unit tests reject forged records for each of the five promises. But it reads no content of a real stack,
+`stop_states` has no faults, and `attach` can't tell whether an absent node was healthy. Separate programs covered these gaps:
+
+- The 42 real ranks of the previous section, and a variant whose ranks call `fork`, `vfork` and `pthread_create`.
+- Python ranks of four versions that spell a phase in their frames, at a depth that changes with it.
+- 24 libraries that each define `solve`, whose ranks start while resolvers fail.
+- Two sessions that diagnose, read, stop and resume the same ranks while their node servers are killed.
+- Four readers of 16 files whose size jumps between 10 bytes and 7 MB, beside small reads and `resume`, with paused relays.
+- `find`, `du`, `cp -r`, `tar` and a `cd` loop over 20,000 to 90,000 entries, beside five idle shells in the mount.
+
+The repeats ran on six shared cores, at load averages of 115 to 470 on 32. The first pass was not confined to them.
+
+| Check | First pass, f1ca2ab and dd61e61 | Repeat, 8b5febc | After the last fix, b886cd8 |
+| --- | --- | --- | --- |
+| Simulator, new seeds | 10,000 | 10,000 | 10,000 |
+| Histories of the five scenarios, and of 1,000 nodes: operations, faults | 14,985; 239 | 14,888; 276 | 12,115; 244 |
+| Real ranks: reads and writes, faults, stacks | 25,137; 309; 338,533 | 6,327; 208; 60,907 | 6,263; 246; 73,486 |
+| Python stacks, faults | 22,559; 18 | 18,883; 15 | 10,346; 13 |
+| Labels of `solve`, faults | 103,638; 75 | 110,348; 82 | 121,744; 66 |
+| Two sessions: states, diagnoses, kills | 2,280; 37; 32 | 2,739; 30; 31 | 1,716; 29; 41 |
+| The front end's peak under large reads, MiB | 166 | 196 | 187 |
+
+The five scenarios (10,495 operations, 134 faults) and the two sessions ran once more on 8978210.
+
+### Findings
+
+Promises 1 to 4 held in every run. No stack was stale, of another process or named from another file, and no stop state was wrong.
+
+| Symptom | Cause | State |
+| --- | --- | --- |
+| A loop that entered 20,000 ranks made other shells' working directories fail with `ESTALE`. | Entered directories were evicted by age. | Fixed by 5c1e665, which looks working directories up in `/proc` first. |
+| One healthy rank failed with `EAGAIN`. | After an `execve` during the read, no snapshot of a thread that was never paused could be proven, and only a proven one was checked for an `execve`. | Fixed by b886cd8. |
+| In seed 53004881 of b886cd8, two healthy members are `timed_out`. | A node counts its budget from when it reads a request. It was paused for 0.7 s, then waited for a stuck member, and so replied too late. | **Open.** The front end's last direct request could shorten the node's deadline; this was not tried. |
+| 39 stacks inside `__clone3` lacked `pthread_create` and its caller. They were marked `[inferred callers]`. | Not confirmed. The search for a return address skips the right one. | **Open.** |
+
+The manual already had these exceptions:
+
+- 80 calls with `timeout=200ms` were late, by up to 60 ms. Six of them failed two runs of `stop_states`. We did not measure their
+  waits for a core. No call with a longer timeout was late.
+- `sigtimedwait` accepted `SIGURG` eight times, and two transfers were short without perf events.
+
+### At 160,000 nodes
+
+One run of 162 s on 33 machines had the protocol of 2e5c22c. Four history clients, four readers of all stacks and one that listed all
+ranks used timeouts of 1, 5 and 8 s. Each stack was compared with that of a read before the faults.
+
+| Fault | The last call that lacked its nodes started this long after its end |
+| --- | --- |
+| A machine with a top relay is cut off for 12 s. | 1.7 s |
+| Four machines are cut off in one direction for 12 s. | 1.6 s |
+| A machine is paused for 10 s. | 2.7 s |
+| The front end's machine is cut off for 12 s. | None started after it. |
+| One machine loses power, and another is lost. | They did not return. `tgfs down` named them after 2.8 s. |
+
+The table counts calls with timeouts of 5 s or more, none of which lacked a healthy node. The 566 operations of the history, with 138
+writes, and the 257 reads of all stacks kept the five promises. No call failed with `ENOMEM`. The front end peaked at 229 MiB, and the
+largest relay at 136 MiB.
+
+Not covered: plug-ins, hung file systems, a front-end restart or a `down` during a partition at 160,000 nodes, and invariants 7 to 9.
+Invariant 11 was checked on two jobs only.
