@@ -62,6 +62,11 @@ message from a rank other than 0, which waits for them in a collective. Its fact
 A first version accepted no second counter, and missed a stopped rank of Ray, whose event loop keeps statistics. Such loops now count as
 waiting beside a rank that is stopped, blocked or in a loop.
 
+mplrs tests an array of requests one by one. The index and its offset have different steps, so a read whose four samples missed the
+index of the first sample seemed to show work. Such a poller now gets 32 samples in a read, and its change is unknown until 256
+samples in a row had no match. Every state that precedes an exact recurrence is a match as well, unless the loop also counts.
+With both workers blocked, the last of 12 reads had no proof for the consumer in 6 of 12 observations and for the master in 3, and now in none.
+
 ## Right verdicts that the proof cost
 
 Each was `hung` in 0.2.0, and is `undetermined` now.

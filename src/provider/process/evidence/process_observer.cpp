@@ -173,7 +173,7 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, ObservedThread& 
     samples.erase(samples.begin());
   const bool is_waiting = evidence::find_waiting_call(samples.front().lines) ||
                           (round_count_ > 0 && !describe_thread(observed).is_busy);
-  const size_t max_count = is_waiting ? kCallSampleCount : kLoopSampleCount;
+  const size_t max_count = is_waiting && !observed.tracker.is_cycling() ? kCallSampleCount : kLoopSampleCount;
   // A proof needs a number of samples, however long they take on a slow or saturated host.
   const bool is_decisive = samples.front().thread_id == main_thread_id_ || is_alone(observed);
   const size_t min_count = is_decisive && round_count_ > 0 ? max_count / 4 : 0;

@@ -53,12 +53,12 @@ bool is_current_time(std::span<const StateWord> words, size_t index) {
 }
 
 // A register that only one of the samples knows is skipped.
-Change compare_samples(const StateSample& earlier, const StateSample& later) {
+Change compare_samples(const StateSample& earlier, std::span<const StateWord> later_words) {
   Change change = Change::kNone;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
   int64_t frame_step = 0;
   auto next = earlier.words.begin();
-  for (const StateWord& word : later.words) {
+  for (const StateWord& word : later_words) {
     // Words with one key, such as the items of a dictionary with objects as its keys, are paired in order.
     while (next != earlier.words.end() && next->key < word.key) ++next;
     if (next == earlier.words.end() || next->key != word.key) continue;
@@ -66,7 +66,7 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
     if (match->value == word.value) continue;
     const bool is_flag =
         word.is_global && (word.value ^ match->value) == 1 && static_cast<uint32_t>(word.value) <= 1;
-    if (is_flag || is_current_time(later.words, &word - later.words.data())) {
+    if (is_flag || is_current_time(later_words, &word - later_words.data())) {
       change = std::max(change, Change::kClocks);
       continue;
     }
@@ -94,7 +94,10 @@ void StateHistory::start_round(uint32_t round) {
 void StateHistory::add_sample(uint32_t round, StateSample sample) {
   if (!first_round_ || round != last_round_) start_round(round);
   if (round != first_round_) ++later_sample_count_;
-  std::ranges::stable_sort(sample.words, {}, [](const StateWord& word) -> uint64_t { return word.key; });
+  std::vector<StateWord> compared_words(sample.words.begin() + std::ptrdiff_t(sample.cyclic_word_count),
+                                        sample.words.end());
+  for (auto* words : {&sample.words, &compared_words})
+    std::ranges::stable_sort(*words, {}, [](const StateWord& word) -> uint64_t { return word.key; });
 
   const uint64_t digest = digest_values(std::span(sample.words)) + sample.position;
   if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end()) {
@@ -105,10 +108,12 @@ void StateHistory::add_sample(uint32_t round, StateSample sample) {
 
   if (const auto entry = references_.find(sample.position); entry != references_.end()) {
     const Reference& reference = entry->second;
-    const Change change = compare_samples(reference.sample, sample);
+    const Change change = compare_samples(reference.sample, compared_words);
     record_match(reference.round, change);
+    has_other_change_ |= change == Change::kOther;
     if (reference.initial_change == Change::kUnknown) return;
     last_change_ = std::min(last_change_, std::max(change, reference.initial_change));
+    if (std::max(change, reference.initial_change) < Change::kOther) last_match_number_ = later_sample_count_;
     last_compared_round_ = round;
   } else if (word_count_ < kMaxWordCount || references_.size() < kMinReferenceCount) {
     word_count_ += sample.words.size() + 1;

@@ -23,6 +23,7 @@ struct StateWord {
 struct StateSample {
   uint64_t position = 0;  // A digest of the instruction and of its callers.
   std::vector<StateWord> words;
+  size_t cyclic_word_count = 0;  // This many leading words are known to recur, so they are not compared.
 };
 
 // The difference between two samples with one position. kClocks includes global flags.
@@ -38,6 +39,10 @@ class StateHistory {
   // a busy thread are at random points of its loop, so any recent one is compared with the first half.
   Change get_change(bool is_busy) const;
   size_t get_later_sample_count() const { return later_sample_count_; }
+  // Returns the number of samples since the last one with a change below Change::kOther.
+  size_t get_unmatched_sample_count() const { return later_sample_count_ - last_match_number_; }
+  // Whether any two samples at one position had Change::kOther.
+  bool has_other_change() const { return has_other_change_; }
   size_t count_bytes() const;
 
  private:
@@ -59,6 +64,8 @@ class StateHistory {
   Change last_change_ = Change::kUnknown;
   size_t later_sample_count_ = 0;          // After the first round.
   std::array<size_t, 4> match_numbers_{};  // By Change, `later_sample_count_` at the last such match.
+  size_t last_match_number_ = 0;
+  bool has_other_change_ = false;
 };
 
 template <typename Value>

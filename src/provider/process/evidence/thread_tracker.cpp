@@ -165,7 +165,13 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
     const Change change = get_change(full_history_);
     const bool may_still_recur =
         is_busy() && change != Change::kNone && full_history_.get_later_sample_count() < kMaxProofSampleCount;
-    if (!may_still_recur && change != Change::kUnknown) unverified_changes_[round] = change;
+    if (has_inner_loop() && !has_counter_ && change != Change::kNone && change != Change::kOther) {
+      // A counter may count work, so the index of the loop is ignored only if nothing else changes.
+      has_counter_ = change != Change::kUnknown;
+      unverified_changes_[round] = Change::kUnknown;
+    } else if (!may_still_recur && change != Change::kUnknown) {
+      unverified_changes_[round] = change;
+    }
   }
 }
 
@@ -244,11 +250,14 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
                                                             : extract_state(sample, own_frame_count, false);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
+  const bool is_cyclic = is_poll && poll_cycle_.add_sample(round, state) && has_inner_loop() && !has_counter_;
+  if (is_cyclic) state.cyclic_word_count = state.words.size();
   frame_history_.add_sample(round, std::move(state));
   // A thread that mostly waits is rarely sampled twice at one point between its waits.
   if (memory_epoch_ && !thread.location.empty() && (!is_computing || is_busy())) {
     const bool has_registers = is_computing || knows_registers(*own_frame);
     state = extract_state(sample, frame_count, is_computing);
+    if (is_cyclic) state.cyclic_word_count = state.words.size();
     std::ranges::remove_copy_if(
         sample.memory_words, std::back_inserter(state.words),
         [&](const StateWord& word) { return is_in_awaited_condition(sample, word.key); });
@@ -267,8 +276,18 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     shown_thread_ = std::move(thread);
 }
 
-Change ThreadTracker::get_change(const StateHistory& history) const {
+bool ThreadTracker::is_cycling() const {
+  return has_inner_loop() && frame_history_.get_unmatched_sample_count() < kMaxProofSampleCount;
+}
+
+Change ThreadTracker::get_recent_change(const StateHistory& history) const {
   const Change change = history.get_change(is_busy());
+  const bool may_still_match = is_cycling() && history.get_unmatched_sample_count() < kMaxProofSampleCount;
+  return change == Change::kOther && may_still_match ? Change::kUnknown : change;
+}
+
+Change ThreadTracker::get_change(const StateHistory& history) const {
+  const Change change = get_recent_change(history);
   if (change != Change::kClocks) return change;
   return has_polled() || is_in_call() || counters_.loop.clock_read_count > 0 ? Change::kNone
                                                                              : Change::kCounter;
@@ -292,7 +311,7 @@ bool ThreadTracker::may_have_deadline() const {
 Activity ThreadTracker::classify_activity(bool is_alone) const {
   if (round_count_ < 2) return Activity::kUnknown;
   if (stopped_count_ == sample_count_ || (!has_run() && !has_other_position_)) return Activity::kIdle;
-  const Change change = frame_history_.get_change(is_busy());
+  const Change change = get_recent_change(frame_history_);
   if (blocking_call_count_ > 0 && has_other_position_)
     return change <= Change::kClocks ? Activity::kChanges : Activity::kAdvances;
   if (is_in_call() && counters_.loop.iteration_count > 0) return Activity::kAdvances;
@@ -315,11 +334,10 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
 
 bool ThreadTracker::needs_memory_verification() const {
   const Activity activity = classify_activity(true);
-  const bool is_polling = has_polled() && blocking_call_count_ == 0 && !is_busy();
   // Without a breakpoint, only the memory tells one call from a loop of equal calls.
   const bool may_repeat_call = activity == Activity::kIdle && is_in_call() && counters_.loop.is_refused;
   return !shown_thread_.location.empty() &&
-         (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling) ||
+         (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling()) ||
           may_repeat_call);
 }
 
@@ -385,6 +403,9 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
                                       MemoryChange::kCounters, MemoryChange::kIntegers,
                                       MemoryChange::kOther,    MemoryChange::kPending};
   if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
+  // The index of an inner loop is a second counter.
+  if (thread.memory_change == MemoryChange::kCounters && has_inner_loop())
+    thread.memory_change = MemoryChange::kIntegers;
   if (thread.may_have_deadline && has_polled() && loop.is_counting && loop.iteration_count < kMinPollCount)
     thread.memory_change = MemoryChange::kPending;
   for (const std::string& location : locations_) {

@@ -8,6 +8,7 @@
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/evidence/descriptor_waits.h"
 #include "provider/process/evidence/loop_probe.h"
+#include "provider/process/evidence/poll_cycle.h"
 #include "provider/process/evidence/state_history.h"
 
 namespace tgfs::process {
@@ -79,6 +80,8 @@ class ThreadTracker {
   std::optional<ProbeRequest> make_probe_request() const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool is_spinning_in_call() const { return is_in_call() && running_count_ > 0; }
+  // Whether it may poll in an inner loop, so that only a few of many samples have the same index.
+  bool is_cycling() const;
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
   // Whether it has not run since its first round, and the object of its wait cannot grow while it sleeps.
   bool is_unchanged(const SchedulerCounters& schedule) const {
@@ -86,7 +89,9 @@ class ThreadTracker {
            (is_library_thread() ||
             (last_wait_.byte_count == 0 && last_wait_.kind != evidence::WaitKind::kFile));
   }
-  size_t count_bytes() const { return frame_history_.count_bytes() + full_history_.count_bytes(); }
+  size_t count_bytes() const {
+    return frame_history_.count_bytes() + full_history_.count_bytes() + poll_cycle_.count_bytes();
+  }
 
  private:
   void add_sample(uint32_t round, const ThreadSample& sample);
@@ -95,8 +100,14 @@ class ThreadTracker {
   bool is_busy() const { return 2 * computing_count_ > sample_count_; }
   bool is_in_call() const { return blocking_call_count_ == sample_count_; }
   bool has_polled() const { return !poll_frame_.empty(); }
+  bool is_polling() const { return has_polled() && blocking_call_count_ == 0 && !is_busy(); }
+  bool has_inner_loop() const {
+    return is_polling() && !mostly_sleeps() && frame_history_.has_other_change();
+  }
   bool mostly_sleeps() const { return 2 * running_count_ < sample_count_; }
   bool may_have_deadline() const;
+  // Returns kUnknown if the last samples may only be at other indexes of an inner loop than the first one.
+  Change get_recent_change(const StateHistory& history) const;
   // Returns kNone for clocks that a library or the thread has read, and kCounter for times that it computes.
   Change get_change(const StateHistory& history) const;
 
@@ -112,6 +123,7 @@ class ThreadTracker {
   std::string poll_frame_;  // The call with which it was last seen to poll.
   std::set<std::string> locations_;
   StateHistory frame_history_;
+  PollCycle poll_cycle_;
 
   // The same with all other state of the process, in one epoch of its memory.
   StateHistory full_history_;
@@ -138,6 +150,7 @@ class ThreadTracker {
   bool has_other_position_ = false;
   bool is_interpreting_ = false;  // In its last sample.
   bool has_read_clock_ = false;
+  bool has_counter_ = false;  // Beside the index of its inner loop.
   bool has_unknown_registers_ = false;
   bool is_in_library_wait_ = true;  // In every sample, in a wait that a library renews after each timeout.
 };

@@ -224,6 +224,46 @@ static void run_sleeping_pollers(void) {
     MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
 }
 
+// The index and the pointer have different steps, so two samples differ by more than one counter.
+__attribute__((noinline)) static void test_requests(MPI_Request* requests, int request_count) {
+  int is_done = 0;
+  MPI_Request* volatile request = requests;
+  for (volatile int index = 0; index < request_count; ++index)
+    MPI_Test(request++, &is_done, MPI_STATUS_IGNORE);
+}
+
+// Each pass over the requests adds `step` to `*sum`, while rank 2 reads from an empty pipe.
+static void poll_request_array(volatile double* sum, double step) {
+  enum { kRequestCount = 24 };
+  MPI_Request requests[kRequestCount];
+  int values[kRequestCount];
+  if (enter_if_rank(2) && pipe(values) == 0) sink = (double)read(values[0], values, 1);
+  for (int index = 0; index < kRequestCount; ++index)
+    MPI_Irecv(&values[index], 1, MPI_INT, 2, index, MPI_COMM_WORLD, &requests[index]);
+  signal_if(1);
+  for (;; *sum += step) test_requests(requests, kRequestCount);
+}
+
+static void run_request_array(void) { poll_request_array(&sink, 0); }
+
+static void run_request_array_with_global_sum(void) { poll_request_array(&sink, 0.1); }
+
+static void run_request_array_with_local_sum(void) {
+  volatile double sum = 0;
+  poll_request_array(&sum, 0.1);
+}
+
+static void run_counted_request_array(void) {
+  volatile double count = 1;
+  if (enter_if_rank(1) || enter_if_rank(3)) MPI_Barrier(MPI_COMM_WORLD);
+  poll_request_array(&count, 1);
+}
+
+static void run_counted_request_array_beside_barrier(void) {
+  if (enter_if_rank(2)) MPI_Barrier(MPI_COMM_WORLD);
+  poll_request_array(&sink, 1);
+}
+
 static void run_serial_phase(void) {
   unsigned long state = 1;
   long hit_count = 0;
@@ -392,6 +432,11 @@ static const struct {
                  SCENARIO(stopped_rank),
                  SCENARIO(tested_request),
                  SCENARIO(sleeping_pollers),
+                 SCENARIO(request_array),
+                 SCENARIO(counted_request_array),
+                 SCENARIO(counted_request_array_beside_barrier),
+                 SCENARIO(request_array_with_global_sum),
+                 SCENARIO(request_array_with_local_sum),
                  SCENARIO(serial_phase),
                  SCENARIO(slow_checkpoint),
                  SCENARIO(only_reductions),
