@@ -28,7 +28,7 @@ extern "C" {
 
 /* A flag of tgfs_open, with O_RDONLY: the first read returns what the members held during the open, which
  * saves it the trip through the tree. Later reads are fresh, and so is one that is called after the path's
- * `timeout`. */
+ * `timeout`. The flag has no effect within 10 s of an equal read that had 4 MiB of distinct content. */
 #define TGFS_O_READ_AT_OPEN (1 << 29)
 
 typedef struct tgfs_session tgfs_session;
