@@ -203,13 +203,13 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
 
 // The result is then rendered while the client wakes up and prepares its buffer.
 void GroupManager::render_first_read(const Path& path, const std::shared_ptr<FirstRead>& read) {
-  complete_first_read({.membership = read->membership,
-                       .filter = read->filter,
-                       .deadlines = coordinator_.compute_deadlines(path.options.timeout),
-                       .max_bytes = path.options.max_bytes,
-                       .key = compute_sharing_key(path),
-                       .first_read = read},
-                      path.options);
+  const ReadParameters parameters{.membership = read->membership,
+                                  .filter = read->filter,
+                                  .deadlines = coordinator_.compute_deadlines(path.options.timeout),
+                                  .max_bytes = path.options.max_bytes,
+                                  .key = compute_sharing_key(path),
+                                  .first_read = read};
+  complete_first_read(parameters, path.options);
 }
 
 void GroupManager::complete_first_read(const ReadParameters& parameters, const GroupOptions& options) {

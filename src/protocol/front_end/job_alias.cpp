@@ -6,8 +6,8 @@ std::optional<JobConflict> find_job_conflict(const Path& path, const std::set<st
   if (resolved_names.size() <= 1) return std::nullopt;
   const std::string name = path.components.size() > 1 ? path.components[1].text : format_components(path);
   const std::string jobs = fmt::to_string(fmt::join(resolved_names, ", "));
-  return JobConflict{{ENOTUNIQ, fmt::format("'{}' names several jobs: {:.1000}", name, jobs)},
-                     resolved_names.contains(name) ? std::optional(name) : std::nullopt};
+  Error cause{ENOTUNIQ, fmt::format("'{}' names several jobs: {:.1000}", name, jobs)};
+  return JobConflict{std::move(cause), resolved_names.contains(name) ? std::optional(name) : std::nullopt};
 }
 
 }  // namespace tgfs

@@ -126,15 +126,15 @@ void QueryBroker::begin_selection(Subject& subject) {
       subject.compared_nodes.size() >= kMaxNodeCountWithoutFile) {
     subject.skipped_nodes |= subject.compared_nodes;
   } else if (!subject.compared_nodes.empty()) {
-    subject.skipped_nodes = {};
+    subject.skipped_nodes = RangeSet();
   }
   if (subject.skipped_nodes.includes(subject.holders - coordinator_.get_roster().get_failed_daemons()))
-    subject.skipped_nodes = {};
+    subject.skipped_nodes = RangeSet();
   subject.resolver = kNoNode;
   subject.quality = AnswerQuality::kNone;
   subject.held_answers.clear();
   subject.is_resolver_chosen = false;
-  subject.compared_nodes = {};
+  subject.compared_nodes = RangeSet();
   subject.selection_time = coordinator_.get_time();
 }
 

@@ -58,7 +58,8 @@ NextStep CallPass::run_round(size_t count) {
     if (next_time != nullptr) {
       next_step = std::min(next_step.value_or(kNever), *next_time);
     } else {
-      call = {call.key, {}, std::get<Result<Bytes>>(std::move(step))};
+      call.steps = CallSteps();
+      call.result = std::get<Result<Bytes>>(std::move(step));
     }
     lock.lock();
     --running_step_count_;

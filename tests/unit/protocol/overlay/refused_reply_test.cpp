@@ -18,7 +18,8 @@ TEST(RefusedReplyTest, FailsTheCoveredNodes) {
       .result = {.covered = nodes, .unreachable = RangeSet::from_value(9), .state = std::string(1000, 'x')}};
   Reply expected = original;
   expected.result.state.reset();
-  expected.result.failures = {{.error = {ENOMEM, "cause"}, .nodes = nodes}};
+  const Error error{ENOMEM, "cause"};
+  expected.result.failures = {{.error = error, .nodes = nodes}};
   EXPECT_EQ(refuse_message(original), encode_value(Message(expected)));
 }
 
