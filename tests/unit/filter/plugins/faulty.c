@@ -13,14 +13,16 @@ static int has_fault(tgfs_filter_call* call, const char* function, const char* f
 }
 
 static int inject_fault(tgfs_filter_call* call, const char* function) {
-  static char filler[TGFS_FILTER_MAX_STATE_BYTES];
+  static char filler[16 * TGFS_FILTER_MAX_STATE_BYTES];
   if (has_fault(call, function, "crash")) raise(SIGSEGV);
   if (has_fault(call, function, "exit")) _exit(7);
   if (has_fault(call, function, "library_exit")) exit(8);
   if (has_fault(call, function, "abort")) abort();
   while (has_fault(call, function, "hang")) pause();
   if (has_fault(call, function, "slow")) usleep(400000);
-  for (int count = 0; count < 17 && has_fault(call, function, "oversize"); ++count) {
+  if (has_fault(call, function, "oversize")) {
+    /* The second write exceeds the limit and is not copied, so the call ends well within its time limit. */
+    call->write_bytes(call, filler, 1);
     call->write_bytes(call, filler, sizeof filler);
   }
   if (has_fault(call, function, "escape")) call->write_formatted(call, "\033[2J");

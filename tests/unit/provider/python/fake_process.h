@@ -36,7 +36,7 @@ class FakeProcess : public unwind::Memory {
     const uint64_t offset = address - kStartAddress;
     if (offset >= kSize) return 0;
     const size_t size = std::min(buffer.size(), kSize - offset);
-    std::memcpy(buffer.data(), &bytes_[offset], size);
+    if (size > 0) std::memcpy(buffer.data(), &bytes_[offset], size);
     return size;
   }
 
