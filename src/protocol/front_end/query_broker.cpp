@@ -122,19 +122,20 @@ void QueryBroker::advance_subject(Subject& subject) {
 }
 
 void QueryBroker::begin_selection(Subject& subject) {
+  const RangeSet no_nodes;
   if (subject.quality < AnswerQuality::kWithoutDebugFile &&
       subject.compared_nodes.size() >= kMaxNodeCountWithoutFile) {
     subject.skipped_nodes |= subject.compared_nodes;
   } else if (!subject.compared_nodes.empty()) {
-    subject.skipped_nodes = RangeSet();
+    subject.skipped_nodes = no_nodes;
   }
   if (subject.skipped_nodes.includes(subject.holders - coordinator_.get_roster().get_failed_daemons()))
-    subject.skipped_nodes = RangeSet();
+    subject.skipped_nodes = no_nodes;
   subject.resolver = kNoNode;
   subject.quality = AnswerQuality::kNone;
   subject.held_answers.clear();
   subject.is_resolver_chosen = false;
-  subject.compared_nodes = RangeSet();
+  subject.compared_nodes = no_nodes;
   subject.selection_time = coordinator_.get_time();
 }
 
