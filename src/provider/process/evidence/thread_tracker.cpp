@@ -169,6 +169,9 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
       // A counter may count work, so the index of the loop is ignored only if nothing else changes.
       has_counter_ = change != Change::kUnknown;
       unverified_changes_[round] = Change::kUnknown;
+    } else if (change == Change::kOther && is_polling() && !full_history_.has_other_change()) {
+      // No comparison found this change: the last samples were only at other calls of the loop.
+      unverified_changes_[round] = Change::kUnknown;
     } else if (!may_still_recur && change != Change::kUnknown) {
       unverified_changes_[round] = change;
     }

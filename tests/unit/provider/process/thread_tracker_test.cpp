@@ -1,0 +1,45 @@
+#include "provider/process/evidence/thread_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+
+namespace tgfs::process {
+namespace {
+
+using evidence::MemoryChange;
+
+constexpr uint64_t kFirstCallSite = 0x1000;
+constexpr uint64_t kSecondCallSite = 0x2000;
+
+ThreadSample make_poll_sample(uint64_t call_site, double global_value) {
+  ThreadSample sample{.lines = {"main", "PMPI_Test"}, .frame_indexes = {0, 1}, .is_complete = true};
+  sample.frames = {{.instruction = call_site, .is_interpreted = true}, {.origin = CodeOrigin::kInstalled}};
+  sample.registers.resize(unwind::kRegisterCount);
+  sample.memory_words = {{0x8000, true, std::bit_cast<uint64_t>(global_value)}};
+  return sample;
+}
+
+TEST(ThreadTrackerTest, SamplesAtAnotherPollAreNoMemoryChange) {
+  ThreadTracker tracker;
+  ThreadCounters counters{.loop = {.is_counting = true, .iteration_count = 100}};
+  uint32_t round = 0;
+  tracker.add_round(round,
+                    std::vector{make_poll_sample(kFirstCallSite, 0), make_poll_sample(kSecondCallSite, 0)},
+                    counters, std::nullopt);
+  const auto add_round = [&](uint64_t call_site, double global_value) {
+    counters.schedule.cpu_time += std::chrono::seconds(1);
+    tracker.verify_memory(1, ++round);
+    tracker.add_round(round, std::vector{make_poll_sample(call_site, global_value)}, counters, 1);
+    return tracker.describe_thread(true).memory_change;
+  };
+
+  add_round(kFirstCallSite, 0);
+  while (round < 8) EXPECT_EQ(add_round(kSecondCallSite, 0), MemoryChange::kPending);
+  add_round(kFirstCallSite, 0);
+  EXPECT_EQ(add_round(kSecondCallSite, 0), MemoryChange::kNone);
+  EXPECT_EQ(add_round(kSecondCallSite, 0.1), MemoryChange::kOther);
+}
+
+}  // namespace
+}  // namespace tgfs::process
