@@ -43,6 +43,25 @@ Four clients then made 553 operations in 150 s, 141 of them signals to real rank
 | A machine with an upper relay lost | At most 512 ranks absent, as many as it had | 1.9 s |
 | 100 machines partitioned for about 35 s | At most 51,200 more absent, as many as they had; all returned | 3.2 s |
 
+## The same job with one sampler, shared trips and joins through relays
+
+Commit dabdf21; [performance.md](../docs/performance.md#real-ranks-on-1000-machines) has the figures.
+
+| target | result |
+| --- | --- |
+| p99 without reuse within 2.5x the floor's plus the median machine's capture, 444 ms | Met: 355. The floor's p99 was four times its p50, which makes this target lenient. |
+| Launch to first answer in 10 s | Met: 3.9 |
+| A right diagnosis in 10 s | Met: 4.4 |
+| The cold first read within 3x a warm one without reuse | **Missed:** 5.9x |
+
+On 40 machines the cold read took 280 ms, or 2.2x. In the large run we profiled the front end's machine and one with an upper relay. The front
+end used less than one of its cores during that read. The other machine's daemons used 31%, 69% and 38% of its core in the three seconds of
+the launch, with a flat profile. The read begins when the last node server has joined, so we infer that it waits for the slowest machine to prepare its 512 ranks.
+
+Two rehearsals on 40 machines each found a fault. In the first, a diagnosis took over 14 s, because every sample listed the descriptors of every
+sleeping rank, and `stop` visited all earlier stops for each rank. In the second, `stop` was [partial after 3 s](one-sampler.md#mpich). `stop` is still
+five times as slow as `resume`: a thread polls for each rank's stop.
+
 ## What the rehearsals found
 
 **A sleeping rank cost 280 us of CPU time.** With 512 ranks on one core, half of which the spinning rank takes, a read took
