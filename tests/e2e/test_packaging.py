@@ -64,11 +64,12 @@ def build_clients(prefix):
 def test_installed_copy_runs_the_main_job(install, tmp_path, monkeypatch, register_session, require_fuse):
     monkeypatch.chdir(tmp_path)
     prefix = install(tmp_path).rename(tmp_path / "moved")
+    glibc_libraries = ("libc.so", "libdl.so", "libm.so", "libpthread.so", "librt.so", "ld-linux")
     for path in [*prefix.glob("bin/tgfs*"), *prefix.glob("**/libtgfs.so")]:
         dynamic_section = run_command("readelf", "--dynamic", path)
         assert "PATH" not in dynamic_section
         for library in re.findall(r"NEEDED.*\[(.*)\]", dynamic_section):
-            assert library.startswith(("libc.so", "libdl.so", "libm.so", "libpthread.so", "ld-linux")), path
+            assert library.startswith(glibc_libraries), path
         versions = re.findall(r"GLIBC_2\.(\d+)", run_command("readelf", "--version-info", path))
         assert max(map(int, versions)) <= (28 if get_glibc_sysroot() else 34), path
     cluster = register_session(SimulatedCluster(generate_workload(), prefix / "bin/tgfs"))
