@@ -118,6 +118,6 @@ states during the verdict, gave 3.9 and 3.8 s. That is not used, because an exte
 | 16,000 nodes on one machine: 2x the floor | The serial part is under 4 ms; the trip decides | E, F, P, S, W | 3.9-4.6, 3.8-3.9, 4.0-4.2, 4.0-4.5, 4.7, from 4.3-4.6 |
 | 1,024 nodes: ahead of MRNet (4.1-4.6) | Missed by these changes alone: 6.0-6.5 at best, from 6.4-6.7 | E, F, P, L, J, `max_read` | 6.2-6.7, 6.5-6.9, 6.3-6.7, 6.5-7.0, 6.4-6.9, 6.4-6.9 |
 | Folded: 1.2x | Met on 2b5bd35: 1.06-1.10x | With and without the survey | 74-82, 73-80 |
-| Text at 160,000 nodes: 1.5x | 1.9-2.3x before S, W and F, and not measured there with them. Missed on one overloaded machine: 1.7-2.2x, from 1.8-2.5x | P, R, S, W, F | 89-156, 79-129, 45-100, 99-199, 197-231 of CPU time, from 159-232 |
+| Text at 160,000 nodes: 1.5x | Missed: 1.6x. In seven alternating runs, S, W and F cut only the tail: 245-371 ms (median 272) against 233-628 (266) | P, R, S, W, F | 89-156, 79-129, 45-100, 99-199, 197-231 of CPU time, from 159-232 |
 | First read at 160,000 nodes: 1.3x | Missed: 2.8x | More attachments; reads during the launch | 3.6x; 1.26x |
 | Diagnosis at 160,000 nodes: 5 s | Met: 4.1-4.5 s | No copies; also overlapped reads | 4.1-4.5; 3.8-3.9 |
