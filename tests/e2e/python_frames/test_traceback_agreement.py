@@ -41,7 +41,8 @@ def test_sleeping_threads(python_program, read_process_file, targets):
     with run_target(python_program, targets / "sleeping.py") as process:
         expected = json.loads(process.stdout.readline())
         wait_until(lambda: process.num_threads() == len(expected), "the exit of the printing thread")
-        thread_ids = sorted(map(int, expected), key=lambda thread_id: (thread_id != process.pid, thread_id))
+        # IDs below the PID were allocated after a wrap-around.
+        thread_ids = sorted(map(int, expected), key=lambda thread_id: (thread_id < process.pid, thread_id))
         for _ in range(SAMPLE_COUNT // 100):
             stacks = split_threads(read_process_file(process.pid, "thread_stacks_source"))
             assert list(map(get_python_frames, stacks)) == [expected[str(key)] for key in thread_ids]
