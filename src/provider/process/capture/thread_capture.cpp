@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxSnapshotCount = 8;
 constexpr int kMaxSampleCount = 3;
 constexpr int kMaxCodeChangeCount = 256;
+// Until then, a thread that sleeps often is not stopped: one sleep or the loader's data may give the proof.
+constexpr int kMaxCodeChangeCountWithoutStop = 16;
 constexpr int kMaxPauseCount = 1000;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentThreadCount = 64;
@@ -36,12 +38,16 @@ bool plan_better_snapshot(SnapshotTaker& taker, const StackCopy& copy, const unw
 
 // A process that keeps faulting is unwound during a stop, unless that would take an interrupt. The timer may
 // never stop a thread that sleeps often, which shows in a change from the previous `sleep_count`.
-void plan_stop(SnapshotTaker& taker, const Process& process, std::optional<uint64_t>& sleep_count) {
+void plan_stop(SnapshotTaker& taker, const Process& process, std::optional<uint64_t>& sleep_count,
+               int code_change_count) {
+  const bool stops_sleeping_thread = code_change_count >= kMaxCodeChangeCountWithoutStop;
+  taker.options.needs_all_registers |= stops_sleeping_thread && taker.can_get_all_registers();
   if (!taker.is_sample()) return;
   const auto thread = read_thread_status(process, taker.snapshot.thread_id);
-  taker.options.needs_stop = thread &&
-                             std::exchange(sleep_count, thread->sleep_count) == thread->sleep_count &&
-                             choose_ignored_signal(*thread) != 0 && !taker.record->uses_signal_wait;
+  taker.options.needs_stop =
+      thread &&
+      (std::exchange(sleep_count, thread->sleep_count) == thread->sleep_count || stops_sleeping_thread) &&
+      choose_ignored_signal(*thread) != 0 && !taker.record->uses_signal_wait;
 }
 
 StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, SnapshotTaker& taker,
@@ -67,8 +73,7 @@ StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, Snaps
     if ((!stack || !stack->is_complete) && address_space.get_memory().is_released())
       co_return make_exited_error();
     if (!stack) {
-      ++code_change_count;
-      plan_stop(taker, *address_space.get_target().process, sleep_count);
+      plan_stop(taker, *address_space.get_target().process, sleep_count, ++code_change_count);
       continue;
     }
     if (taker.is_sample() && copy.has_missed())
