@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "provider/process/capture/memory_map.h"
@@ -133,6 +134,9 @@ uint64_t MemoryVerifier::digest_block(RemoteMemory& memory, const MemoryBlock& b
     if (memory.count_untouched_bytes(start, end - start) == end - start) continue;
     auto words =
         read_resident_words(memory, start - (digester_ ? python::HeapDigester::kPrefixBytes : 0), end);
+    // Zeros must equal untouched memory, because khugepaged populates it without an action of the process.
+    if (std::ranges::all_of(std::span(words).last((end - start) / sizeof(uint64_t)), std::logical_not()))
+      continue;
     sum += digester_ ? digester_->digest_range(words) : digest_values(std::span(words)) * (start | 1);
   }
   return sum;

@@ -1,6 +1,7 @@
 #include "provider/process/evidence/memory_tracker.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <bit>
 
@@ -50,6 +51,21 @@ TEST_F(MemoryVerifierTest, ChangeOfManyPagesOverflows) {
   std::ranges::fill(words_, 2);
   run_pass();
   EXPECT_TRUE(verifier_.has_overflowed());
+}
+
+// khugepaged populates the untouched pages of a process that does not run.
+TEST_F(MemoryVerifierTest, PopulatedZeroPagesAreNoChange) {
+  constexpr size_t kByteCount = 2 << 20;
+  void* mapping = mmap(nullptr, kByteCount, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  const auto start = reinterpret_cast<uint64_t>(mapping);
+  for (const uint32_t round : {1, 2}) {
+    verifier_.continue_pass(address_space_.get_memory(), {{start, start + kByteCount}}, round, kNever);
+    std::fill_n(static_cast<char*>(mapping), kByteCount, 0);
+  }
+  munmap(mapping, kByteCount);
+  EXPECT_FALSE(verifier_.has_overflowed());
+  EXPECT_EQ(verifier_.get_epoch(), 1);
 }
 
 Change compare_words(std::array<uint64_t, 2> earlier, std::array<uint64_t, 2> later) {
