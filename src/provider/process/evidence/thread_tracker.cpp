@@ -399,13 +399,16 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   thread.may_have_deadline = counters_.catches_alarm && thread.wait.kind == WaitKind::kSignal;
   if (!needs_memory_verification()) return thread;
   thread.may_have_deadline = !is_in_call() && (counters_.catches_alarm || may_have_deadline());
+  // Without breakpoints the deadline can't be excluded, so a pending proof would only extend the observation.
+  const bool is_undecidable = thread.may_have_deadline && loop.is_refused && !has_polled();
   // A change since the last verified round counts as well.
   const Change change = std::max(
       verified_change_, unverified_changes_.empty() ? Change::kNone : unverified_changes_.rbegin()->second);
   constexpr std::array kMemoryChanges{MemoryChange::kNone,     MemoryChange::kCounters,
                                       MemoryChange::kCounters, MemoryChange::kIntegers,
                                       MemoryChange::kOther,    MemoryChange::kPending};
-  if (!has_unknown_registers_) thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
+  if (!has_unknown_registers_ && !is_undecidable)
+    thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
   // The index of an inner loop is a second counter.
   if (thread.memory_change == MemoryChange::kCounters && has_inner_loop())
     thread.memory_change = MemoryChange::kIntegers;

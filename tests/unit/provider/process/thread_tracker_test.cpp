@@ -41,5 +41,22 @@ TEST(ThreadTrackerTest, SamplesAtAnotherPollAreNoMemoryChange) {
   EXPECT_EQ(add_round(kSecondCallSite, 0.1), MemoryChange::kOther);
 }
 
+TEST(ThreadTrackerTest, SleepingLoopWithoutBreakpointsHasNoPendingProof) {
+  ThreadSample sample = make_poll_sample(kFirstCallSite, 0);
+  sample.lines.back() = sample.wait.system_call = "clock_nanosleep";
+  sample.frames.back().origin = CodeOrigin::kSystem;
+  sample.wait.kind = evidence::WaitKind::kSleep;
+  for (const bool is_refused : {false, true}) {
+    ThreadTracker tracker;
+    for (uint32_t round = 0; round < 3; ++round) {
+      tracker.add_round(round, std::vector{sample}, {.wake_count = round, .loop = {.is_refused = is_refused}},
+                        std::nullopt);
+    }
+    const evidence::Thread thread = tracker.describe_thread(true);
+    EXPECT_EQ(thread.may_have_deadline, is_refused);
+    EXPECT_EQ(thread.memory_change, is_refused ? MemoryChange::kUnknown : MemoryChange::kPending);
+  }
+}
+
 }  // namespace
 }  // namespace tgfs::process
