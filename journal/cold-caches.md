@@ -73,6 +73,7 @@ CPU time of a read of an open group, relative to c328a07: six clusters of 2,500 
 | With the changes above | | +9% | +14% |
 
 So libssl is 12 of the 17 us. The other 5 were in the node server's layers, and are won back. What remains equals libssl's share.
+With [a contiguous working set](working-set.md), the read takes 58-62 ms at 16,000 nodes (9ecf531), against 71-77 on 0965db2 and 67-79 on 4612f9e.
 
 ## Result
 

@@ -137,6 +137,26 @@ delay. The outcome of the call was then unknown, and a blocked worker noticed no
 returns, with the program counter after the system call and `EINTR` as its result. `pthread_cancel` was rejected because it loads `libgcc_s`,
 and a tracer for each process because of its wake-ups.
 
+## Workers without perf events
+
+With `perf_event_open` refused, the chosen combination takes 6.3-6.6 ms (b886cd8), where 79b80e5 took 2.0-2.4. A stop costs more than
+a sample, so a read gets up to six workers, each with its own tracer. We infer that the ranks which one tracer resumes preempt the other workers.
+
+Three alternating runs of 200 reads (`alternatives/tracer-switches.patch` on 0997b11). The host disturbed the first two, whose floors were
+1.3-2.3 ms; that of the third was 1.1-1.3.
+
+| design | time | CPU time in the third run | p99 in the third run |
+| --- | --- | --- | --- |
+| Up to six workers | 7.8, 6.5, 5.7 | 255 | 15.1 |
+| Three | 5.7, 3.8, 3.1 | 168 | 15.5 |
+| Two | 3.7, 3.6, 2.9 | 143 | 16.2 |
+| One | 5.1, 5.7, 3.9 | 107 | 15.9 |
+| Six, and all tracers resume their ranks together | the client failed, 3.7, 3.9 | 227 | 18.9 |
+| Three, likewise | 4.6, 3.0, 2.5 | 168 | 17.1 |
+
+None reaches twice the floor. Nine of the 200 reads include the wait for a safe interrupt, so that wait is in the p99. With perf events,
+three workers took 2.6 ms against 2.2 for six, so a lower limit suits only ranks that are stopped.
+
 ## Results
 
 A range covers all runs of a design, on up to three machines. The chosen combination (a shared queue, a sleep of 150 us, 0.45 ms a
@@ -147,6 +167,6 @@ worker) was not timed against the others, so the second column is from its neare
 | p50: 2 floors | 1.67-1.96 with shares | One worker: 2.5-3.1. `lingering-timer`: 2.0-2.3. `wake-on-other-cpu`: 1.9-2.7. |
 | CPU time: 60 us | Missed: 98-117 | One worker: 71-85. `lingering-timer`: 78-98. Both: 56-57, at 2.3 floors, and only for reads within 50 ms. |
 | First read: 10 ms | 4.4-9.4, with `tgfs up` at 54-61 | [Two designs](open-and-first-read.md) |
-| p50 without perf events | Missed: 2.0-2.8 floors | One worker: 2.8-3.5. `page-fault-check`: 1.9-2.7. `worker-shares` with `joint-release`: 1.8-2.4. |
+| p50 without perf events | Missed: 6.6-7.2 floors on b886cd8, and 2.0-2.8 in its variants | One worker: 2.8-3.5. `page-fault-check`: 1.9-2.7. `worker-shares` with `joint-release`: 1.8-2.4. |
 | CPU time without perf events | Missed: 192-232 | The same three: 97-120, 145-185 and 157-183. |
 | MPICH's p50 | Missed: 6.2-6.5 ms | `session-priority`: 1.7-3.0 floors on an overcommitted host. `worker-affinity`, `worker-shares`, `completion-on-worker`: 6.6-10.7 ms. `SCHED_FIFO`: 2.1 ms. |

@@ -28,3 +28,15 @@ slow node from costing its siblings, and lets the front end fetch contents while
 - Hosts must accept connections from the front end's host, not only make them.
 - A relay that was cut off in one direction suspected its healthy children
   ([deterministic-simulator.md](deterministic-simulator.md)).
+
+## A killed relay at 16,000 nodes
+
+The worst of four operations, in ms, with one value for each run on 32 cores. The target for the first column is 110.
+
+| commit | killed during the operation | killed while it holds replies |
+| --- | --- | --- |
+| 0965db2 | 121, 102, 102 | 156, 152, 149 |
+| 9ecf531, alternating with it | 116, 97, 107 | 179, 373, 241 |
+| 0997b11, on another machine, whose host disturbed the first two runs | 210, 156, 117 | 168, 142, 150 |
+
+The slow values of the second row did not recur in the third, and their cause was not found. No other design was built for this target.

@@ -67,9 +67,10 @@ includes the prefetch of TLS allocations. Design 2 is on top of 1, and designs 3
 
 - On 33 machines of 8 cores, a launch took 100 samples at 16,000 nodes and 15 at 160,000, and every answer was checked. The cause of
   the two reads of 450 ms was not found.
-- **During the three rounds on one machine of 32 cores, the host withheld 12-18% of the processors' time**, and the floor was 1.6 to 4 times
-  its usual value. Those rows rank no design. On an undisturbed machine, one launch each of b85204e and of an earlier form of design 1
-  took 6.9 and 6.6 ms at 1,024 nodes, and 19.5 and 18.3 ms at 4,096. At 16,000 nodes that design took 66.0-67.5 ms, against a floor of 27.7.
+- On one machine of 32 cores, a launch took 21, 30 or 80 samples, from the largest size to the smallest, and its last answer was checked.
+  The host withheld at most 0.4% of the processors' time. An earlier series, in which it withheld 12-18%, ranked no design and was discarded.
+- Designs 1 and 2 each gain in all three rounds at 16,000 nodes, and nothing at 1,024. Design 3 gains nothing consistently. The kept code, which
+  lacks the TLS prefetch, took 63.1-68.0, 17.4-20.4 and 6.6-7.2 ms in the same rounds.
 - On 8 cores with 1,024 nodes, the kept code took 16.1-22.9 ms, and tuned MRNet's best topology 16.2-20.6. tgfs was ahead in four of six
   rounds, and 5% and 11% behind in the others. MRNet was not run again on 32 cores, where a quarter of the operation is serial.
 
@@ -81,6 +82,7 @@ The kernel's part alone still equals the floor. Before design 2, a node server r
 | The same, p99 | 256 | 293 | 208 | 455 | not run | 450 |
 | 16,000 nodes on 33 machines, p50 | 20.1 | 35.0, 32.3 | 33.0, 31.2 | 30.6, 29.6 | 30.8, 30.9 | 28.4 |
 | The same, p99 | 42.1 | 52.0, 52.8 | 49.0, 42.2 | 44.2, 49.0 | 44.4, 52.9 | 52.7 |
-| 16,000 nodes on one machine (disturbed) | 97, 90, 116 | 95, 87, 87 | 90, 98, 84 | 85, 164, 86 | 94, 98, 96 | |
-| 4,096 nodes (disturbed) | MRNet | 45, 55, 40 | 34, 35, 41 | 44, 37, 36 | 34, 35, 35 | |
-| 1,024 nodes (disturbed) | MRNet | 9.8, 9.5, 14.6 | 9.4, 9.0, 12.3 | 11.0, 11.2, 12.5 | 12.1, 12.1, 14.0 | |
+| 16,000 nodes on one machine, p50 | 55.2, 63.7, 55.3 | 75.9, 72.2, 71.9 | 71.2, 71.4, 65.9 | 69.1, 68.1, 63.4 | 69.4, 64.3, 64.9 | |
+| The same, worst | 83, 99, 78 | 81, 83, 77 | 78, 76, 72 | 73, 73, 69 | 73, 77, 67 | |
+| 4,096 nodes, p50 | MRNet | 20.4, 19.5, 19.5 | 18.7, 18.5, 18.9 | 19.3, 18.8, 17.7 | 20.8, 18.5, 18.1 | |
+| 1,024 nodes, p50 | MRNet | 7.1, 6.9, 6.7 | 7.0, 6.9, 6.7 | 7.2, 6.8, 6.8 | 7.1, 7.1, 6.8 | |
