@@ -9,6 +9,8 @@ namespace {
 // On a saturated host, a thread that outlasts its time slice waits several milliseconds for the next.
 constexpr Duration kTimePerWorker = std::chrono::microseconds(450);
 constexpr size_t kMaxInitialWorkerCount = 6;
+// The processes that one worker resumes preempt the other workers (journal/one-sampler.md).
+constexpr size_t kMaxInterruptingWorkerCount = 2;
 
 }  // namespace
 
@@ -20,6 +22,9 @@ size_t CallPass::add_workers() {
     Duration total_time{};
     for (const Call& call : waiting_calls_) total_time += call.steps.hints.total_time;
     count = std::min<size_t>(1 + total_time / kTimePerWorker, kMaxInitialWorkerCount);
+    if (std::ranges::any_of(waiting_calls_,
+                            [](const Call& call) { return call.steps.hints.needs_interrupt; }))
+      count = std::min(count, kMaxInterruptingWorkerCount);
   }
   count = std::min(count, waiting_calls_.size());
   worker_count_ += count;

@@ -143,8 +143,9 @@ using StepResult = std::variant<TimePoint, Result<Bytes>>;
 
 // What the previous read of a file predicts for the next.
 struct StepHints {
-  Duration total_time{};  // Of all steps.
-  int cpu = -1;           // The process must run on this CPU between two steps.
+  Duration total_time{};         // Of all steps.
+  int cpu = -1;                  // The process must run on this CPU between two steps.
+  bool needs_interrupt = false;  // The process has no timer, so the read stops it at once.
 };
 
 struct ReadTimes {

@@ -104,7 +104,8 @@ Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext
     return format_stacks(read, stacks, {}, queries);
   std::atomic<Duration>& read_time = target.read_times[static_cast<size_t>(read.selection)];
   if (read_time.load() == Duration()) read_time = kFirstReadTime;
-  const StepHints hints{read_time, target.get_thread_record(target.process->get_pid())->sampled_cpu};
+  const auto record = target.get_thread_record(target.process->get_pid());
+  const StepHints hints{read_time, record->sampled_cpu, record->timer.is_refused()};
   auto run_step =
       [read, hints, &read_time, total_time = Duration(),
        task = std::shared_ptr<StepTask<Result<Bytes>>>()](QueryContext& context) mutable -> StepResult {
