@@ -20,6 +20,7 @@ constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template tha
 constexpr uint64_t kMinBulkBytes = 16 << 10;
 constexpr uint64_t kMinBulkBytesPerSecond = 1 << 10;
 constexpr uint64_t kMaxPollingSleepMs = 1000;
+constexpr uint64_t kMaxBreakpointSkidBytes = 64;
 constexpr uint64_t kMinPollCount = 8;  // Open MPI reads the clock in one of this many polls.
 // The stops of one round cost a thread less.
 constexpr Duration kMinIterationCpuTime = std::chrono::milliseconds(5);
@@ -207,6 +208,12 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (is_poll) poll_frame_ = evidence::get_function_name(sample.lines[call->frame_index]);
   // Without its callers, the sample would seem to be in another call.
   if (call && !sample.is_complete && first_position_) return;
+  // The breakpoint counts this return. Its delay attracts samples, which would seem to be another position.
+  const uint64_t address = sample.registers[unwind::kProgramCounter];
+  if (is_in_call() && !call && !counters_.loop.is_refused && return_address_ != 0 &&
+      sample.wait.kind == WaitKind::kNone &&
+      std::max(address, return_address_) - std::min(address, return_address_) <= kMaxBreakpointSkidBytes)
+    return;
   const bool is_running = sample.wait.kind == WaitKind::kNone;
   evidence::Thread thread{.index = sample.thread_index, .wait = sample.wait, .frames = sample.lines};
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;

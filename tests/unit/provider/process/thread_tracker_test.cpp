@@ -41,6 +41,24 @@ TEST(ThreadTrackerTest, SamplesAtAnotherPollAreNoMemoryChange) {
   EXPECT_EQ(add_round(kSecondCallSite, 0.1), MemoryChange::kOther);
 }
 
+TEST(ThreadTrackerTest, SampleAtTheBreakpointHidesNoReturn) {
+  ThreadSample in_call = make_poll_sample(kFirstCallSite, 0);
+  in_call.lines.back() = "MPI_Barrier";
+  in_call.frames.front().is_interpreted = false;
+  ThreadSample at_breakpoint = in_call;
+  at_breakpoint.lines.pop_back();
+  at_breakpoint.frames.pop_back();
+  at_breakpoint.frame_indexes.pop_back();
+  at_breakpoint.registers[unwind::kProgramCounter] = kFirstCallSite;
+
+  ThreadTracker tracker;
+  tracker.add_round(0, std::vector{in_call}, {}, std::nullopt);
+  ThreadCounters counters{.loop = {.is_counting = true, .iteration_count = 100}};
+  counters.schedule.cpu_time = std::chrono::seconds(1);
+  tracker.add_round(1, std::vector{at_breakpoint, in_call}, counters, std::nullopt);
+  EXPECT_EQ(tracker.describe_thread(true).activity, evidence::Activity::kAdvances);
+}
+
 TEST(ThreadTrackerTest, SleepingLoopWithoutBreakpointsHasNoPendingProof) {
   ThreadSample sample = make_poll_sample(kFirstCallSite, 0);
   sample.lines.back() = sample.wait.system_call = "clock_nanosleep";
