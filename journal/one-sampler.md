@@ -157,6 +157,14 @@ Three alternating runs of 200 reads (`alternatives/tracer-switches.patch` on 099
 None reaches twice the floor. Nine of the 200 reads include the wait for a safe interrupt, so that wait is in the p99. With perf events,
 three workers took 2.6 ms against 2.2 for six, so a lower limit suits only ranks that are stopped.
 
+Ranks without a timer now get two workers (8f7a504). In three undisturbed alternating runs of 1,000 reads, that cut the time and the CPU time,
+and lengthened the tail. We kept it for the common read.
+
+| workers | p50 | p99 | p99.9 | first read | CPU time |
+| --- | --- | --- | --- | --- | --- |
+| Up to six | 6.3-6.6 | 12.4-13.6 | 18.0-19.8 | 14-38 | 226-237 |
+| **Two** | 2.7-3.2 | 15.7-16.2 | 19.4-31.9 | 12-15 | 122-141 |
+
 ## Results
 
 A range covers all runs of a design, on up to three machines. The chosen combination (a shared queue, a sleep of 150 us, 0.45 ms a
@@ -167,6 +175,6 @@ worker) was not timed against the others, so the second column is from its neare
 | p50: 2 floors | 1.67-1.96 with shares | One worker: 2.5-3.1. `lingering-timer`: 2.0-2.3. `wake-on-other-cpu`: 1.9-2.7. |
 | CPU time: 60 us | Missed: 98-117 | One worker: 71-85. `lingering-timer`: 78-98. Both: 56-57, at 2.3 floors, and only for reads within 50 ms. |
 | First read: 10 ms | 4.4-9.4, with `tgfs up` at 54-61 | [Two designs](open-and-first-read.md) |
-| p50 without perf events | Missed: 6.6-7.2 floors on b886cd8, and 2.0-2.8 in its variants | One worker: 2.8-3.5. `page-fault-check`: 1.9-2.7. `worker-shares` with `joint-release`: 1.8-2.4. |
-| CPU time without perf events | Missed: 192-232 | The same three: 97-120, 145-185 and 157-183. |
+| p50 without perf events | Missed: 2.7-2.9 floors | One worker: 2.8-3.5. `page-fault-check`: 1.9-2.7. `worker-shares` with `joint-release`: 1.8-2.4. |
+| CPU time without perf events | Missed: 122-141 | The same three: 97-120, 145-185 and 157-183. |
 | MPICH's p50 | Missed: 6.2-6.5 ms | `session-priority`: 1.7-3.0 floors on an overcommitted host. `worker-affinity`, `worker-shares`, `completion-on-worker`: 6.6-10.7 ms. `SCHED_FIFO`: 2.1 ms. |

@@ -138,3 +138,9 @@ that receive from any source. A wrong source in a pipeline of five ranks still g
 
 Real applications that were chosen without knowledge of the rules showed one missed hang: FEniCSx polls MPI from C++ below
 Python, and the sum over the interpreter's memory included Open MPI's counters. Blocks without a pool are now compared by word.
+
+## Samples at a breakpoint
+
+The breakpoint at a call's return address delays the thread, so samples gathered there and looked like a second position. With 16 jobs
+sampled every 20 ms, a loop of equal blocking calls was `undetermined` in 491 of 1,742 diagnoses. Ignoring samples at that address left 31 of
+2,028, and ignoring those within 64 bytes of it left 0 of 2,425 with 12 jobs.
