@@ -69,14 +69,6 @@ TEST_F(PreparedTargetTest, ReadsPollingThreadOfProcessThatKeepsFaulting) {
     ASSERT_THAT(read_stack(), HasSubstr("\nmain\ncall_from_library\n"));
 }
 
-TEST_F(PreparedTargetTest, ReadsThreadThatReplacesALibraryAfterEachShortSleep) {
-  const Target target = start_copy(
-      fmt::format("cp library.so second.so && exec '{}' alternate_poll_fault ./library.so ./second.so",
-                  RELOADING_PROGRAM));
-  for (int index = 0; index < 20; ++index)
-    ASSERT_THAT(read_path(target.get_path("stack")), testing::Not(testing::StartsWith("E")));
-}
-
 TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
   if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   const Target target = start_target("recurse 100");

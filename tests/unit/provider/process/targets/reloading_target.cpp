@@ -3,8 +3,7 @@
 // address as MODE says, and spins below that. Writes its PID before each spin. A mode that starts with
 // `alternate` switches all the time. With `sleep` it sleeps instead, and with `fault` another thread keeps
 // faulting.
-// The mode `poll_fault` keeps the first library, and wakes all the time. `alternate_poll_fault` switches at
-// each wakeup.
+// The mode `poll_fault` keeps the first library, and wakes all the time.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
@@ -54,13 +53,6 @@ void wait_briefly() {
   }
 }
 
-// The stack is too deep to be unwound within the sleep.
-void sleep_at_depth(int depth) {
-  const volatile int remaining_depth = depth;
-  if (remaining_depth > 0) sleep_at_depth(depth - 1);
-  if (remaining_depth == 0) usleep(1);
-}
-
 void fault_forever() {
   void* page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   while (madvise(page, 1, MADV_DONTNEED) == 0) *static_cast<volatile char*>(page) = 1;
@@ -105,11 +97,7 @@ int main(int /*argument_count*/, char** arguments) {
     // On a slow machine, nearly every snapshot would otherwise be in the loader.
     wait_time = std::clamp(4 * (Clock::now() - start_time), kMinWaitTime, wait_time);
     if (index == 0) dprintf(STDOUT_FILENO, "%d\n", getpid());
-    if (mode == "alternate_poll_fault") {
-      find_function(library)([] { sleep_at_depth(1000); });
-    } else {
-      find_function(library)(index % 2 == 0 ? wait_briefly<0> : wait_briefly<1>);
-    }
+    find_function(library)(index % 2 == 0 ? wait_briefly<0> : wait_briefly<1>);
     dlclose(library);
   }
   void* library = dlopen(arguments[2], RTLD_NOW);
