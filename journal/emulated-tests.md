@@ -70,3 +70,14 @@ at which the kernel's check of its timer fails, so that check is off.
 | Then breakpoints never fired in 5 of 19 observations of a running loop. | Not proven. A ptrace detach cancels a pending step, and only the step enables the thread's breakpoints again. That does not explain the two that were a process's first. | No breakpoints on aarch64. Eight scenarios are `undetermined` there. |
 | A slow TCP transfer was `hung` without socket diagnostics. | A failed query looked like no traffic. | It is unknown. |
 | `NamesTheLibraryThatWasLoadedAtTheSnapshot` ran for over 10 minutes. | Its target waited 300 us between loads that took far longer, so few snapshots were below the library. | The wait is at least four times the fastest load. |
+
+## The first whole run
+
+It took 39 minutes and 594 core-minutes on a loaded host of 32 cores. 1,213 tests passed and 7 failed.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| `ReplacedLibraryTest` got `EAGAIN` four times, beside a faulting thread. | Unwinding outlasted each sleep, and a thread that slept between snapshots was never stopped. On aarch64, 14 reads discarded up to 218 snapshots, and the next one failed. | It is stopped after 16 snapshots. 179 reads then discarded at most 19. A native test with sleeps of 1 us did not reproduce the fault in 1,000 reads. |
+| `lost_wakeup` was `undetermined`. | khugepaged populated untouched memory, and its zeros had another digest. A log of the changed blocks showed only zeros, with and without a forced scan. The first guess, a sample inside libevent's lock, was wrong. | Zeros equal untouched memory. |
+| `tested_request` below Python was `undetermined`. | Not reproduced in over ten diagnoses. It ended as early as `lost_wakeup` did, so the cause may be the same. | None of its own. |
+| The diagnosis of `read_beside_heartbeat` took over 120 s. | By reading: it awaited a proof that can't change the verdict without breakpoints, for up to 50 slow samples. Two repetitions took 18 and 21 samples, but did not time out. | No such proof is awaited. It takes 10 samples. |
