@@ -17,6 +17,13 @@ void check_round_trip(std::string_view input) {
                    "a decoded value round-trips");
 }
 
+// The number of entries depends on which runs a merge joins.
+uint64_t count_names(const std::vector<ListingEntry>& entries) {
+  uint64_t name_count = 0;
+  for (const ListingEntry& entry : entries) name_count += entry.names.count;
+  return name_count;
+}
+
 }  // namespace
 
 void run_fuzz_input(std::string_view input) {
@@ -28,7 +35,7 @@ void run_fuzz_input(std::string_view input) {
                      "a route round-trips");
   }
   if (const auto listing = merge_listings(std::array{input, input})) {
-    require_property(merge_listings(std::array{input}).value().size() == listing->size(),
+    require_property(count_names(merge_listings(std::array{input}).value()) == count_names(*listing),
                      "equal listings merge");
   }
   // Only a roster that has changed has an update.
