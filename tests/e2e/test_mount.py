@@ -128,14 +128,12 @@ def test_slow_write_does_not_block_another_on_the_same_path(start_cluster):
     fast = cluster.open_job_file("ctl", timeout="60s")
     cluster.start_daemons("sim1")
     slow = cluster.open_job_file("ctl", timeout="60s")
-    # On Linux 6.1, a subprocess that closes its copy of `slow` waits for the write.
-    slow_node = cluster.get_topology()["sim1"]
     with ThreadPoolExecutor() as executor:
         slow_write = executor.submit(slow.write_command, "mark slow")
         wait_until(lambda: "mark slow\n" in read_histories(cluster, "0"), "the slow write at rank 0")
         assert fast.write_command("mark fast")["members"]["ok"] == "0"
         assert not slow_write.done()
-        cluster.kill_daemons(slow_node)
+        cluster.kill_daemons("sim1")
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])

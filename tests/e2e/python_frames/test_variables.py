@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import json
 import os
 import subprocess
 import sys
@@ -79,17 +78,10 @@ for _ in range(2): threading.Thread(target=train).start()
 print(flush=True)
 time.sleep(600)
 """
-
-    def read_global(pid, name):
-        # A thread needs a CPU to pause, so on a loaded machine a read can exceed the default timeout.
-        report = json.loads(read_process_file(f"@{pid}:timeout=60s:format=json", f"globals/{name}"))
-        assert report["status"] == "complete", report
-        return report["result"][0]["content"]
-
     with run_target(python_program, "-c", source) as process:
         for _ in range(100):
-            assert float(read_global(process.pid, "loss")) % 1 == 0.5
-            assert read_global(process.pid, "state.epoch") == "8\n"
+            assert float(read_process_file(process.pid, "globals/loss")) % 1 == 0.5
+            assert read_process_file(process.pid, "globals/state.epoch") == "8\n"
 
 
 @run_in_pid_namespace

@@ -65,8 +65,6 @@ def test_variables_of_cpp(hosts, tmp_path, options):
         "call_count": "1",
         "library_step": "102",  # The program's copy, not the library's initial value.
     }
-    # The first search of the libraries indexes their debug files, which can exceed the default timeout.
-    hosts.session.run("read", "jobs/solver/@0:timeout=60s/globals/call_count")
     assert {name: read_global(hosts, name) for name in expected_globals} == expected_globals
     for name in ("coarse_grid", "ocean.coarse_grid.missing"):
         assert "has no global variable" in read_global(hosts, name)
