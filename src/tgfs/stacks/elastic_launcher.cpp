@@ -14,7 +14,7 @@ const re2::LazyRE2 kLauncherCommand{
     "^\\S*python\\S* (-\\S+ )*(torch\\.distributed\\.(run|launch)|"
     "(\\S*/)?(torchrun|ft_launcher|accelerate(-launch)?|deepspeed))\\s"};
 
-// The search ends at a process that has exited or belongs to another user.
+// A process that has exited or belongs to another user is no launcher.
 Result<std::optional<ElasticLauncher>> ignore_absence(const Error& error) {
   if (error.code == ENOENT || error.code == ESRCH || error.code == EACCES || error.code == EPERM)
     return std::nullopt;
@@ -33,8 +33,8 @@ Result<std::optional<ElasticLauncher>> ElasticLauncher::find(client::Session& se
     path = fmt::format("nodes/{}/proc/{}", find_field(status->data, "node").value_or(""),
                        find_field(status->data, "parent_pid").value_or(""));
     const auto command = session.read_file(path + "/cmdline");
-    if (!command) return ignore_absence(command.error());
-    if (!RE2::PartialMatch(command->data, *kLauncherCommand)) continue;
+    if (!command && !ignore_absence(command.error())) return forward_error(command);
+    if (!command || !RE2::PartialMatch(command->data, *kLauncherCommand)) continue;
     auto file = session.open_file(path + "/status");
     if (!file) return ignore_absence(file.error());
     return ElasticLauncher(path, std::move(*file));
