@@ -1,0 +1,23 @@
+#!/bin/bash
+# With the front end paused, a library write of 8 MiB to one exported file is still blocked after 20 s, where a small
+# one fails after 7 s. The library waits one timeout for each 512 KiB, which is over 10 minutes for 64 MiB. Expected: if
+# the front end hangs, a call fails with ETIMEDOUT 2 s after its path's timeout.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+
+mkdir data
+start_session --export "data=$PWD/data:rw"
+run_command timeout --signal=KILL 20 python3 - "$(get_daemon_pid front_end)" "$trigger" << 'END'
+import os, signal, sys, time, tgfs
+front_end_pid, trigger = map(int, sys.argv[1:])
+session = tgfs.Session()
+file = session.open_file("nodes/login/files/data/file", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+os.kill(front_end_pid, signal.SIGSTOP)
+start_time = time.monotonic()
+try:
+    file.write_bytes(bytes(8 << 20 if trigger else 500 << 10))
+except OSError as error:
+    print(f"returned after {time.monotonic() - start_time:.0f} s: {error}")
+END
+has_output '^returned after [0-9] s' || fail_case "expected ETIMEDOUT within 9 s, got exit status $exit_status: $output"

@@ -1,0 +1,17 @@
+#!/bin/bash
+# `tgfs cp` copies one node's file, which nothing changes, from the mount to the other nodes. The mount reports the
+# current time as st_mtime, so a copy that spans a full second fails with "changed during the copy".
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir -p hosts/sim{0..1}
+head -c 32M /dev/urandom > hosts/sim0/input
+start_mounted_session --simulate 2 --export 'data=hosts/{node}:rw'
+source=hosts/sim0/input
+if ((trigger)); then source=mnt/nodes/sim0/files/data/input; fi
+for ((deadline = SECONDS + 8; SECONDS < deadline; )); do
+  run_tgfs cp --nodes sim1 "$source" data/input
+  expect_status 0
+done
+cmp hosts/sim{0,1}/input

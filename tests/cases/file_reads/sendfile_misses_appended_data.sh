@@ -1,0 +1,24 @@
+#!/bin/bash
+# sendfile on a descriptor of the mount stops at the size that the file had at the open, and returns 0 although data was
+# appended a second ago. Expected: a read never misses appended data.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir export
+echo first > export/log
+start_mounted_session --simulate 1 --export "data=$PWD/export"
+run_command python3 -c 'import errno, os, sys, time
+def copy_available_bytes(descriptor):
+    try:
+        if sys.argv[1] == "1":
+            return os.sendfile(1, descriptor, None, 4096)
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+    os.write(1, os.read(descriptor, 4096))
+descriptor = os.open("mnt/nodes/sim0/files/data/log", os.O_RDONLY)
+copy_available_bytes(descriptor)
+os.system("echo second >> export/log")
+time.sleep(1)
+copy_available_bytes(descriptor)' "$trigger"
+expect_equal 'copied lines' 'first second' "$(xargs <<< "$output")"

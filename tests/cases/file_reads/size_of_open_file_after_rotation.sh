@@ -1,0 +1,20 @@
+#!/bin/bash
+# A log is rotated while it is open on the mount. The descriptor still reads the old file, but fstat and SEEK_END give
+# the size of the new one. So `tail` prints lines from the middle, and sendfile stops early without an error. Expected:
+# an open pins each file across a rename.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir export
+seq 100000 > export/log
+start_mounted_session --simulate 1 --export "data=$PWD/export"
+exec 3< mnt/nodes/sim0/files/data/log 4< mnt/nodes/sim0/files/data/log
+mv export/log export/log.1
+if ((trigger)); then seq -f 'new %.0f' 1000 > export/log; fi
+sleep 0.1
+last_line=$(tail -n 1 <&3)
+python3 -c 'import os
+os.fstat(0)
+while os.sendfile(1, 0, None, 1 << 20): pass' <&4 > copy
+expect_equal 'last line, and size of the copy' "100000 $(stat -c %s export/log.1)" "$last_line $(stat -c %s copy)"

@@ -1,0 +1,32 @@
+#!/bin/bash
+# A node server is paused for 0.6 s, so a replacement with timeout=300ms returns `unknown`. A later `tgfs write
+# --append` is `complete`, but its line is in no file: its open pins the old inode while the replacement runs on a
+# worker, and its write then goes to that unlinked inode. A timeout that is shorter than the fsync has the same effect.
+# Expected: a write that has returned never takes effect after a later one; `ok` members applied the write.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+
+mkdir data
+echo old > data/file
+start_session --export "data=$PWD/data:rw"
+node_server_pid=$(get_daemon_pid login)
+
+run_command python3 - "$node_server_pid" "$trigger" << 'END'
+import os, signal, sys, tgfs
+node_server_pid, trigger = map(int, sys.argv[1:])
+with tgfs.Session() as session:
+    with session.open("nodes/@all/files/data/file", os.O_RDWR | os.O_TRUNC, timeout="300ms") as group:
+        if trigger:
+            os.kill(node_server_pid, signal.SIGSTOP)
+        try:
+            print(group.write("new\n" * 50000))
+        except tgfs.WriteError as error:
+            print(error.report)
+END
+(sleep 0.3; kill -CONT "$node_server_pid") &
+run_tgfs write --append nodes/@all/files/data/file appended
+wait
+sleep 1
+uniq -c data/file
+((exit_status != 0)) || expect_equal 'last line after a complete append' appended "$(tail -1 data/file)"

@@ -1,0 +1,20 @@
+#!/bin/bash
+# One of four node servers is down, and cp replaces a group file on the mount. The open truncates the live nodes' files,
+# the first write fails with EIO and cp exits, so they keep a prefix of the new content. Each live node must have the
+# old or the whole new content (docs/files.md: "so that the others get their new content").
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir -p hosts/sim{0..3}
+seq -f 'old %.0f' 200000 > old_content
+seq -f 'new %.0f' 200000 > new_content
+for node in sim{0..3}; do cp old_content hosts/$node/input; done
+start_mounted_session --simulate 4 --export 'data=hosts/{node}:rw'
+if ((trigger)); then kill_daemon sim3; fi
+run_command cp new_content mnt/nodes/@all/files/data/input
+((!trigger)) || expect_status 1
+for path in hosts/sim{0..2}/input; do
+  cmp -s old_content $path || cmp -s new_content $path ||
+    fail_case "$path: expected the old or new content of $(wc -c < new_content) bytes, got $(wc -c < $path) bytes"
+done

@@ -1,0 +1,17 @@
+#!/bin/bash
+# One of four node servers is down, and a shell writes three lines to a group file on the mount. The open truncates the
+# live nodes' files, and every write after the first is refused. Each live node must have the old or the whole new
+# content (docs/files.md: "so that the others get their new content").
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir -p hosts/sim{0..3}
+for node in sim{0..3}; do echo old > hosts/$node/config; done
+start_mounted_session --simulate 4 --export 'data=hosts/{node}:rw'
+if ((trigger)); then kill_daemon sim3; fi
+run_command bash -c '{ echo a=1; echo b=2; echo c=3; } > mnt/nodes/@all/files/data/config'
+((!trigger)) || expect_status 1
+for path in hosts/sim{0..2}/config; do
+  [[ $(< $path) == old ]] || expect_equal "content of $path" 'a=1 b=2 c=3' "$(xargs < $path)"
+done

@@ -1,0 +1,17 @@
+#!/bin/bash
+# `tgfs watch --output` names a null device, as `--output /dev/null` does. Run by root, as in a container, the command
+# replaces the device node by a regular file of mode 0600, so other users can no longer open it. The case uses its own
+# device node. Expected: watch saves a report in its --output.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir dev
+mknod -m 666 dev/null c 1 3
+compile_c program -g <<< 'int main(void) { for (;;) pause(); }'
+start_session
+start_job 2 ./program
+if ((trigger)); then output_path=dev/null; else output_path=report.json; fi
+run_tgfs watch --after 2s --output $output_path
+expect_status '[124]'
+expect_equal 'type and mode of dev/null' 'character special file 666' "$(stat -c '%F %a' dev/null)"

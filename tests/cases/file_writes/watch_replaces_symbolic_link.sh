@@ -1,0 +1,17 @@
+#!/bin/bash
+# `tgfs watch --output LINK` replaces the symbolic link with a regular file and says that it saved the report. The
+# link's target, such as a file on persistent storage, keeps the report of an earlier job. A refusal of the path is
+# accepted.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+compile_c solver <<< 'int main(void) { for (;;) pause(); }'
+start_job 2 ./solver
+mkdir storage
+echo '{"job": "earlier"}' > storage/report.json
+ln -s storage/report.json link.json
+if ((trigger)); then output_path=link.json; else output_path=storage/report.json; fi
+run_tgfs watch --after 1s --output "$output_path"
+expect_status '[124]'
+! has_output 'saved the report' || grep -q '"verdict": "hung"' storage/report.json ||
+  fail_case "link.json is a $(stat -c %F link.json), and storage/report.json has: $(< storage/report.json)"

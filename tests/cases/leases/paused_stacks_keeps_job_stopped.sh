@@ -1,0 +1,15 @@
+#!/bin/bash
+# `tgfs stacks --stop` is suspended, as by Ctrl-Z, while it samples. Its cleanup process has a session of its own and
+# renews the lease of 10 s without a bound, so the job stays stopped although nothing reads it. Expected: the ranks
+# resume within 10 s even if the tool does not release them.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+start_job 2 sleep 600
+start_session
+tgfs stacks --stop --samples 10 --interval 200ms > report 2>&1 &
+tool_pid=$!
+wait_until has_states TT "${rank_pids[@]}"
+if ((trigger)); then kill -STOP "$tool_pid"; fi
+poll_until 30 has_states SS "${rank_pids[@]}" || true
+expect_equal 'states of the ranks 30 s after a stop for 2 s of samples' SS "$(get_states "${rank_pids[@]}")"

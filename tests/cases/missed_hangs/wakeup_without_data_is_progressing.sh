@@ -1,0 +1,31 @@
+#!/bin/bash
+# Two ranks are deadlocked: each reads from a FIFO to which the other has not written. A wall-clock sampling profiler
+# sends each 100 SIGPROF a second, and the kernel restarts the read. The diagnosis takes each wake-up for a transfer and
+# says `progressing`. Expected: progress needs new values, a completed call or moved data.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+compile_c program -g -O1 -fno-inline -DHAS_PROFILER=$trigger << 'END'
+#include <fcntl.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+void take_sample(int signal_number) {}
+void receive_halo(int descriptor) { char byte; read(descriptor, &byte, 1); }
+int main(void) {
+  timer_t timer;
+  signal(SIGPROF, take_sample);
+  timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGPROF}, &timer);
+  if (HAS_PROFILER) timer_settime(timer, 0, &(struct itimerspec){{0, 10000000}, {0, 10000000}}, 0);
+  int rank = atoi(getenv("PMI_RANK")), descriptors[] = {open("halo.0", O_RDWR), open("halo.1", O_RDWR)};
+  receive_halo(descriptors[rank]);
+  write(descriptors[1 - rank], "", 1);
+}
+END
+mkfifo halo.0 halo.1
+start_session
+start_job 2 ./program
+sleep 1
+run_tgfs diagnose
+expect_output '^(hung|undetermined)'

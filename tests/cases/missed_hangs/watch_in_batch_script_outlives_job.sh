@@ -1,0 +1,29 @@
+#!/bin/bash
+# The batch script of docs/diagnosis.md, "Watching a job", completes normally. With proctrack/linuxproc, which does not
+# end orphans, `tgfs watch`, its cleanup process and its temporary front end stay on the compute node for ever, with the
+# key. The control's script ends the command itself.
+# user: root
+# packages: procps slurm-client slurmctld slurmd
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+start_slurm
+compile_c solver << 'END'
+#include <fcntl.h>
+#include <unistd.h>
+int main(void) {
+  close(creat("ready", 0644));
+  for (volatile double value = 1; access("should_exit", F_OK); usleep(5000))
+    for (int index = 0; index < 1000000; index++) value = value * 0.9999999 + index;
+}
+END
+script='(tgfs watch --after 10s --network 127.0.0.0/8 & echo $! > watch_pid; wait $!; [ $? = 4 ] && scancel "$SLURM_JOB_ID") &
+srun ./solver'
+((trigger)) || script+='; kill $(cat watch_pid); wait'
+submit_job --nodes 2 --ntasks 2 --wrap "$script"
+wait_until test -e ready
+sleep 5
+touch should_exit
+wait_until eval '[[ -z $(squeue --noheader) ]]'
+poll_until 30 eval '! pgrep tgfs > /dev/null' || true
+expect_equal 'processes 30 s after the job' '' "$(pgrep --list-name tgfs | xargs)"

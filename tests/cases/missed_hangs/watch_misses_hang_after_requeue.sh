@@ -1,0 +1,36 @@
+#!/bin/bash
+# Slurm requeues a job while `tgfs watch --slurm-job ID` observes it. The job runs again on the same nodes and hangs.
+# The node servers ended with the first run, and the command neither starts them again nor exits, so it reports nothing.
+# A report of the hang (status 4) and an exit with an error (status 1 or 3) are both accepted.
+# user: root
+# timeout: 120
+# packages: procps slurm-client slurmctld slurmd
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+start_slurm
+compile_c solver << 'END'
+#include <fcntl.h>
+#include <unistd.h>
+int main(void) {
+  close(creat("ready", 0644));
+  for (volatile double value = 1; access("should_hang", F_OK); usleep(5000))
+    for (int index = 0; index < 1000000; index++) value = value * 0.9999999 + index;
+  for (;;) pause();
+}
+END
+job_id=$(submit_job --nodes 2 --ntasks 2 --wrap 'srun ./solver')
+wait_until test -e ready
+is_job_pending() { [[ $(squeue --noheader --format=%T) == PENDING ]]; }
+(
+  sleep 4
+  if ((trigger)); then
+    scontrol requeue "$job_id"
+    wait_until is_job_pending
+    scontrol update JobId="$job_id" StartTime=now
+  fi
+  touch should_hang
+) &
+run_command timeout 44 tgfs watch --after 5s --slurm-job "$job_id" --network 127.0.0.0/8
+wait_until eval '[[ $(pgrep --count --exact solver) == 2 ]]'
+expect_status '[134]'

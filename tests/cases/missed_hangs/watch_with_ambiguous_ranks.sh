@@ -1,0 +1,31 @@
+#!/bin/bash
+# `tgfs watch` runs beside a job. Each rank computes, runs a subcommand for 6 s, and then hangs. During the subcommand
+# the ranks are ambiguous. The watch outlasts that, and reports the hang with status 4. With trigger=0 the ranks skip
+# the subcommand.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+compile_c mesher << 'END'
+#include <time.h>
+int main(void) {
+  volatile double sum = 0;
+  for (const time_t start_time = time(0); time(0) < start_time + 6;) sum += 0.37;
+}
+END
+cat > simulate.py << 'END'
+import subprocess
+import sys
+import threading
+import time
+
+total = 0.0
+while time.process_time() < 2:
+    total += 0.37
+if sys.argv[1] == "1":
+    subprocess.run(["./mesher"])
+threading.Event().wait()
+END
+start_session
+start_job 2 python3 simulate.py $trigger
+run_tgfs watch --after 3s
+expect_status 4

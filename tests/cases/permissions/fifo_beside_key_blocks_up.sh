@@ -1,0 +1,13 @@
+#!/bin/bash
+# The key file is /tmp/key, with mode 0600. Another user has created a FIFO with the predictable name of the record
+# beside it. The front end opens that file without a check of its type or owner, and blocks, so `tgfs up` does not
+# return. A prompt refusal is accepted.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+use_unprivileged_user
+"${as_user[@]}" bash -c 'umask 077; python3 -c "import os; print(os.urandom(32).hex())" > /tmp/key'
+if ((trigger)); then setpriv --reuid=4242 --regid=4242 --clear-groups mkfifo /tmp/.key.session-127.0.0.1:7000; fi
+run_command timeout 25 tgfs up --key-file /tmp/key --listen 127.0.0.1:7000
+expect_status '[01]'

@@ -1,0 +1,13 @@
+#!/bin/bash
+# A host name contains U+009B, the 8-bit Control Sequence Introducer. `tgfs stacks --format json` prints it unescaped,
+# whereas the text format, `tgfs topology --format json` and the JSON of group results escape it. Expected: no output
+# format can drive a terminal.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+if ((trigger)); then printf 'host\xc2\x9b31m' > /proc/sys/kernel/hostname; fi # Of the case's UTS namespace.
+start_job 1 sleep 600
+start_session
+tgfs stacks --format json > report.json
+expect_equal 'lines with a C1 control character' 0 "$(LC_ALL=C grep -cP '\xc2[\x80-\x9f]' report.json || true)"

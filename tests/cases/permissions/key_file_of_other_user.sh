@@ -1,0 +1,12 @@
+#!/bin/bash
+# The check of a key file tests its mode but not its owner. A session of root accepts a key file that another user owns
+# and can read and replace.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+(umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
+if ((trigger)); then chown nobody key; else chmod 644 key; fi
+setpriv --reuid=nobody --regid=nogroup --clear-groups test -r key
+run_tgfs up --key-file key
+expect_status 1

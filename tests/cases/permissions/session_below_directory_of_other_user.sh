@@ -1,0 +1,22 @@
+#!/bin/bash
+# The session path is /tmp/sessions/job1, and another user has created /tmp/sessions first. `tgfs up` checks only the
+# last component. The other user then renames the session directory: `tgfs down` exits with status 0 and does nothing,
+# so the daemons keep running and the rank stays stopped. That user could also put a directory of their own at the path,
+# where the front end saves its roster and looks for `key_grants`. A refusal of the path is accepted.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+use_unprivileged_user
+as_other_user=(setpriv --reuid=4242 --regid=4242 --clear-groups)
+export TGFS_SESSION=/tmp/sessions/job1
+if ((trigger)); then "${as_other_user[@]}" mkdir -m 777 /tmp/sessions; fi
+start_job 1 sleep 600
+run_tgfs up
+((exit_status == 0)) || { expect_output /tmp/sessions; exit 0; }
+run_tgfs write jobs/job/@all/ctl stop
+expect_status 0
+"${as_other_user[@]}" mv /tmp/sessions/job1 /tmp/sessions/renamed || true
+run_tgfs down
+poll_until 5 has_states S "${rank_pids[@]}" || true
+expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[@]}")"

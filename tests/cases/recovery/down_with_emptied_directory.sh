@@ -1,0 +1,23 @@
+#!/bin/bash
+# The files of the session directory are deleted, but not the directory, as by `rm -r DIR/*` or a cleaner of /tmp. `tgfs
+# down` finds the live front end by its tag and sends it SIGKILL, and exits with status 0 and no message. The dead
+# mount, the other host's node server and the stop of its rank remain.
+# user: root
+# packages: fuse3 procps
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+use_mock_ssh same_host
+start_job 1 sleep 600
+wait_until_idle
+start_mounted_session --hosts n1 --network 127.0.0.0/8
+run_tgfs write jobs/job/@all/ctl stop
+expect_status 0
+((!trigger)) || rm -r "${TGFS_SESSION:?}"/*
+sleep 3
+run_tgfs down
+ls mnt > /dev/null || fail_case 'down left a dead mount'
+((exit_status == 0)) || exit 0  # An error or a warning is acceptable.
+sleep 3
+expect_equal 'mount count, daemon count and state of the rank' '0 0 S' \
+  "$(grep -c " $PWD/mnt " /proc/mounts || true) $(pgrep -cx tgfsd || true) $(get_states "${rank_pids[0]}")"

@@ -1,0 +1,20 @@
+#!/bin/bash
+# A front end that was started by hand with `--key-file`, as in docs/daemon.md, crashes. `tgfs down --leave-stopped`
+# starts a replacement with a new random key, although the session directory has the path of the right one. The node
+# server takes the rejected handshake for the end of its session, and resumes the rank.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+start_job 1 sleep 600
+wait_until_idle
+(umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
+tgfsd --role front_end --listen 127.0.0.1:7000 --key-file key --detach
+tgfsd --role node --name n1 --join 127.0.0.1:7000 --key-file key --detach
+run_tgfs status --wait 10s
+run_tgfs write jobs/job/@all/ctl stop
+expect_status 0
+((!trigger)) || kill -KILL "$(get_daemon_pid front_end)"
+run_tgfs down --leave-stopped
+sleep 2
+cat /tmp/tgfs-logs-*/n1.log
+expect_equal 'state of the rank after down --leave-stopped' T "$(get_states "${rank_pids[0]}")"

@@ -1,0 +1,18 @@
+#!/bin/bash
+# The front end is dead and its file `roster` is empty, as a power loss can leave a file that was renamed without fsync.
+# `tgfs down` has the host list, but takes every host for one that never joined. It logs in nowhere, deletes the key and
+# exits with status 0, while the node server runs and its rank stays stopped.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+use_mock_ssh same_host
+start_job 1 sleep 600
+wait_until_idle
+start_session --hosts n1 --network 127.0.0.0/8
+run_tgfs write jobs/job/@all/ctl stop
+expect_status 0
+kill -KILL "$(get_daemon_pid front_end)"
+((!trigger)) || : > "$TGFS_SESSION/roster"
+run_tgfs down
+poll_until 5 has_states S "${rank_pids[0]}" ||
+  fail_case "the rank is still stopped after down exited with status $exit_status"

@@ -1,0 +1,17 @@
+#!/bin/bash
+# After the front end has exited, `tgfs up --key-file NEW_KEY` says "recovered", but keeps the old key. A daemon with
+# the old key joins, and one with the new key is refused. A refusal of `up` is acceptable.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+for name in old_key new_key; do (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > "$name"); done
+start_session --front-end-only --hosts n1 --listen 127.0.0.1:7000 --key-file old_key
+front_end_pid=$(get_daemon_pid front_end)
+if ((trigger)); then kill -TERM "$front_end_pid"; else run_tgfs down; fi
+wait_until test ! -e "/proc/$front_end_pid"
+run_tgfs up --front-end-only --hosts n1 --listen 127.0.0.1:7000 --key-file new_key
+((exit_status != 1)) || exit 0
+run_command tgfsd --role node --name n1 --join 127.0.0.1:7000 --key-file old_key --detach
+expect_status 1
+run_command tgfsd --role node --name n1 --join 127.0.0.1:7000 --key-file new_key --detach
+expect_status 0

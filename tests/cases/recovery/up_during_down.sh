@@ -1,0 +1,25 @@
+#!/bin/bash
+# `tgfs down` takes no lock. While it waits for a slow ssh login, its front end has exited, so `tgfs up` starts a new
+# session and exits with status 0. `down` then kills the new front end and deletes the new key and host list. The new
+# node server remains, and no `tgfs down` ends it or resumes its rank.
+# packages: procps
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+use_mock_ssh same_host
+sed -i '2i ! rm slow_login 2> /dev/null || sleep 4' mock_ssh
+start_job 1 sleep 600
+wait_until_idle
+start_session --hosts n1 --network 127.0.0.0/8
+touch slow_login
+tgfs down &
+down_pid=$!
+if ((trigger)); then wait_until test ! -e slow_login; else wait "$down_pid"; fi
+run_tgfs up --hosts n2 --network 127.0.0.0/8
+((exit_status == 0)) || exit 0  # A refusal is acceptable.
+run_tgfs write jobs/job/@all/ctl stop
+wait "$down_pid" || true
+run_tgfs topology
+run_tgfs down
+sleep 1
+expect_equal 'daemon count and state of the rank after down' '0 S' "$(pgrep -cx tgfsd || true) $(get_states "${rank_pids[0]}")"

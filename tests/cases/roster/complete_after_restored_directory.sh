@@ -1,0 +1,24 @@
+#!/bin/bash
+# The session directory is restored from a copy that is older than the join of the node n2, which is silent. The front
+# end calls results `complete` without n2, although both the record beside the key and the join of n1 state that the
+# session has two nodes. With the directory lost altogether, the result is `partial`.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+(umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
+start_front_end() { tgfsd --role front_end --listen 127.0.0.1:7000 --key-file key --detach; }
+start_node() { tgfsd --role node --name "$1" --join 127.0.0.1:7000 --key-file key --detach; tgfs status --wait 10s > /dev/null; }
+start_front_end
+start_node n1
+cp -a "$TGFS_SESSION" backup
+start_node n2
+sleep 2
+kill -STOP "$(get_daemon_pid n2)"
+kill -KILL "$(get_daemon_pid front_end)"
+rm -r "$TGFS_SESSION"
+((!trigger)) || cp -a backup "$TGFS_SESSION"
+sleep 0.5
+start_front_end
+sleep 3
+run_tgfs read nodes/@all:filter=count/system/version
+reject_output '^complete'

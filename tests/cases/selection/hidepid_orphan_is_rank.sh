@@ -1,0 +1,42 @@
+#!/bin/bash
+# The nodes mount /proc with hidepid=2, and slurmd runs below a subreaper of root. Rank 1 forks a worker and exits
+# before the session starts. The worker's new parent is invisible and is not PID 1, so the orphan passes for rank 1 in a
+# `complete` result. Without hidepid, rank 1 is absent with ESRCH. Expected: an orphan is never shown as a rank.
+# user: root
+# packages: procps slurm-client slurmctld slurmd
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+mkdir bin
+compile_c bin/slurmd << 'END'
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int argument_count, char** arguments) {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (!fork()) execv("/usr/sbin/slurmd", arguments);
+  while (wait(0) > 0) {}
+}
+END
+PATH=$PWD/bin:$PATH start_slurm
+if ((trigger)); then
+  for pid in $(pgrep --exact slurmd); do nsenter --target "$pid" --mount --pid mount -o remount,hidepid=2 /proc; done
+fi
+compile_c solver << 'END'
+#include <stdlib.h>
+#include <unistd.h>
+void run_worker(void) { for (;;) pause(); }
+void run_solver(void) { for (;;) pause(); }
+int main(void) {
+  if (!fork()) run_worker();
+  if (atoi(getenv("SLURM_PROCID")) != 1) run_solver();
+  return 0;
+}
+END
+job_id=$(submit_job --nodes 1 --ntasks 3 --wrap 'srun ./solver')
+wait_until eval '[[ $(pgrep --count --exact solver) == 5 ]]'
+sleep 1
+start_session --slurm-job "$job_id" --network 127.0.0.0/8
+run_tgfs stacks
+reject_output run_worker
+expect_status 3

@@ -1,0 +1,18 @@
+#!/bin/bash
+# A rank runs as `bash run.sh`, with `./solver | tee log`. A package upgrade replaces bash and tee during the job, so
+# /proc/PID/exe ends in " (deleted)" and they are no longer known as a shell and a utility. Expected: the program of a
+# shell script is the rank.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+compile_c solver <<< 'int main(void) { pause(); }'
+mkdir bin
+cp /bin/bash /usr/bin/tee bin/
+echo './solver | bin/tee log' > run.sh
+start_job 1 bin/bash run.sh
+wait_until pgrep -x solver
+wait_until_idle
+if ((trigger)); then install /bin/bash /usr/bin/tee bin/; fi
+start_session
+run_tgfs read jobs/job/0/status
+expect_output "^pid: $(pgrep -x solver)$"

@@ -1,0 +1,40 @@
+#!/bin/bash
+# `where` examines the `stack` or `status` of a process. In a path that ends with `globals/NAME` it examines the
+# program's global variable `stack` or `status` instead. If the program has that variable, the result is complete and
+# has the wrong ranks. Otherwise the open fails. With trigger=0 the same selections go through a named group.
+# expected_failure: strict
+trigger=1
+. "$CASE_COMMON"
+compile_c program -g -O0 << 'END'
+#include <stdlib.h>
+#include <unistd.h>
+int iteration;
+int stack[4];
+void write_checkpoint(void) { for (;;) pause(); }
+void exchange_halo(void) { for (;;) pause(); }
+int main(void) {
+  iteration = 100 + atoi(getenv("PMI_RANK"));
+  if (iteration == 101) write_checkpoint();
+  exchange_halo();
+}
+END
+start_job 3 ./program
+wait_until_idle
+start_session
+
+# Usage: read_iteration GROUP_NAME WHERE
+read_iteration() {
+  if ((trigger)); then
+    run_tgfs read "jobs/job/@all:where=$2:timeout=20s/globals/iteration"
+  else
+    run_tgfs mkdir "groups/$1"
+    run_tgfs write "groups/$1/select" "jobs/job/@all:where=$2:timeout=20s"
+    run_tgfs read "groups/$1/@all:timeout=20s/globals/iteration"
+  fi
+}
+read_iteration by_stack 'stack!~exchange_halo'
+expect_output '^complete: 1 of 1 members ok'
+expect_output '^ +101$'
+read_iteration by_field 'rank=2'
+expect_output '^complete: 1 of 1 members ok'
+expect_output '^ +102$'

@@ -1,0 +1,49 @@
+#!/bin/bash
+# Two ranks run in one container, which has its own PID namespace. Rank 0 holds a process-shared mutex, and rank 1 waits
+# for it. The owner's ID in the mutex is a PID of the container, but it is looked up on the host. So `wait` names an
+# unrelated process or, as here, an exited thread, and the diagnosis blames the waiter for a deadlock.
+# user: root
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+compile_c solver -g -O1 -fno-inline << 'END'
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(void) {
+  struct { pthread_mutex_t mutex; volatile int is_locked; }* shared =
+      mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, open("shared", O_RDWR), 0);
+  if (atoi(getenv("PMI_RANK")) == 0) {
+    pthread_mutexattr_t attributes;
+    pthread_mutexattr_init(&attributes);
+    pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+    pthread_mutex_init(&shared->mutex, &attributes);
+    pthread_mutex_lock(&shared->mutex);
+    shared->is_locked = 1;
+    pause();
+  }
+  while (!shared->is_locked) usleep(1000);
+  close(creat("ready", 0644));
+  pthread_mutex_lock(&shared->mutex);
+}
+END
+truncate -s 4096 shared
+cat > launch << 'END'
+echo 9000 > /proc/sys/kernel/ns_last_pid  # Of this PID namespace only.
+for rank in 0 1; do PMI_JOBID=job PMI_RANK=$rank PMI_SIZE=2 ./solver & done
+wait
+END
+if ((trigger)); then unshare --pid --fork --mount-proc bash launch & else bash launch & fi
+wait_until test -e ready
+start_session
+run_tgfs diagnose job
+expect_output '^(hung|undetermined)'
+diagnosis=$output
+run_tgfs read jobs/job/1/wait
+expect_output 'waits_for: mutex'
+reject_output 'peer: (exited thread|other process|parent|child|self|thread)'
+output=$diagnosis
+reject_output '^Suspect 1 .*(rank: 1|ranks)'

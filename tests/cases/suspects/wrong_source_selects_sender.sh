@@ -1,0 +1,28 @@
+#!/bin/bash
+# In a pipeline of five ranks, each receives from its predecessor, but rank 2 receives from rank 0. Rank 1's message to
+# rank 2 stays unmatched. The first suspect is rank 2, whose peer breaks the rule that the others follow (rule 3).
+# packages: libopenmpi-dev openmpi-bin
+# timeout: 150
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+CC=mpicc.openmpi compile_c program -g -O2 -DHAS_WRONG_SOURCE=$trigger << 'END'
+#include <mpi.h>
+#include <stdio.h>
+int main(void) {
+  int rank, item = 0;
+  MPI_Init(0, 0);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  puts("ready"); fflush(stdout);
+  if (rank == 2 && !HAS_WRONG_SOURCE) pause();
+  if (rank > 0) MPI_Recv(&item, 1, MPI_INT, rank == 2 ? 0 : rank - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (rank < 4) MPI_Send(&item, 1, MPI_INT, rank + 1, 0, MPI_COMM_WORLD);
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Finalize();
+}
+END
+mpirun.openmpi -n 5 ./program > ready &
+wait_until has_lines 5 ready
+sleep 1
+run_tgfs diagnose
+has_output '^Suspect 1 +\[1 rank: 2\]' || fail_case "expected rank 2 as the first suspect, got: $(grep -A1 -E '^(Suspect|undetermined|progressing)' <<< "$output")"
