@@ -1,4 +1,4 @@
-// Atomic creation of files with mode 0600.
+// Atomic and durable creation of files with mode 0600.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,12 @@ namespace tgfs {
 
 enum class IfExists : uint8_t { kReplace, kKeep };
 
-// A concurrent reader of `path` never sees partial content.
+// A concurrent reader of `path` never sees partial content, and after a success the content survives a power
+// loss. `kReplace` fails with EEXIST unless an existing `path` is a regular file.
 Status write_private_file(const std::string& path, std::string_view content, IfExists if_exists);
+
+// The same for a `path` that the user has named. It follows symbolic links, and writes to a character device,
+// a FIFO or a standard stream in place. Returns EACCES for another user's link or FIFO.
+Status write_output_file(const std::string& path, std::string_view content);
 
 }  // namespace tgfs

@@ -53,7 +53,7 @@ Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& opt
   report->diagnosis = std::move(diagnosis);
   complete_report(session, options, *file, *report);
   // The job is hung whether or not the report can be saved, and the text then is all that remains of it.
-  const Status saved = write_private_file(options.output_path, render_json(*report), IfExists::kReplace);
+  const Status saved = write_output_file(options.output_path, render_json(*report));
   print_diagnostic(saved ? "saved the report in " + options.output_path : saved.error().message);
   if (const Status written = write_output(join_chunks(render_text(*report, {}))); !written)
     print_diagnostic(written.error().message);

@@ -1,9 +1,6 @@
 #!/bin/bash
-# `tgfs watch --output` names a null device, as `--output /dev/null` does. Run by root, as in a container, the command
-# replaces the device node by a regular file of mode 0600, so other users can no longer open it. The case uses its own
-# device node. Expected: watch saves a report in its --output.
+# `tgfs watch --output DEVICE` leaves the device node as it is.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir dev

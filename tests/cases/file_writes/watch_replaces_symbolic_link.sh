@@ -1,8 +1,5 @@
 #!/bin/bash
-# `tgfs watch --output LINK` replaces the symbolic link with a regular file and says that it saved the report. The
-# link's target, such as a file on persistent storage, keeps the report of an earlier job. A refusal of the path is
-# accepted.
-# expected_failure: strict
+# `tgfs watch --output LINK` saves the report in the link's target.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver <<< 'int main(void) { for (;;) pause(); }'

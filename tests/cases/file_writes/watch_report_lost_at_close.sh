@@ -1,10 +1,8 @@
 #!/bin/bash
-# `tgfs watch --output` is on a file system that, like NFS, reports an exceeded quota only at close(2) or fsync(2). The
-# command renames its temporary file over the previous report before the close, ignores the close's error, and prints
-# "saved the report". Both reports are lost.
+# If the file system reports an exceeded quota only at close(2) or fsync(2), `tgfs watch` keeps the previous report
+# and does not say that it saved the new one.
 # user: root
 # packages: libfuse3-dev
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user
