@@ -84,9 +84,7 @@ Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& 
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
                      SessionRecord* record, const DaemonOptions& options, Startup& startup) {
-  bool is_shut_down = false;
   const auto finish_shutdown = [&] {
-    is_shut_down = true;
     if (record != nullptr) record->remove_file();
     runtime.get_environment().request_exit({});
   };
@@ -101,13 +99,11 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
 
   startup.report_ready(identity.address);
   log_event("tgfs {} listens on {}", TGFS_VERSION, identity.address);
-  Status status = runtime.run(front_end, [&](StopCause cause) {
-    if (cause == StopCause::kSignal) return runtime.get_environment().request_exit({});
+  return runtime.run(front_end, [&](StopCause cause) {
+    if (cause == StopCause::kSignal && !session.is_deleted())
+      return runtime.get_environment().request_exit({});
     front_end.shut_down(true, [&](const auto& /*unconfirmed_nodes*/) { finish_shutdown(); });
   });
-  // Before the server closes its connections, which tells `tgfs down` that the session has ended.
-  if (is_shut_down && !session.is_deleted()) session.clear_state();
-  return status;
 }
 
 }  // namespace

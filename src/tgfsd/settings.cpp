@@ -129,9 +129,11 @@ class SettingsLoader {
 
   Result<SessionKey> obtain_key() const {
     if (options_.key_file == "-") return read_key_line(STDIN_FILENO);
-    const std::string path =
-        options_.key_file.empty() ? settings_.session->get_key_path() : options_.key_file;
-    return is_front_end() && options_.key_file.empty() ? load_or_create_key(path) : load_key(path);
+    if (!options_.key_file.empty()) return load_key(options_.key_file);
+    const SessionDirectory& session = *settings_.session;
+    const std::string path = session.find_key_file();
+    if (!is_front_end() || path != session.get_key_path()) return load_key(path);
+    return session.mark_as_used().and_then([&] { return load_or_create_key(path); });
   }
 
   Status create_tls_context() {
@@ -140,7 +142,7 @@ class SettingsLoader {
     return TlsContext::create(*key).map([this](auto context) {
       if (is_front_end())
         context->set_grant_lookup(
-            std::bind_front(find_key_grant, get_key_grants_path(settings_.session->get_path())));
+            std::bind_front(find_key_grant, settings_.session->get_state_path(SavedState::kKeyGrants)));
       settings_.tls_context = std::move(context);
     });
   }

@@ -6,10 +6,12 @@
 #include <charconv>
 #include <cstdlib>
 #include <filesystem>
+#include <thread>
 
 #include "base/common/file_descriptor.h"
 #include "runtime/session/host_logs.h"
 #include "runtime/session/private_file.h"
+#include "runtime/session/trusted_path.h"
 
 namespace tgfs {
 namespace {
@@ -23,37 +25,81 @@ class RecordLock final : public SessionLock {
   FileDescriptor file_;
 };
 
+constexpr const char* kLaunchLockName = "launch_lock";
+constexpr const char* kMarkerName = ".tgfs-session";
+constexpr Duration kLockPollInterval = std::chrono::milliseconds(10);
+
+// Leaves no file, because `tgfs down` also takes it in a directory without a session.
+class LaunchLock final : public SessionLock {
+ public:
+  LaunchLock(std::shared_ptr<const FileDescriptor> directory, FileDescriptor file)
+      : directory_(std::move(directory)), file_(std::move(file)) {}
+  ~LaunchLock() override {
+    if (is_same_file(file_, directory_->get(), kLaunchLockName))
+      unlinkat(directory_->get(), kLaunchLockName, 0);
+  }
+
+ private:
+  std::shared_ptr<const FileDescriptor> directory_;
+  FileDescriptor file_;
+};
+
 constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
 std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
 
-std::string get_state_path(const std::string& directory, SavedState state) {
-  constexpr std::array kFileNames = {"address",     "epoch",         "roster",
-                                     "mount_point", "removed_nodes", "key_path"};
-  return fmt::format("{}/{}", directory, kFileNames.at(static_cast<size_t>(state)));
+std::optional<pid_t> find_lock_holder(const FileDescriptor& file) {
+  struct flock lock = kWholeFileLock;
+  if (!file || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  return lock.l_pid;
 }
 
-std::string get_marker_path(const std::string& directory) { return directory + "/.tgfs-session"; }
+// Indexed by SavedState.
+constexpr std::array kFileNames = {"address",
+                                   "epoch",
+                                   "roster",
+                                   "mount_point",
+                                   "removed_nodes",
+                                   "key_path",
+                                   "key",
+                                   "key_grants",
+                                   "socket",
+                                   "launch_hosts",
+                                   "launch_timeout",
+                                   "launch_workload",
+                                   "shutdown_record",
+                                   "launch_plan"};
+
+std::string get_marker_path(const std::string& directory) { return directory + "/" + kMarkerName; }
+
+bool is_missing(const FileDescriptor& directory, const char* name) {
+  struct stat status {};
+  return fstatat(directory.get(), name, &status, AT_SYMLINK_NOFOLLOW) != 0 && errno == ENOENT;
+}
 
 // A session replaces and removes these files, so they must not be the user's.
-Status check_no_foreign_files(const std::string& directory) {
-  for (const char* name : {"address", "key", "mount_point", "roster", "socket"}) {
-    if (access(fmt::format("{}/{}", directory, name).c_str(), F_OK) != 0) continue;
-    if (access(get_marker_path(directory).c_str(), F_OK) == 0) return {};
+Status check_no_foreign_files(const SessionDirectory& session) {
+  for (size_t index = 0; index < kFileNames.size(); ++index) {
+    const auto state = static_cast<SavedState>(index);
+    // The first outlives its session, and earlier releases leave the others.
+    if (state == SavedState::kEpoch || state == SavedState::kStepHosts || state == SavedState::kKeyGrants ||
+        !session.has_state(state))
+      continue;
+    // A concurrent `clear_state` removes the file before the marker.
+    if (access(get_marker_path(session.get_path()).c_str(), F_OK) == 0 || !session.has_state(state))
+      return {};
     return make_error(EEXIST, "{} is not a session directory, and a session would remove its file '{}'",
-                      directory, name);
+                      session.get_path(), kFileNames.at(index));
   }
   return {};
 }
 
-// `read_status` is stat or lstat.
-Result<struct stat> get_owned_status(const std::string& path, int (*read_status)(const char*, struct stat*)) {
-  struct stat status {};
-  if (read_status(path.c_str(), &status) != 0) return make_system_error("session directory " + path);
-  if (status.st_uid != geteuid()) {
-    return make_error(EACCES, "session directory {} belongs to another user (UID {})", path, status.st_uid);
-  }
-  return status;
+// Creates `path` and its missing parents with mode 0700.
+Status create_private_directories(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  if (path.has_relative_path()) std::ignore = create_private_directories(path.parent_path());
+  if (mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
+  return make_system_error("cannot create session directory " + path.string());
 }
 
 }  // namespace
@@ -70,42 +116,37 @@ std::string resolve_session_path(const std::string& option) {
 
 Result<SessionDirectory> SessionDirectory::open(const std::string& option) {
   std::string path = resolve_session_path(option);
-  // The owner of a symbolic link could redirect it later.
-  if (const auto link_status = get_owned_status(path, lstat); !link_status) return forward_error(link_status);
-  const auto status = get_owned_status(path, stat);
-  if (!status) return forward_error(status);
-  if (!S_ISDIR(status->st_mode)) return make_error(ENOTDIR, "session directory {} is not a directory", path);
-  // Whoever can write to the directory can replace the socket and the key. The mode's group bits also bound
-  // an ACL.
-  if ((status->st_mode & (S_IWGRP | S_IWOTH)) != 0) {
-    return make_error(
-        EACCES,
-        "session directory {0} has mode {1:04o}, which lets other users write to it; name a new "
-        "directory, such as {0}/tgfs",
-        path, status->st_mode & ALLPERMS);
-  }
-  if (const Status checked = check_no_foreign_files(path); !checked) return forward_error(checked);
-  return SessionDirectory(std::move(path));
+  // Whoever can write to the directory can replace the socket and the key.
+  if (const Status checked = check_private_directory(path, "session directory"); !checked)
+    return forward_error(checked);
+  SessionDirectory session(std::move(path));
+  if (const Status checked = check_no_foreign_files(session); !checked) return forward_error(checked);
+  return session;
 }
 
 Result<SessionDirectory> SessionDirectory::create(const std::string& option) {
   const std::string path = resolve_session_path(option);
-  std::error_code ignored;  // mkdir reports the cause.
-  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    return make_system_error("cannot create session directory " + path);
-  }
-  auto directory = open(path);
+  auto directory = create_private_directories(path).and_then([&] { return open(path); });
   if (!directory) return directory;
-  if (mkdir(directory->get_log_directory().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    return make_system_error("cannot create " + directory->get_log_directory());
-  }
-  return write_private_file(get_marker_path(path), "", IfExists::kKeep).and_then([&] { return directory; });
+  const std::string log_directory = directory->get_log_directory();
+  return create_private_directories(log_directory)
+      .and_then([&] { return check_private_directory(log_directory, "log directory"); })
+      .and_then([&] { return directory; });
 }
 
 SessionDirectory::SessionDirectory(std::string path)
     : path_(std::move(path)),
-      handle_(std::make_shared<FileDescriptor>(::open(path_.c_str(), O_PATH | O_CLOEXEC))) {}
+      handle_(std::make_shared<FileDescriptor>(::open(path_.c_str(), O_PATH | O_CLOEXEC))),
+      has_seen_lock_file_(has_lock_file()) {}
+
+std::string SessionDirectory::get_state_path(SavedState state) const {
+  return fmt::format("{}/{}", path_, kFileNames.at(static_cast<size_t>(state)));
+}
+
+std::string SessionDirectory::find_key_file() const {
+  const std::string path = has_state(SavedState::kKey) ? "" : load_state(SavedState::kKeyFile).value_or("");
+  return path.empty() ? get_key_path() : path;
+}
 
 std::string SessionDirectory::get_log_path(std::string_view name) const {
   return build_log_path(get_log_directory(), name);
@@ -115,6 +156,7 @@ Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_lock() const {
   const std::string lock_path = get_lock_path(path_);
   FileDescriptor file(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return make_system_error("cannot open " + lock_path);
+  has_seen_lock_file_ = true;
   if (fcntl(file.get(), F_SETLK, &kWholeFileLock) == 0) return std::make_unique<RecordLock>(std::move(file));
   if (errno != EAGAIN && errno != EACCES) return make_system_error("cannot lock " + lock_path);
   return make_error(EBUSY, "session {} is already running (front end PID {})", path_,
@@ -122,24 +164,62 @@ Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_lock() const {
 }
 
 std::optional<pid_t> SessionDirectory::find_front_end_pid() const {
-  const FileDescriptor file(::open(get_lock_path(path_).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = kWholeFileLock;
-  if (!file || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
-  return lock.l_pid;
+  return find_lock_holder(FileDescriptor(::open(get_lock_path(path_).c_str(), O_RDONLY | O_CLOEXEC)));
+}
+
+bool SessionDirectory::has_lock_file() const { return !is_missing(*handle_, "lock"); }
+
+Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_launch_lock(Duration timeout) const {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (true) {
+    FileDescriptor file(
+        openat(handle_->get(), kLaunchLockName, O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!file && (errno == ENOENT || errno == ESTALE))
+      return make_error(EBUSY, "session directory {} was deleted meanwhile", path_);
+    const std::string path = fmt::format("{}/{}", path_, kLaunchLockName);
+    if (!file) return make_system_error("cannot create " + path);
+    if (fcntl(file.get(), F_SETLK, &kWholeFileLock) == 0) {
+      // The previous holder may have unlinked the file since the open.
+      if (is_same_file(file, handle_->get(), kLaunchLockName))
+        return std::make_unique<LaunchLock>(handle_, std::move(file));
+    } else if (errno != EAGAIN && errno != EACCES) {
+      return make_system_error("cannot lock " + path);
+    }
+    if (Clock::now() >= deadline) {
+      return make_error(EBUSY, "another `tgfs up`, `down` or `remove` (PID {}) is changing the session in {}",
+                        find_lock_holder(file).value_or(0), path_);
+    }
+    std::this_thread::sleep_for(kLockPollInterval);
+  }
+}
+
+Status SessionDirectory::mark_as_used() const {
+  return write_private_file(get_marker_path(path_), "", IfExists::kKeep);
+}
+
+bool SessionDirectory::has_state(SavedState state) const {
+  return access(get_state_path(state).c_str(), F_OK) == 0;
+}
+
+void SessionDirectory::remove_state(SavedState state) const {
+  unlinkat(handle_->get(), kFileNames.at(static_cast<size_t>(state)), 0);
 }
 
 Result<std::string> SessionDirectory::load_state(SavedState state) const {
-  auto content = read_file(get_state_path(path_, state));
+  auto content = read_file(get_state_path(state));
   if (!content && content.error().code == ENOENT) return std::string();
   return content;
 }
 
 Status SessionDirectory::save_state(SavedState state, std::string_view content) const {
-  return write_private_file(get_state_path(path_, state), content, IfExists::kReplace);
+  if (!is_same_file(*handle_, AT_FDCWD, path_.c_str()))
+    return make_error(ENOENT, "session directory {} was deleted or renamed", path_);
+  if (Status marked = mark_as_used(); !marked) return marked;
+  return write_private_file(get_state_path(state), content, IfExists::kReplace);
 }
 
 Status SessionDirectory::append_state(SavedState state, std::string_view content) const {
-  const std::string path = get_state_path(path_, state);
+  const std::string path = get_state_path(state);
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   if (!file || !write_all(file.get(), content)) return make_system_error("cannot append to " + path);
   return {};
@@ -149,8 +229,12 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
   const auto text = load_state(SavedState::kEpoch);
   if (!text) return forward_error(text);
   uint64_t epoch = 0;
-  if (!text->empty() && std::from_chars(text->data(), text->data() + text->size(), epoch).ec != std::errc()) {
-    return make_error(EINVAL, "{} does not hold a number", get_state_path(path_, SavedState::kEpoch));
+  if (has_state(SavedState::kEpoch) && text->find_first_not_of('\0') == std::string::npos) {
+    // A power loss has destroyed the content. The time exceeds the number of all earlier starts.
+    epoch = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  } else if (!text->empty() &&
+             std::from_chars(text->data(), text->data() + text->size(), epoch).ec != std::errc()) {
+    return make_error(EINVAL, "{} does not hold a number", get_state_path(SavedState::kEpoch));
   }
   const Status status = save_state(SavedState::kEpoch, std::to_string(++epoch));
   if (!status) return forward_error(status);
@@ -158,14 +242,16 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
 }
 
 void SessionDirectory::clear_state() const {
-  for (const SavedState state : {SavedState::kAddress, SavedState::kRoster, SavedState::kMountPoint,
-                                 SavedState::kRemovedNodes, SavedState::kKeyFile}) {
-    unlink(get_state_path(path_, state).c_str());
+  if (is_missing(*handle_, kMarkerName)) return;
+  for (size_t index = 0; index < kFileNames.size(); ++index) {
+    if (const auto state = static_cast<SavedState>(index); state != SavedState::kEpoch) remove_state(state);
   }
-  unlink(get_key_path().c_str());
+  unlinkat(handle_->get(), kMarkerName, 0);
 }
 
 bool SessionDirectory::is_deleted() const {
+  // Without both files, no command can find the front end.
+  if (has_seen_lock_file_ && !has_lock_file() && is_missing(*handle_, "socket")) return true;
   struct stat status {};
   return fstat(handle_->get(), &status) == 0 ? status.st_nlink == 0 : errno == ESTALE;
 }

@@ -11,6 +11,7 @@
 
 #include "base/common/error.h"
 #include "base/common/file_descriptor.h"
+#include "base/common/time.h"
 
 namespace tgfs {
 
@@ -18,17 +19,26 @@ namespace tgfs {
 // else `/tmp/tgfs-UID`. The directory need not exist.
 std::string resolve_session_path(const std::string& option);
 
-// The files that let a restarted front end continue its session.
+// The files that let a later command continue or end a session, in the order in which `clear_state` removes
+// them.
 enum class SavedState : uint8_t {
   kAddress,       // The HOST:PORT that daemons join.
-  kEpoch,         // The number of front ends that have started here.
+  kEpoch,         // Increases with each front end that starts here.
   kRoster,        // FrontEndConfig::saved_roster.
   kMountPoint,    // The absolute path of the FUSE mount, if there is one.
-  kRemovedNodes,  // The nodes that joined and that `tgfs remove` took off the roster, one a line.
+  kRemovedNodes,  // The daemons that joined and that `tgfs remove` took off the roster, one a line.
   kKeyFile,       // The absolute path of the key, if the user has supplied it.
+  kKey,
+  kKeyGrants,
+  kSocket,
+  kStepHosts,      // The node list of srun.
+  kLaunchTimeout,  // `--timeout` in seconds, once the launch has finished.
+  kWorkload,
+  kShutdownRecord,
+  kLaunchPlan,
 };
 
-// Held by the front end for its lifetime.
+// Held until its destruction.
 class SessionLock {
  public:
   virtual ~SessionLock() = default;
@@ -36,16 +46,19 @@ class SessionLock {
 
 class SessionDirectory {
  public:
-  // Both take the value of `--session`, and return EACCES for a directory that another user owns or can write
-  // to, and EEXIST for one that no session has used but that has a file such as `key`. `open` returns ENOENT
-  // for a missing directory; `create` makes it, with mode 0700, and its parents. An existing one keeps its
-  // mode.
+  // Both take the value of `--session`, and return EACCES for a directory that another user owns, can write
+  // to or can rename, and EEXIST for one that no session uses but that has a file such as `key`. `open`
+  // returns ENOENT for a missing directory; `create` makes it, with mode 0700, and its parents. An existing
+  // one keeps its mode.
   static Result<SessionDirectory> open(const std::string& option);
   static Result<SessionDirectory> create(const std::string& option);
 
   const std::string& get_path() const { return path_; }
-  std::string get_key_path() const { return path_ + "/key"; }
-  std::string get_socket_path() const { return path_ + "/socket"; }
+  std::string get_state_path(SavedState state) const;
+  std::string get_key_path() const { return get_state_path(SavedState::kKey); }
+  // Returns the `--key-file` of a front end that was started with one, or else `get_key_path()`.
+  std::string find_key_file() const;
+  std::string get_socket_path() const { return get_state_path(SavedState::kSocket); }
   std::string get_log_directory() const { return path_ + "/logs"; }
   // Returns `logs/<name>.log`.
   std::string get_log_path(std::string_view name) const;
@@ -54,7 +67,14 @@ class SessionDirectory {
   Result<std::unique_ptr<SessionLock>> acquire_lock() const;
   // Returns the PID of the process that holds the lock, even if it is paused. The holder must not call this.
   std::optional<pid_t> find_front_end_pid() const;
+  bool has_lock_file() const;
+  // Excludes other `up`, `down` and `remove` commands. Returns EBUSY, naming the PID, after `timeout`.
+  Result<std::unique_ptr<SessionLock>> acquire_launch_lock(Duration timeout) const;
 
+  // Declares that files such as `key` are the session's, until `clear_state`. `save_state` implies it.
+  Status mark_as_used() const;
+  bool has_state(SavedState state) const;
+  void remove_state(SavedState state) const;
   // Returns an empty string if nothing is saved.
   Result<std::string> load_state(SavedState state) const;
   // Replaces the file atomically.
@@ -62,11 +82,10 @@ class SessionDirectory {
   Status append_state(SavedState state, std::string_view content) const;
   // Saves and returns the next epoch, starting at 1.
   Result<uint64_t> increment_epoch() const;
-  // Removes the key and all state but the epoch, so that the next front end starts a new session. The front
-  // end calls this after SessionService::shut_down.
+  // Removes the key and all state but the epoch, so that the next front end starts a new session.
   void clear_state() const;
 
-  // Whether the directory was removed since it was opened, even if another has its path now.
+  // Whether the directory was removed or emptied since it was opened, even if another has its path now.
   bool is_deleted() const;
 
  private:
@@ -74,6 +93,7 @@ class SessionDirectory {
 
   std::string path_;
   std::shared_ptr<const FileDescriptor> handle_;
+  mutable bool has_seen_lock_file_ = false;
 };
 
 }  // namespace tgfs

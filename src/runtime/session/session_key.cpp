@@ -4,10 +4,12 @@
 #include <sys/stat.h>
 
 #include <charconv>
+#include <cstring>
 
 #include "base/common/file_descriptor.h"
 #include "base/common/lines.h"
 #include "runtime/session/private_file.h"
+#include "runtime/session/trusted_path.h"
 
 namespace tgfs {
 namespace {
@@ -44,18 +46,19 @@ Result<SessionKey> parse_key(std::string_view text) {
 
 Result<SessionKey> load_key(const std::string& path) {
   const std::string source = "key file " + path;
+  // The file that was checked is the one that is read, and another user's FIFO does not block.
+  const FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return make_system_error("cannot read " + source);
+  if (!file || fstat(file.get(), &status) != 0) return make_system_error("cannot read " + source);
   if (S_ISDIR(status.st_mode)) return make_error(EISDIR, "{} is a directory", source);
-  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    return make_error(EACCES, "{} has mode {:04o}, which gives other users access; run chmod 600 on it",
-                      source, status.st_mode & ALLPERMS);
-  }
+  if (const Status checked = check_private_status(status, S_IRWXG | S_IRWXO, source); !checked)
+    return forward_error(checked);
   if (std::cmp_greater(status.st_size, kMaxKeyTextBytes)) {
     return make_error(EFBIG, "{} has {} bytes, more than {}", source, status.st_size, kMaxKeyTextBytes);
   }
-  const auto text = read_file(path);
-  if (!text) return forward_error(text);
+  const auto text = read_file(get_descriptor_path(file));
+  if (!text)
+    return make_error(text.error().code, "cannot read {}: {}", source, std::strerror(text.error().code));
   return parse_key_from(source, *text);
 }
 

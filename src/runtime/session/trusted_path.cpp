@@ -88,4 +88,11 @@ Status check_private_directory(const std::string& path, std::string_view kind) {
                     description, checked.error().message);
 }
 
+bool is_same_file(const FileDescriptor& file, int directory_descriptor, const char* path) {
+  struct stat opened {};
+  struct stat named {};
+  return fstat(file.get(), &opened) == 0 && fstatat(directory_descriptor, path, &named, 0) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
 }  // namespace tgfs

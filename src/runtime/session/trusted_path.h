@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "base/common/error.h"
+#include "base/common/file_descriptor.h"
 
 namespace tgfs {
 
@@ -19,5 +19,8 @@ Status check_private_status(const struct stat& status, mode_t forbidden_mode, st
 // Returns EACCES if another user can write to the directory at the absolute `path`, or can rename or replace
 // a directory or symbolic link that leads to it.
 Status check_private_directory(const std::string& path, std::string_view kind);
+
+// Whether `path`, which may be relative to `directory_descriptor`, still names `file`.
+bool is_same_file(const FileDescriptor& file, int directory_descriptor, const char* path);
 
 }  // namespace tgfs

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "runtime/session/private_file.h"
+#include "runtime/session/trusted_path.h"
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/tls_negotiation.h"
 
@@ -82,10 +83,6 @@ Result<KeyPair> generate_key_pair() {
   return pair;
 }
 
-std::string get_key_grants_path(const std::string& session_directory) {
-  return session_directory + "/key_grants";
-}
-
 // The file has the private key, then the public keys in ascending order.
 Status save_key_grants(const std::string& path, const KeyPair& launcher, std::vector<PublicKey> hosts) {
   std::ranges::sort(hosts);
@@ -98,9 +95,10 @@ std::optional<SessionKey> find_key_grant(const std::string& path, std::span<cons
   PublicKey host{};
   if (identity.size() != host.size()) return std::nullopt;
   std::ranges::copy(identity, host.begin());
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   struct stat status {};
-  if (!file || fstat(file.get(), &status) != 0) return std::nullopt;
+  if (!file || fstat(file.get(), &status) != 0 || !check_private_status(status, S_IRWXG | S_IRWXO, path))
+    return std::nullopt;
   const auto read_key = [&](off_t index) -> std::optional<SessionKey> {
     SessionKey key{};
     if (pread(file.get(), key.data(), key.size(), index * std::ssize(key)) != std::ssize(key))

@@ -24,7 +24,6 @@ struct KeyPair {
 
 Result<KeyPair> generate_key_pair();
 
-std::string get_key_grants_path(const std::string& session_directory);
 // The grants hold until the file is removed.
 Status save_key_grants(const std::string& path, const KeyPair& launcher, std::vector<PublicKey> hosts);
 // Returns the PSK of `identity`, if it has a grant.

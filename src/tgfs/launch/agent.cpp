@@ -74,8 +74,9 @@ Status start_daemons(AgentRequest request) {
   std::vector<std::string> join_relays;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
     relay = start_host_daemon(request, request.relay_arguments, get_relay_name(request.host));
-    if (const auto address = relay->wait_until_ready(Clock::now() + get_relay_start_timeout(request)))
-      join_relays = {*address};
+    const auto address = relay->wait_until_ready(Clock::now() + get_relay_start_timeout(request));
+    if (!address && address.error().code == EINTR) return forward_error(address);
+    if (address) join_relays = {*address};
   }
   if (request.is_for_srun()) join_relays = exchange_relays(relay.has_value(), join_relays);
   if (!join_relays.empty()) {
@@ -90,10 +91,12 @@ Status start_daemons(AgentRequest request) {
 
   const Result<std::string> address = node ? node->wait_until_ready(deadline) : "";
   if (!address && address.error().code == EINTR) return forward_error(address);
+  const Result<std::string> relay_address = relay ? relay->wait_until_ready(deadline) : "";
+  if (!relay_address && relay_address.error().code == EINTR) return forward_error(relay_address);
   print_report({.host = request.host,
                 .error = address ? "" : explain_start_error(address.error()),
                 .was_reached = true,
-                .has_relay = relay && relay->wait_until_ready(deadline),
+                .has_relay = relay && relay_address,
                 .warning = explain_ptrace_restriction(),
                 .host_id = node && address ? get_host_id(*address) : ""});
   return {};

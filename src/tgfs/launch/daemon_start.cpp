@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "runtime/session/session_key.h"
 #include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
@@ -54,6 +55,11 @@ Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions&
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
   return start_daemon(get_session_tag(session),
                       make_local_daemon_options(session, plan, DaemonMode::kFrontEnd));
+}
+
+Result<std::string> restart_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
+  if (const Result<SessionKey> key = load_key(session.find_key_file()); !key) return forward_error(key);
+  return start_front_end(session, plan);
 }
 
 }  // namespace tgfs

@@ -32,5 +32,7 @@ Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& op
 // The same for `daemon`, which was started with `options`.
 Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions& options);
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan);
+// The same for a session that has daemons. Fails without their key, because a new one would end them.
+Result<std::string> restart_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 
 }  // namespace tgfs

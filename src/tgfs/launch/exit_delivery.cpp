@@ -86,13 +86,12 @@ Result<std::vector<DaemonIdentity>> run_exit_sender(std::span<const DaemonIdenti
 
 }  // namespace
 
-Status deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key, bool should_resume,
-                     Duration timeout) {
+Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
+                                                  bool should_resume, Duration timeout) {
   // Relays come first, because each also ends its subtree.
   std::ranges::stable_sort(daemons, {}, &DaemonIdentity::role);
-  const auto unreached = run_exit_sender(daemons, key, should_resume, kStallTimeout);
-  if (!unreached) return forward_error(unreached);
-  if (unreached->empty()) return {};
+  auto unreached = run_exit_sender(daemons, key, should_resume, kStallTimeout);
+  if (!unreached || unreached->empty()) return unreached;
   const Result<pid_t> pid = fork_child({.has_own_session = true});
   if (!pid) return forward_error(pid);
   if (*pid == 0) {
@@ -106,7 +105,7 @@ Status deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
   std::ranges::transform(*unreached, std::back_inserter(names), &DaemonIdentity::name);
   print_diagnostic(fmt::format("cannot reach {}; process {} keeps trying to end them for {}",
                                fold_names(names), *pid, format_duration(timeout)));
-  return {};
+  return unreached;
 }
 
 }  // namespace tgfs

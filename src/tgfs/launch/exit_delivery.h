@@ -12,8 +12,8 @@
 namespace tgfs {
 
 // Tells each of `daemons` to exit. If some neither do so nor refuse the connection within a second of the
-// others, names them and leaves a process behind that keeps trying for `timeout`.
-Status deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key, bool should_resume,
-                     Duration timeout);
+// others, names them and leaves a process behind that keeps trying for `timeout`. Returns those.
+Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
+                                                  bool should_resume, Duration timeout);
 
 }  // namespace tgfs

@@ -19,7 +19,8 @@ std::string normalize_line(std::string line) {
   static const RE2 kAttribute(R"(\s[\w-]+\s*=\s*\S*)");
   static const RE2 kSlotCount(R"((^|[\s,])([^\s:]+):\d+(:\w+=\S*)?\b)");
   // LSF's `cn1 4 cn2 4`, and Grid Engine's `cn1 4 all.q@cn1 UNDEFINED`.
-  static const RE2 kSeparateSlotCount(R"(([A-Za-z.\]][\w.-]*)\s+[1-9]\d*(\s+\S+@\S+(\s+\S+)?$)?(\s|,|$))");
+  static const RE2 kSeparateSlotCount(
+      R"(([A-Za-z.\]][\w.-]*)\s+(?:0|[1-9]\d*)(\s+\S+@\S+(\s+\S+)?$)?(\s|,|$))");
   static const RE2 kSeparators(R"([\s,]+)");
   line = line.substr(0, line.find('#'));
   absl::StripAsciiWhitespace(&line);

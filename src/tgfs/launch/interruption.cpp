@@ -35,6 +35,7 @@ void catch_end_of_input() {
   std::signal(SIGIO, record_end_of_input);
   fcntl(STDIN_FILENO, F_SETOWN, getpid());
   fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
+  record_end_of_input(SIGIO);  // The input may have ended already.
 }
 
 Status check_interruption() {

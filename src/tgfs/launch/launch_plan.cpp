@@ -1,38 +1,45 @@
 #include "tgfs/launch/launch_plan.h"
 
-#include "base/common/file_descriptor.h"
 #include "provider/simulated/workload.h"
-#include "runtime/session/private_file.h"
 
 namespace tgfs {
-namespace {
-
-std::string get_plan_path(const SessionDirectory& session) { return session.get_path() + "/launch_plan"; }
-std::string get_workload_path(const SessionDirectory& session) {
-  return session.get_path() + "/launch_workload";
-}
-
-}  // namespace
 
 Status save_plan(const SessionDirectory& session, const LaunchPlan& plan) {
-  if (plan.workload_text) {
-    if (Status saved =
-            write_private_file(get_workload_path(session), *plan.workload_text, IfExists::kReplace);
-        !saved)
-      return saved;
-  }
-  return write_private_file(get_plan_path(session), encode_value(plan), IfExists::kReplace);
+  Status saved =
+      plan.workload_text ? session.save_state(SavedState::kWorkload, *plan.workload_text) : Status();
+  return saved.and_then([&] { return session.save_state(SavedState::kLaunchPlan, encode_value(plan)); });
 }
 
 std::optional<LaunchPlan> load_plan(const SessionDirectory& session) {
-  Result<LaunchPlan> plan = read_file(get_plan_path(session)).and_then(decode_value<LaunchPlan>);
+  Result<LaunchPlan> plan = session.load_state(SavedState::kLaunchPlan).and_then(decode_value<LaunchPlan>);
   if (!plan) return std::nullopt;
   return std::move(*plan);
 }
 
-void remove_plan(const SessionDirectory& session) {
-  unlink(get_plan_path(session).c_str());
-  unlink(get_workload_path(session).c_str());
+std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested) {
+  std::vector<std::string_view> options;
+  if (requested.describes_cluster()) {
+    if (saved.remote.slurm_job != requested.remote.slurm_job) options.emplace_back("--slurm-job");
+    if (saved.hosts != requested.hosts) options.emplace_back("--hosts");
+    if (saved.workload != requested.workload) options.emplace_back("--simulate or --workload");
+    if (options.empty() && saved.kind != requested.kind)
+      options.emplace_back("--launcher or --front-end-only");
+    if (saved.node.exports != requested.node.exports) options.emplace_back("--export");
+    if (saved.node.views_text != requested.node.views_text) options.emplace_back("--views");
+    if (saved.node.plugin_directory != requested.node.plugin_directory)
+      options.emplace_back("--plugin-directory");
+  }
+  const auto compare_option = [&, defaults = LaunchPlan{}](std::string_view name, auto field) {
+    if (requested.*field != defaults.*field && requested.*field != saved.*field) options.push_back(name);
+  };
+  if (requested.listen_address != kDefaultListenAddress)
+    compare_option("--listen", &LaunchPlan::listen_address);
+  compare_option("--network", &LaunchPlan::network);
+  compare_option("--fan-out", &LaunchPlan::fan_out);
+  compare_option("--hedge-delay", &LaunchPlan::hedge_delay);
+  compare_option("--orphan-timeout", &LaunchPlan::orphan_timeout);
+  compare_option("--memory-budget", &LaunchPlan::memory_budget_mib);
+  return options;
 }
 
 bool has_saved_roster(const SessionDirectory& session) {
@@ -67,7 +74,7 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
   options.session_directory = session.get_path();
   options.is_local_session = plan.kind == SessionKind::kLocal;
   if (mode == DaemonMode::kSimulation && !plan.workload.file_digest.empty()) {
-    options.workload_file = get_workload_path(session);
+    options.workload_file = session.get_state_path(SavedState::kWorkload);
   }
   if (mode == DaemonMode::kFrontEnd) {
     options.mount_point = plan.mount_point;

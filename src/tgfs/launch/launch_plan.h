@@ -12,6 +12,9 @@
 
 namespace tgfs {
 
+// Of a session on several hosts.
+inline constexpr const char* kDefaultListenAddress = "0.0.0.0";
+
 enum class SessionKind : uint8_t {
   kLocal,         // One node server for this host's processes.
   kSimulated,     // A simulated cluster on this host.
@@ -68,6 +71,9 @@ struct LaunchPlan {
       workload_text;  // Saved in a file of its own, and null after `load_plan`.
 
   bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
+  bool has_launcher() const { return kind == SessionKind::kSsh || kind == SessionKind::kSrun; }
+  // False for a plain `tgfs up`.
+  bool describes_cluster() const { return kind != SessionKind::kLocal || node != NodeSettings{}; }
 
   TGFS_FIELDS(kind, hosts, workload, node, remote, fan_out, mount_point, listen_address, network, hedge_delay,
               orphan_timeout, memory_budget_mib)
@@ -76,7 +82,10 @@ struct LaunchPlan {
 // Also saves the copy of the workload that simulated daemons load.
 Status save_plan(const SessionDirectory& session, const LaunchPlan& plan);
 std::optional<LaunchPlan> load_plan(const SessionDirectory& session);
-void remove_plan(const SessionDirectory& session);
+
+// Returns the options of `tgfs up` in which `requested` contradicts `saved`. An omitted option does not,
+// unless it is part of the description of a cluster.
+std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested);
 
 // Whether a front end ran here and did not end its session.
 bool has_saved_roster(const SessionDirectory& session);

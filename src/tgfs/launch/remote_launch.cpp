@@ -1,5 +1,6 @@
 #include "tgfs/launch/remote_launch.h"
 
+#include "base/common/parsing.h"
 #include "base/sets/balanced_tree.h"
 #include "runtime/session/session_key.h"
 #include "tgfs/command/command.h"
@@ -108,12 +109,26 @@ std::string explain_unattached_node(const DaemonStatus& node) {
       node.parent, node.reason);
 }
 
+Duration load_launch_timeout(const SessionDirectory& session) {
+  const std::string text = session.load_state(SavedState::kLaunchTimeout).value_or("");
+  return std::max<Duration>(kDefaultLaunchTimeout,
+                            std::chrono::seconds(parse_unsigned<uint32_t>(text).value_or(0)));
+}
+
 }  // namespace
+
+bool is_launch_finished(const SessionDirectory& session) {
+  return session.has_state(SavedState::kLaunchTimeout);
+}
 
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                          const std::string& join_address, Duration timeout) {
+  session.remove_state(SavedState::kLaunchTimeout);
   Result<LaunchOutcome> outcome = run_launcher(session, plan, join_address, timeout);
   if (!outcome) return forward_error(outcome);
+  const Status saved = session.save_state(
+      SavedState::kLaunchTimeout, std::to_string(std::chrono::ceil<std::chrono::seconds>(timeout).count()));
+  if (!saved) return forward_error(saved);
   if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
 
   Result<AdminClient> client = AdminClient::connect(session.get_path());
@@ -133,19 +148,23 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
   return RemoteStart{outcome->errors, find_aliases(plan.hosts, outcome->host_ids)};
 }
 
-Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
-                           bool should_resume) {
+Result<HostList> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
+                                     bool should_resume, bool has_unconfirmed_node) {
   // An allocation that srun made for the session ends with srun.
   if (plan.kind != SessionKind::kSsh && (plan.kind != SessionKind::kSrun || plan.remote.slurm_job.empty()))
-    return {};
+    return HostList{};
   const AgentRequest request{.should_stop = true,
                              .should_resume = should_resume,
                              .session_tag = get_session_tag(session),
                              .remote = plan.remote,
                              .fan_out = plan.fan_out,
-                             .timeout = kStopTimeout,
+                             .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
                              .delegated_hosts = std::move(hosts)};
-  return run_agents(session, plan.kind, request, [](const HostReport& /*report*/) {});
+  HostList confirmed_hosts;
+  const Status status = run_agents(session, plan.kind, request, [&](const HostReport& report) {
+    if (report.was_reached && report.error.empty()) confirmed_hosts.push_back(report.host);
+  });
+  return status.map([&] { return confirmed_hosts; });
 }
 
 }  // namespace tgfs

@@ -7,6 +7,8 @@
 
 namespace tgfs {
 
+inline constexpr Duration kDefaultLaunchTimeout = std::chrono::seconds(20);
+
 struct RemoteStart {
   MessagesByName failures;  // The cause for each host whose node server is not up.
   MessagesByName aliases;   // The hosts that are an earlier host of the list under another name.
@@ -16,8 +18,12 @@ struct RemoteStart {
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                          const std::string& join_address, Duration timeout);
 
-// Kills the daemons that `start_remote_daemons` started on `hosts`, as far as those hosts answer.
-Status stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
-                           bool should_resume);
+// Whether each agent of `start_remote_daemons` has reported or timed out.
+bool is_launch_finished(const SessionDirectory& session);
+
+// Kills the daemons that `start_remote_daemons` started on `hosts`, and returns the hosts that confirmed it.
+// With `has_unconfirmed_node`, the logins get at least as much time as those of the launch.
+Result<HostList> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
+                                     bool should_resume, bool has_unconfirmed_node);
 
 }  // namespace tgfs

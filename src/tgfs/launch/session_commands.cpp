@@ -2,11 +2,15 @@
 #include "client/admin_client.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/commands.h"
+#include "tgfs/launch/node_removal.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
 
 namespace tgfs {
 namespace {
+
+// Longer than an `up` or `down` takes with dead hosts and the default timeout.
+constexpr Duration kLaunchLockTimeout = std::chrono::seconds(40);
 
 Result<ExitStatus> convert_status(const Status& status) {
   return status.map([] { return ExitStatus::kComplete; });
@@ -16,22 +20,30 @@ Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
   if (!session && session.error().code == ENOENT) return ExitStatus::kComplete;
   if (!session) return forward_error(session);
-  const Result<std::string> unconfirmed_nodes = stop_session(*session, should_resume);
-  if (!unconfirmed_nodes) return forward_error(unconfirmed_nodes);
-  if (!unconfirmed_nodes->empty()) {
+  // A full or read-only file system must not prevent the resumption of a job.
+  const auto lock = session->acquire_launch_lock(kLaunchLockTimeout);
+  if (!lock && lock.error().code == EBUSY) return forward_error(lock);
+  const Result<StopOutcome> outcome = stop_session(*session, should_resume);
+  if (!outcome) return forward_error(outcome);
+  if (!outcome->unconfirmed_nodes.empty()) {
     print_diagnostic(
         fmt::format("no confirmation from {}: processes that the session stopped there may stay stopped",
-                    *unconfirmed_nodes));
+                    outcome->unconfirmed_nodes));
   }
-  return get_exit_status(unconfirmed_nodes->empty());
+  if (!outcome->pending_nodes.empty()) print_diagnostic(explain_pending_nodes(outcome->pending_nodes));
+  return get_exit_status(outcome->unconfirmed_nodes.empty() && outcome->unreached_daemons.empty());
 }
 
 Result<ExitStatus> run_remove(const CommandContext& context, const std::string& names) {
-  Result<AdminClient> client = AdminClient::connect(context.session_directory);
-  if (!client) return forward_error(client);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
-  if (!session) return forward_error(session);
-  return convert_status(remove_daemons(*session, *client, names));
+  if (!session) {
+    // The client's error says how to start a session.
+    const Result<AdminClient> client = AdminClient::connect(context.session_directory);
+    return client ? forward_error(session) : forward_error(client);
+  }
+  const auto lock = session->acquire_launch_lock(kLaunchLockTimeout);
+  if (!lock) return forward_error(lock);
+  return convert_status(remove_daemons(*session, names));
 }
 
 }  // namespace
@@ -58,13 +70,11 @@ void add_session_commands(CommandLine& command_line) {
       .group("");
 
   auto arguments = std::make_shared<std::vector<std::string>>();
-  command_line
-      .add_command(
-          "reap", "Runs a daemon and reaps its descendants.",
-          [arguments](const CommandContext& /*context*/) { return convert_status(run_reaper(*arguments)); })
-      .group("")
-      ->add_option("COMMAND", *arguments)
-      ->required();
+  CLI::App& reap = command_line.add_command(
+      "reap", "Runs a daemon and reaps its descendants.",
+      [arguments](const CommandContext& /*context*/) { return convert_status(run_reaper(*arguments)); });
+  reap.group("")->add_option("COMMAND", *arguments)->required();
+  reap.add_option("--tag", "Identifies the session to `tgfs down`.");
 }
 
 }  // namespace tgfs

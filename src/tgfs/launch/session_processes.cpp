@@ -26,6 +26,7 @@ constexpr const char* kReaperName = "tgfs-reaper";
 constexpr Duration kRescanInterval = 200ms;
 // srun ends its job step on SIGTERM, but cannot on SIGKILL.
 constexpr Duration kSrunExitTimeout = 3s;
+constexpr Duration kShutdownTimeout = 15s;
 constexpr Duration kExitTimeout = 60s;
 
 enum class ProcessKind : uint8_t { kDaemon, kReaper, kSrun };
@@ -55,14 +56,32 @@ std::string read_process_file(pid_t pid, std::string_view name) {
   return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
 }
 
+bool has_entry(const std::string& entries, const std::string& entry) {
+  return ('\0' + entries).find('\0' + entry + '\0') != std::string::npos;
+}
+
+std::string format_tag_option(const std::string& tag) { return "--tag=" + tag; }
+
+// Whether `pid` is a live process of this user, and is or descends from a reaper that has `tag`.
+bool is_below_reaper(const std::string& tag, pid_t pid) {
+  const auto stat = Process::open(pid).and_then(&Process::read_stat);
+  if (!stat || stat->is_zombie() ||
+      read_process_file(pid, "status").find(fmt::format("\nUid:\t{}\t", getuid())) == std::string::npos)
+    return false;
+  if (!read_process_file(pid, "comm").starts_with(kReaperName)) return is_below_reaper(tag, stat->parent_pid);
+  return has_entry(read_process_file(pid, "cmdline"), format_tag_option(tag));
+}
+
 // Returns nothing unless `pid` has `tag`. The name comes first, because reading the environment of an
 // unrelated process blocks while that process is stuck in a page fault.
 std::optional<ProcessKind> classify_process(const std::string& tag, pid_t pid) {
   const std::string name = read_process_file(pid, "comm");
   const bool is_srun = name == "srun\n";
   if (!is_srun && !name.starts_with("tgfs")) return std::nullopt;
-  const std::string environment = '\0' + read_process_file(pid, "environ");
-  if (environment.find('\0' + format_tag_variable(tag) + '\0') == std::string::npos) return std::nullopt;
+  // The environment of a process that has another primary group is not readable.
+  const Result<std::string> environment = read_file(fmt::format("/proc/{}/environ", pid));
+  if (!(environment ? has_entry(*environment, format_tag_variable(tag)) : is_below_reaper(tag, pid)))
+    return std::nullopt;
   if (is_srun) return ProcessKind::kSrun;
   return name.starts_with(kReaperName) ? ProcessKind::kReaper : ProcessKind::kDaemon;
 }
@@ -100,7 +119,8 @@ std::string get_tgfs_path() {
 }
 
 Result<std::unique_ptr<Subprocess>> start_session_process(const std::string& tag, SubprocessOptions options) {
-  options.arguments.insert(options.arguments.begin(), {get_tgfs_path(), "reap", "--"});
+  options.arguments.insert(options.arguments.begin(),
+                           {get_tgfs_path(), "reap", format_tag_option(tag), "--"});
   options.environment_variable = format_tag_variable(tag);
   options.is_persistent = true;
   return Subprocess::start(options);
@@ -187,6 +207,23 @@ Status check_front_end_is_local(const SessionDirectory& session) {
       EREMOTE,
       "the front end of the session in {} is not a process of this host; run `tgfs down` where `tgfs up` ran",
       session.get_path());
+}
+
+bool end_abandoned_front_end(const std::string& tag) {
+  bool was_found = false;
+  for (const SessionProcess& process : find_session_processes(tag)) {
+    const auto front_end = Process::open(process.pid);
+    if (process.kind != ProcessKind::kDaemon ||
+        !has_entry(read_process_file(process.pid, "cmdline"), "--role=front_end"))
+      continue;
+    continue_session_processes(tag);
+    for (const int number : {SIGTERM, SIGKILL}) {
+      signal_session_process(tag, process, number);
+      wait_for_exit(front_end, Clock::now() + kShutdownTimeout);
+    }
+    was_found = true;
+  }
+  return was_found;
 }
 
 void kill_front_end(const SessionDirectory& session) {

@@ -43,6 +43,9 @@ void kill_session_process(const std::string& tag, pid_t pid);
 std::optional<pid_t> find_live_front_end(const SessionDirectory& session);
 // Returns EREMOTE if another host or container holds the session's lock, whose PID means nothing here.
 Status check_front_end_is_local(const SessionDirectory& session);
+// Ends a front end that has `tag` but not the session's lock, and returns whether there was one. If its
+// session directory was deleted, it first shuts down its session.
+bool end_abandoned_front_end(const std::string& tag);
 // Kills the front end, however it was started, and waits for its exit.
 void kill_front_end(const SessionDirectory& session);
 

@@ -1,7 +1,5 @@
 #include "tgfs/launch/session_start.h"
 
-#include <sys/file.h>
-
 #include "base/common/thread_pool.h"
 #include "client/client.h"
 #include "provider/process/capture/user_mode_timer.h"
@@ -13,24 +11,13 @@
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
+#include "tgfs/launch/shutdown_record.h"
+#include "tgfs/launch/srun_launcher.h"
 
 namespace tgfs {
 namespace {
 
 constexpr Duration kRecoveryStallTimeout = std::chrono::seconds(3);
-
-// Excludes a concurrent `tgfs up`, whose cleanup would end this one's daemons.
-Result<FileDescriptor> acquire_launch_lock(const SessionDirectory& session) {
-  const std::string path = session.get_path() + "/launch_lock";
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file) return make_system_error("cannot create " + path);
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_system_error("cannot lock " + path);
-    return make_error(EBUSY, "another `tgfs up` is starting the session in {}", session.get_path());
-  }
-  if (const Status status = check_no_front_end(session); !status) return forward_error(status);
-  return file;
-}
 
 // Returns the daemons that are still not up.
 Result<MessagesByName> wait_for_roster(const SessionDirectory& session, std::optional<size_t> daemon_count,
@@ -91,8 +78,7 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   // Two node servers on one host would present each process twice, and send it each signal twice. Starting
   // again keeps the second name off the roster, where results would name it as a missing node.
   print_diagnostic("leaving out:" + format_messages(started->aliases));
-  if (const auto stopped = stop_session(session, /*should_resume=*/true); !stopped)
-    return forward_error(stopped);
+  if (const auto stopped = undo_launch(session); !stopped) return forward_error(stopped);
   StartRequest reduced = request;
   std::erase_if(reduced.plan.hosts, [&](const std::string& host) { return started->aliases.contains(host); });
   return start_daemons(session, reduced);
@@ -122,46 +108,91 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
   if (!plan.mount_point.empty()) summary += ", mounted on " + plan.mount_point;
   if (plan.kind == SessionKind::kFrontEndOnly) {
     summary += fmt::format("\naddress: {}\nkey_file: {}",
-                           session.load_state(SavedState::kAddress).value_or(""), session.get_key_path());
+                           session.load_state(SavedState::kAddress).value_or(""), session.find_key_file());
   }
   if (const Status written = write_output(summary + "\n"); !written) return forward_error(written);
   if (!failures.empty()) print_diagnostic("continuing without:" + format_messages(failures));
   return get_exit_status(failures.empty());
 }
 
-// A plain `tgfs up` continues any session. One that describes a cluster continues only that cluster.
-bool can_continue(const LaunchPlan& saved, const LaunchPlan& requested) {
-  if (requested.kind == SessionKind::kLocal && requested.node == NodeSettings{}) return true;
-  return saved.kind == requested.kind && saved.hosts == requested.hosts &&
-         saved.workload == requested.workload && saved.node == requested.node;
+Status check_same_options(const SessionDirectory& session, const LaunchPlan& saved,
+                          const StartRequest& request) {
+  std::vector<std::string_view> options = find_changed_options(saved, request.plan);
+  const Result<SessionKey> key = load_key(session.find_key_file());
+  if (request.key && key && *key != *request.key) options.emplace_back("--key-file");
+  if (options.empty()) return {};
+  return make_error(
+      EBUSY,
+      "the session in {} lost its front end, and has other options ({}); continue it with a plain "
+      "`tgfs up`, or end it with `tgfs down`",
+      session.get_path(), fmt::join(options, ", "));
 }
 
-// Takes back the daemons of a crashed front end. Returns EHOSTUNREACH if none is left.
-Result<ExitStatus> recover_session(const SessionDirectory& session, const LaunchPlan& requested) {
-  std::optional<LaunchPlan> plan = load_plan(session);
-  if (!plan || !has_saved_roster(session) ||
-      (plan->is_single_host() && !has_session_processes(get_session_tag(session)))) {
-    return make_error(EHOSTUNREACH, "no daemon of an earlier session is running");
-  }
-  if (!can_continue(*plan, requested)) {
-    return make_error(EBUSY,
-                      "the session in {} lost its front end, and has other options; continue it with a plain "
-                      "`tgfs up`, or end it with `tgfs down`",
-                      session.get_path());
-  }
-  if (!requested.mount_point.empty()) plan->mount_point = requested.mount_point;
+Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                    const StartRequest& request) {
+  const auto report_recovery = [&](const MessagesByName& failures) {
+    return report_session(session, plan, "recovered", failures);
+  };
+  const Result<std::string> address = restart_front_end(session, plan);
+  if (!address) return forward_error(address);
   Result<ExitStatus> status =
-      start_front_end(session, *plan)
-          .and_then([&](const std::string& /*address*/) { return save_plan(session, *plan); })
+      save_plan(session, plan)
           .and_then([&] { return wait_for_roster(session, std::nullopt, kRecoveryStallTimeout); })
-          .and_then([&](const MessagesByName& failures) {
-            return report_session(session, *plan, "recovered", failures);
-          });
-  if (!status) {
-    kill_front_end(session);
-    std::ignore = remove_stale_mount(session);
+          .and_then(report_recovery);
+  if (status || status.error().code != EHOSTUNREACH || !request.plan.has_launcher()) return status;
+  // New node servers take over the records of the processes that the old ones stopped.
+  return start_remote_daemons(session, plan, *address, request.timeout)
+      .and_then([&](const RemoteStart& started) { return report_recovery(started.failures); });
+}
+
+// Takes back the daemons of a crashed front end. Returns EHOSTUNREACH if no node server answers.
+Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan plan,
+                                   const StartRequest& request) {
+  Status checked = check_same_options(session, plan, request);
+  if (checked && request.key && !load_key(session.find_key_file()))
+    checked = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
+  if (!checked) return forward_error(checked);
+  if (!request.plan.mount_point.empty()) plan.mount_point = request.plan.mount_point;
+  if (request.plan.has_launcher()) plan.remote = request.plan.remote;
+  Result<ExitStatus> status = reattach_daemons(session, plan, request);
+  if (status) return status;
+  kill_front_end(session);
+  end_abandoned_front_end(get_session_tag(session));
+  std::ignore = remove_stale_mount(session);
+  return make_error(status.error().code,
+                    "{}\nthe session in {} is kept; continue it with `tgfs up`, or end it with `tgfs down`",
+                    status.error().message, session.get_path());
+}
+
+// Returns the plan of the session that a crashed front end has left.
+std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, const LaunchPlan& requested) {
+  std::optional<LaunchPlan> plan = load_plan(session);
+  if (plan || !has_saved_roster(session)) return plan;
+  // The user has started that front end with `tgfsd`.
+  return requested.kind == SessionKind::kFrontEndOnly ? requested
+                                                      : LaunchPlan{.kind = SessionKind::kFrontEndOnly};
+}
+
+bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
+  if (!has_saved_roster(session) || session.has_state(SavedState::kShutdownRecord)) return false;
+  if (plan.is_single_host()) return has_session_processes(get_session_tag(session));
+  return plan.remote.slurm_job.empty() ||
+         query_allocation_state(plan.remote.slurm_job) != AllocationState::kEnded;
+}
+
+Status end_previous_session(const SessionDirectory& session, const LaunchPlan& plan) {
+  const std::optional<ShutdownRecord> record = load_shutdown_record(session);
+  // The record of this host's stopped processes passes to the next session of the directory.
+  if (plan.is_single_host() && !record) {
+    return end_session_processes(get_session_tag(session))
+        .and_then([&] { return remove_stale_mount(session); })
+        .map([&] { session.clear_state(); });
   }
-  return status;
+  const Result<StopOutcome> outcome = stop_session(session, !record || record->should_resume);
+  if (!outcome) return forward_error(outcome);
+  if (outcome->pending_nodes.empty()) return {};
+  return make_error(EBUSY, "the previous session in {} has not ended: {}", session.get_path(),
+                    explain_pending_nodes(outcome->pending_nodes));
 }
 
 }  // namespace
@@ -173,30 +204,43 @@ Status check_no_front_end(const SessionDirectory& session) {
                       "choose another with --session",
                       session.get_path(), *pid);
   }
+  if (!session.has_lock_file() && AdminClient::connect(session.get_path()))
+    return make_error(EBUSY, "a session is already running in {}; end it with `tgfs down`",
+                      session.get_path());
   return {};
 }
 
 Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request) {
-  const Result<FileDescriptor> lock = acquire_launch_lock(session);
+  const auto lock = session.acquire_launch_lock(Duration::zero());
   if (!lock) return forward_error(lock);
-  if (const Status removed = remove_stale_mount(session); !removed) return forward_error(removed);
+  const Status is_free = check_no_front_end(session).and_then([&] { return remove_stale_mount(session); });
+  if (!is_free) return forward_error(is_free);
+  const std::string tag = get_session_tag(session);
+  const std::optional<LaunchPlan> previous_plan = find_previous_plan(session, request.plan);
+  if (end_abandoned_front_end(tag) && !previous_plan) {
+    if (const Status ended = end_session_on_host(tag, /*should_resume=*/true); !ended)
+      return forward_error(ended);
+  }
   catch_interruptions();
 
-  Result<ExitStatus> status = recover_session(session, request.plan);
-  if (status || status.error().code != EHOSTUNREACH) return status;
-  if (load_plan(session)) {
-    if (const Status ended = end_session_processes(get_session_tag(session)); !ended)
+  if (previous_plan) {
+    if (can_recover(session, *previous_plan)) {
+      Result<ExitStatus> status = recover_session(session, *previous_plan, request);
+      if (status || status.error().code != EHOSTUNREACH || !previous_plan->is_single_host()) return status;
+    }
+    if (const Status ended = end_previous_session(session, *previous_plan); !ended)
       return forward_error(ended);
-    session.clear_state();
   }
 
-  status = start_daemons(session, request).and_then([&](const MessagesByName& failures) {
+  Result<ExitStatus> status = start_daemons(session, request).and_then([&](const MessagesByName& failures) {
     warm_up_daemons(session);
     return report_session(session, request.plan, "started", failures);
   });
   if (!status) {
-    const Result<std::string> stopped = stop_session(session, /*should_resume=*/true);
-    if (!stopped) print_diagnostic(stopped.error().message);
+    const Result<StopOutcome> stopped = undo_launch(session);
+    if (!stopped) print_diagnostic(stopped.error().message + "; run `tgfs down`");
+    if (stopped && !stopped->pending_nodes.empty())
+      print_diagnostic(explain_pending_nodes(stopped->pending_nodes));
   }
   return status;
 }

@@ -2,13 +2,16 @@
 
 #include <set>
 
-#include "base/common/lines.h"
 #include "base/sets/name_set.h"
 #include "runtime/session/dead_mount.h"
+#include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/exit_delivery.h"
+#include "tgfs/launch/node_removal.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/shutdown_record.h"
+#include "tgfs/launch/srun_launcher.h"
 
 namespace tgfs {
 namespace {
@@ -18,134 +21,231 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kReattachTimeout = std::chrono::seconds(2);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(15);
 
-struct ShutdownOutcome {
-  std::set<std::string> joined_nodes;
-  HostList unconfirmed_nodes;
-  std::vector<DaemonIdentity> unconfirmed_daemons;  // No relay confirms.
-};
+using Names = std::set<std::string>;
 
 bool has_joined(const DaemonStatus& daemon) {
   return daemon.identity.role != Role::kFrontEnd && daemon.identity.incarnation != 0;
 }
 
-// A removed node cannot confirm the shutdown, and may have stopped processes before it died.
-void add_removed_nodes(std::string_view names, ShutdownOutcome& outcome) {
-  for (const std::string_view name : split_fields(names, '\n')) {
-    if (outcome.joined_nodes.emplace(name).second) outcome.unconfirmed_nodes.emplace_back(name);
+HostList list_names(const Names& names) { return {names.begin(), names.end()}; }
+
+class SessionShutdown {
+ public:
+  SessionShutdown(const SessionDirectory& session, bool should_resume, bool is_new_session)
+      : session_(session), should_resume_(should_resume), is_new_session_(is_new_session) {
+    std::optional<LaunchPlan> saved_plan = load_plan(session);
+    has_plan_ = saved_plan.has_value();
+    plan_ = std::move(saved_plan).value_or(LaunchPlan{.kind = SessionKind::kFrontEndOnly});
   }
-}
 
-// Ends the daemons through the tree. With `should_wait`, first lets those that were out of contact come up.
-Result<ShutdownOutcome> request_shutdown(const SessionDirectory& session, bool should_resume,
-                                         bool should_wait) {
-  Result<AdminClient> client = AdminClient::connect(session.get_path());
-  if (!client) return forward_error(client);
-  const auto topology = client->get_topology(kProbeTimeout);
-  if (!topology) return forward_error(topology);
-
-  ShutdownOutcome outcome;
-  size_t joined_daemon_count = 0;
-  for (const DaemonStatus& daemon : *topology) {
-    if (!has_joined(daemon)) continue;
-    ++joined_daemon_count;
-    if (daemon.identity.role == Role::kNode) outcome.joined_nodes.insert(daemon.identity.name);
-  }
-  if (should_wait)
-    std::ignore = wait_until_up(*client, joined_daemon_count, {.stall_timeout = kReattachTimeout});
-
-  const Result<std::string> unconfirmed_text = client->shut_down(should_resume, kShutdownTimeout);
-  if (!unconfirmed_text) return forward_error(unconfirmed_text);
-  if (const Result<NameSet> unconfirmed = NameSet::parse(*unconfirmed_text)) {
-    std::ranges::copy_if(outcome.joined_nodes, std::back_inserter(outcome.unconfirmed_nodes),
-                         [&](const std::string& name) { return unconfirmed->contains(name); });
-    for (const DaemonStatus& daemon : *topology) {
-      if (has_joined(daemon) &&
-          (daemon.identity.role == Role::kRelay || unconfirmed->contains(daemon.identity.name)))
-        outcome.unconfirmed_daemons.push_back(daemon.identity);
+  Result<StopOutcome> run() {
+    if (const Status status = shut_down_tree(); !status) return forward_error(status);
+    // Without the record, as on a full disk, a further call starts again from the roster.
+    if (has_plan_ || has_saved_roster(session_)) save_record();
+    kill_front_end(session_);
+    std::ignore = remove_stale_mount(session_);
+    // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
+    for (const Status& status : {log_in_to_hosts(), end_local_processes(), remove_stale_mount(session_)}) {
+      if (!status) return forward_error(status);
     }
+    return send_exits().map([this] { return finish_shutdown(); });
   }
-  return outcome;
-}
 
-// Only a front end can reach the daemons on other hosts, and make node servers resume their processes.
-Result<ShutdownOutcome> shut_down_with_new_front_end(const SessionDirectory& session, LaunchPlan plan,
-                                                     bool should_resume) {
-  kill_front_end(session);
-  if (const Status removed = remove_stale_mount(session); !removed) return forward_error(removed);
-  if (plan.kind == SessionKind::kSimulated || !has_saved_roster(session)) return ShutdownOutcome{};
-  plan.mount_point.clear();
-  return start_front_end(session, plan).and_then([&](const std::string& /*address*/) {
-    return request_shutdown(session, should_resume, /*should_wait=*/true);
-  });
-}
+ private:
+  Status shut_down_tree() {
+    const bool was_any_stopped = continue_session_processes(tag_);
+    Status status = request_shutdown(was_any_stopped && plan_.kind != SessionKind::kSimulated);
+    if (!status) {
+      if (Status is_local = check_front_end_is_local(session_); !is_local) return is_local;
+      if (load_record()) return {};
+      kill_front_end(session_);
+      if (!has_plan_ && end_abandoned_front_end(tag_)) {
+        unconfirmed_nodes_ = removed_nodes_ = {kUnknownNodes};
+      } else if (const Status replaced = shut_down_with_new_front_end(); !replaced && !is_new_session_) {
+        print_diagnostic("cannot end the session through a front end: " + replaced.error().message);
+        unconfirmed_nodes_.insert(plan_.hosts.begin(), plan_.hosts.end());
+        if (plan_.kind == SessionKind::kFrontEndOnly) unconfirmed_nodes_ = {kUnknownNodes};
+      }
+    }
+    // A host that never joined is probably dead, and would cost a timeout. But a saved roster can be
+    // incomplete, and an unfinished launch leaves daemons that have yet to join.
+    if (!status || !is_launch_finished(session_)) login_hosts_.insert(plan_.hosts.begin(), plan_.hosts.end());
+    if (!has_saved_address()) login_hosts_.clear();
+    add_removed_daemons();
+    return {};
+  }
 
-// A host that never joined is probably dead, and would cost a timeout.
-HostList select_joined_hosts(HostList hosts, const Result<ShutdownOutcome>& outcome) {
-  if (outcome)
-    std::erase_if(hosts, [&](const std::string& host) { return !outcome->joined_nodes.contains(host); });
-  return hosts;
-}
+  bool has_saved_address() const { return session_.has_state(SavedState::kAddress); }
 
-Result<SessionKey> load_session_key(const SessionDirectory& session) {
-  const Result<SessionKey> key = load_key(session.get_key_path());
-  return key ? key : session.load_state(SavedState::kKeyFile).and_then(load_key);
-}
+  // Ends the daemons through the tree. With `should_wait`, first lets those that were out of contact come up.
+  Status request_shutdown(bool should_wait) {
+    Result<AdminClient> client = AdminClient::connect(session_.get_path());
+    if (!client) return forward_error(client);
+    auto daemons = client->get_topology(kProbeTimeout);
+    if (!daemons) return forward_error(daemons);
+    std::erase_if(*daemons, std::not_fn(has_joined));
+    if (should_wait)
+      std::ignore = wait_until_up(*client, daemons->size(), {.stall_timeout = kReattachTimeout});
+
+    const Result<std::string> unconfirmed_text = client->shut_down(should_resume_, kShutdownTimeout);
+    if (!unconfirmed_text) return forward_error(unconfirmed_text);
+    const Result<NameSet> unconfirmed = NameSet::parse(*unconfirmed_text);
+    for (const DaemonStatus& status : *daemons) {
+      const DaemonIdentity& daemon = status.identity;
+      const bool is_node = daemon.role == Role::kNode;
+      joined_daemons_.insert(daemon.name);
+      if (is_node) login_hosts_.insert(daemon.name);
+      if (is_node && !(unconfirmed && unconfirmed->contains(daemon.name))) continue;
+      if (is_node) unconfirmed_nodes_.insert(daemon.name);
+      unconfirmed_daemons_.push_back(daemon);
+    }
+    return {};
+  }
+
+  // Only a front end can reach the daemons on other hosts, and make node servers resume their processes.
+  Status shut_down_with_new_front_end() {
+    if (Status removed = remove_stale_mount(session_); !removed) return removed;
+    if (plan_.kind == SessionKind::kSimulated) return {};
+    if (!has_saved_roster(session_))
+      return has_saved_address() && !plan_.hosts.empty() ? make_error(ENOENT, "its roster is lost")
+                                                         : Status();
+    LaunchPlan plan = plan_;
+    plan.mount_point.clear();
+    return restart_front_end(session_, plan).and_then([this](const std::string& /*address*/) {
+      return request_shutdown(/*should_wait=*/true);
+    });
+  }
+
+  // A removed node cannot confirm the shutdown, and may have stopped processes before it became silent.
+  void add_removed_daemons() {
+    for (DaemonIdentity& daemon : load_removed_daemons(session_)) {
+      if (joined_daemons_.contains(daemon.name)) continue;
+      if (daemon.role == Role::kNode) removed_nodes_.insert(daemon.name);
+      if (!daemon.address.empty()) unconfirmed_daemons_.push_back(std::move(daemon));
+    }
+    unconfirmed_nodes_.insert(removed_nodes_.begin(), removed_nodes_.end());
+  }
+
+  // Returns false if the tree has yet to be shut down.
+  bool load_record() {
+    std::optional<ShutdownRecord> record = load_shutdown_record(session_);
+    if (!record || std::ranges::count(record->unconfirmed_nodes, kUnknownNodes) >
+                       std::ranges::count(record->removed_nodes, kUnknownNodes))
+      return false;
+    login_hosts_.insert(record->login_hosts.begin(), record->login_hosts.end());
+    unconfirmed_nodes_.insert(record->unconfirmed_nodes.begin(), record->unconfirmed_nodes.end());
+    removed_nodes_.insert(record->removed_nodes.begin(), record->removed_nodes.end());
+    unconfirmed_daemons_ = std::move(record->unconfirmed_daemons);
+    is_continuation_ = true;
+    return true;
+  }
+
+  void save_record() const {
+    std::ignore = save_shutdown_record(
+        session_, {should_resume_, list_names(login_hosts_), list_names(unconfirmed_nodes_),
+                   list_names(removed_nodes_), unconfirmed_daemons_});
+  }
+
+  Status log_in_to_hosts() {
+    // The agents of an unfinished launch could start a daemon after the login.
+    if (plan_.kind == SessionKind::kSrun && !is_launch_finished(session_))
+      std::ignore = end_session_processes(tag_);
+    const auto is_unconfirmed = [this](const std::string& host) {
+      return unconfirmed_nodes_.contains(host) && !cleaned_hosts_.contains(host);
+    };
+    HostList hosts = plan_.hosts;
+    std::erase_if(hosts, [&](const std::string& host) {
+      return !login_hosts_.contains(host) && !is_unconfirmed(host);
+    });
+    const Result<HostList> cleaned_hosts = stop_remote_daemons(session_, plan_, hosts, should_resume_,
+                                                               std::ranges::any_of(hosts, is_unconfirmed));
+    if (!cleaned_hosts) return forward_error(cleaned_hosts);
+    cleaned_hosts_.insert(cleaned_hosts->begin(), cleaned_hosts->end());
+    login_hosts_.clear();
+    if (plan_.remote.slurm_job.empty()) {
+      // An allocation that srun made for the session ends with srun.
+      if (plan_.kind == SessionKind::kSrun) allocation_ = AllocationState::kEnded;
+    } else if (std::ranges::any_of(hosts, is_unconfirmed)) {
+      allocation_ = query_allocation_state(plan_.remote.slurm_job);
+    }
+    return {};
+  }
+
+  Status end_local_processes() const {
+    // Suspended daemons can survive their step, and Slurm then never continues them. srun exits after them.
+    if (plan_.kind == SessionKind::kSrun && allocation_ == AllocationState::kSuspended) return {};
+    return end_session_on_host(tag_, should_resume_);
+  }
+
+  // Leaves the daemons that were not reached in `unconfirmed_daemons_`.
+  Status send_exits() {
+    if (plan_.is_single_host() || !key_) unconfirmed_daemons_.clear();
+    if (unconfirmed_daemons_.empty()) return {};
+    return deliver_exits(unconfirmed_daemons_, *key_, should_resume_, plan_.orphan_timeout)
+        .map([this](std::vector<DaemonIdentity> daemons) { unconfirmed_daemons_ = std::move(daemons); });
+  }
+
+  // Returns the nodes for which a further call could do more.
+  Names select_pending_nodes() const {
+    if (allocation_ == AllocationState::kEnded) return {};
+    Names names = {kUnknownNodes};
+    if (plan_.has_launcher()) names.insert(plan_.hosts.begin(), plan_.hosts.end());
+    for (const DaemonIdentity& daemon : unconfirmed_daemons_) names.insert(daemon.name);
+    std::erase_if(names, [this](const std::string& name) {
+      return !unconfirmed_nodes_.contains(name) || removed_nodes_.contains(name) ||
+             cleaned_hosts_.contains(name);
+    });
+    return names;
+  }
+
+  StopOutcome finish_shutdown() {
+    if (plan_.kind == SessionKind::kSimulated) unconfirmed_nodes_.clear();
+    if (is_continuation_)
+      std::erase_if(unconfirmed_nodes_,
+                    [this](const std::string& name) { return cleaned_hosts_.contains(name); });
+    Names unreached_daemons;
+    for (const DaemonIdentity& daemon : unconfirmed_daemons_) unreached_daemons.insert(daemon.name);
+    Names pending_nodes = select_pending_nodes();
+    StopOutcome outcome{fold_names(list_names(unconfirmed_nodes_)), fold_names(list_names(pending_nodes)),
+                        fold_names(list_names(unreached_daemons))};
+    unconfirmed_nodes_ = std::move(pending_nodes);
+    unconfirmed_nodes_.empty() ? session_.clear_state() : save_record();
+    return outcome;
+  }
+
+  const SessionDirectory& session_;
+  const bool should_resume_;
+  const bool is_new_session_;
+  const std::string tag_ = get_session_tag(session_);
+  const Result<SessionKey> key_ = load_key(session_.find_key_file());
+  LaunchPlan plan_;
+  bool has_plan_ = false;
+  bool is_continuation_ = false;  // An earlier call has shut down the tree.
+  Names joined_daemons_;
+  Names cleaned_hosts_;  // An agent has ended their daemons, and resumed what those left stopped.
+  AllocationState allocation_ = AllocationState::kActive;
+  // As in ShutdownRecord.
+  Names login_hosts_;
+  Names unconfirmed_nodes_;
+  Names removed_nodes_;
+  std::vector<DaemonIdentity> unconfirmed_daemons_;
+};
 
 }  // namespace
 
-Result<std::string> stop_session(const SessionDirectory& session, bool should_resume) {
-  const std::optional<LaunchPlan> saved_plan = load_plan(session);
-  const LaunchPlan plan = saved_plan.value_or(LaunchPlan{});
-  const std::string tag = get_session_tag(session);
-  // The front end clears the state when it shuts down.
-  const std::string removed_nodes = session.load_state(SavedState::kRemovedNodes).value_or("");
-  const Result<SessionKey> key = load_session_key(session);
-  const bool was_any_stopped = continue_session_processes(tag);
-  Result<ShutdownOutcome> outcome =
-      request_shutdown(session, should_resume, was_any_stopped && plan.kind != SessionKind::kSimulated);
-  if (!outcome) {
-    if (const Status status = check_front_end_is_local(session); !status) return forward_error(status);
-    outcome = shut_down_with_new_front_end(session, plan, should_resume);
-  }
-  if (outcome) add_removed_nodes(removed_nodes, *outcome);
-
-  kill_front_end(session);
-  // Each step runs even if an earlier one has failed.
-  for (const Status& status :
-       {remove_stale_mount(session),
-        stop_remote_daemons(session, plan, select_joined_hosts(plan.hosts, outcome), should_resume),
-        end_session_on_host(tag, should_resume)}) {
-    if (!status) return forward_error(status);
-  }
-  session.clear_state();
-  remove_plan(session);
-  if (!outcome) {
-    return make_error(outcome.error().code,
-                      "the daemons were killed, so stopped processes may stay stopped: {}",
-                      outcome.error().message);
-  }
-  if (key && !(saved_plan && plan.is_single_host())) {
-    const Status delivered =
-        deliver_exits(std::move(outcome->unconfirmed_daemons), *key, should_resume, plan.orphan_timeout);
-    if (!delivered) return forward_error(delivered);
-  }
-  return plan.kind == SessionKind::kSimulated ? "" : fold_names(outcome->unconfirmed_nodes);
+Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_resume) {
+  return SessionShutdown(session, should_resume, /*is_new_session=*/false).run();
 }
 
-Status remove_daemons(const SessionDirectory& session, AdminClient& client, const std::string& names) {
-  const auto topology = client.get_topology();
-  if (!topology) return forward_error(topology);
-  if (Status removed = client.remove_daemons(names); !removed) return removed;
-  const Result<NameSet> removed_names = NameSet::parse(names);
-  if (!removed_names) return forward_error(removed_names);
-  Result<std::string> lines = session.load_state(SavedState::kRemovedNodes);
-  if (!lines) return forward_error(lines);
-  for (const DaemonStatus& daemon : *topology) {
-    if (has_joined(daemon) && daemon.identity.role == Role::kNode &&
-        removed_names->contains(daemon.identity.name))
-      *lines += daemon.identity.name + '\n';
-  }
-  return session.save_state(SavedState::kRemovedNodes, *lines);
+Result<StopOutcome> undo_launch(const SessionDirectory& session) {
+  return SessionShutdown(session, /*should_resume=*/true, /*is_new_session=*/true).run();
+}
+
+std::string explain_pending_nodes(const std::string& pending_nodes) {
+  return fmt::format(
+      "the session's state is kept for {0}; run `tgfs down` when they are reachable, or give them up with "
+      "`tgfs remove '{0}'`",
+      pending_nodes);
 }
 
 Status remove_stale_mount(const SessionDirectory& session) {

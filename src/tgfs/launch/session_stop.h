@@ -3,17 +3,26 @@
 
 #include <string>
 
-#include "client/admin_client.h"
 #include "runtime/session/session_directory.h"
 
 namespace tgfs {
 
-// Ends every daemon, removes the mount and clears the session's state. Returns the folded names of the real
-// nodes that once joined and did not confirm: processes that they stopped may still be stopped.
-Result<std::string> stop_session(const SessionDirectory& session, bool should_resume);
+// Each field is a folded set of names.
+struct StopOutcome {
+  std::string unconfirmed_nodes;  // Real nodes where processes that the session stopped may still be stopped.
+  std::string pending_nodes;      // Those of them that were not reached, for which the session's state stays.
+  std::string unreached_daemons;
+};
 
-// Takes the daemons of the set `names` off the roster, and records the nodes among them for `stop_session`.
-Status remove_daemons(const SessionDirectory& session, AdminClient& client, const std::string& names);
+// Ends every daemon and removes the mount. Clears the session's state unless a node is pending; a further
+// call then continues the work. The caller holds the launch lock.
+Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_resume);
+
+// The same for a session that the caller has just started.
+Result<StopOutcome> undo_launch(const SessionDirectory& session);
+
+// Names the commands that end a session which has `pending_nodes`.
+std::string explain_pending_nodes(const std::string& pending_nodes);
 
 // Removes the mount that a dead front end of `session` left.
 Status remove_stale_mount(const SessionDirectory& session);

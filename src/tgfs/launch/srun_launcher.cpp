@@ -6,21 +6,23 @@
 #include <set>
 
 #include "base/common/parsing.h"
-#include "runtime/session/private_file.h"
 #include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
 namespace {
+
+constexpr Duration kStateQueryTimeout = std::chrono::seconds(10);
 
 // The first line of each task is its node's name, then the agent's greeting or the shell's error. Without
 // SLURM_PROCID, node servers do not mistake the step's processes for ranks.
 constexpr const char* kTaskScript =
     R"(unset SLURM_PROCID; printf '%s ' "$SLURMD_NODENAME"; exec "$1" agent 2>&1)";
 
-// Returns an `env` command without the variables that srun takes as options. Inside a job they describe the
-// user's tasks, such as SLURM_GPUS_PER_TASK. Those that locate the cluster or authenticate the user remain.
+// Returns an `env` command without the variables that srun and squeue take as options. Inside a job they
+// describe the user's tasks, such as SLURM_GPUS_PER_TASK. Those that locate the cluster or authenticate the
+// user remain.
 std::vector<std::string> build_unset_command() {
-  static const RE2 kOption("((?:SLURM|SRUN)_[^=]*)=");
+  static const RE2 kOption("((?:SLURM|SRUN|SQUEUE)_[^=]*)=");
   static const RE2 kConnection("SLURM_(CONF.*|CLUSTERS|WORKING_CLUSTER|JWT|SACK_.*)");
   std::vector<std::string> arguments = {"env"};
   for (char** variable = environ; *variable != nullptr; ++variable) {
@@ -63,9 +65,9 @@ class SrunLauncher {
  private:
   Status start_step() {
     // srun reads a `--nodelist` that contains a slash as a file, which has no length limit.
-    const std::string node_file = session_.get_path() + "/launch_hosts";
+    const std::string node_file = session_.get_state_path(SavedState::kStepHosts);
     Status written =
-        write_private_file(node_file, fmt::format("{}\n", fmt::join(hosts_, "\n")), IfExists::kReplace);
+        session_.save_state(SavedState::kStepHosts, fmt::format("{}\n", fmt::join(hosts_, "\n")));
     if (!written) return written;
     std::vector<std::string> arguments = {"srun",
                                           "--job-name=tgfs",
@@ -123,7 +125,7 @@ class SrunLauncher {
     const Result<KeyPair> key_pair = generate_key_pair();
     if (!key_pair) return forward_error(key_pair);
     request_.launcher_key = format_key(key_pair->public_key);
-    const std::string path = get_key_grants_path(session_.get_path());
+    const std::string path = session_.get_state_path(SavedState::kKeyGrants);
     Status status =
         save_key_grants(path, *key_pair, agent_keys_).and_then([this] { return collect_reports(); });
     unlink(path.c_str());
@@ -237,14 +239,15 @@ Result<SlurmJob> select_queue_rows(const std::string& job, std::vector<QueueRow>
   return result;
 }
 
-}  // namespace
-
-Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
-  const auto process = Subprocess::start(
-      {.arguments = {"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%A|%T|%N|%i"}});
+// Returns ENOENT if Slurm does not know `job`.
+Result<std::vector<QueueRow>> read_queue(const std::string& job, Duration timeout) {
+  std::vector<std::string> arguments = build_unset_command();
+  arguments.insert(arguments.end(),
+                   {"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%A|%T|%N|%i"});
+  const auto process = Subprocess::start({.arguments = arguments});
   if (!process) return forward_error(process);
   std::vector<QueueRow> rows;
-  std::string message = "squeue does not list it";
+  std::string message;
   const Status status = (*process)->read_lines_until(Clock::now() + timeout, [&](const std::string& line) {
     if (line.starts_with("job|")) {
       const std::vector<std::string> fields = absl::StrSplit(line, '|');
@@ -257,8 +260,30 @@ Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
   if (!status) return forward_error(status);
   if (!(*process)->is_finished())
     return make_error(ETIMEDOUT, "squeue did not answer before --timeout expired");
-  if (rows.empty()) return make_error(ENOENT, "cannot find Slurm job {}: {}", job, message);
-  return select_queue_rows(job, std::move(rows));
+  if (!rows.empty()) return rows;
+  const bool is_unknown = message.empty() || message.find("Invalid job id") != std::string::npos;
+  return make_error(is_unknown ? ENOENT : EIO, "cannot find Slurm job {}: {}", job,
+                    message.empty() ? "squeue does not list it" : message);
+}
+
+}  // namespace
+
+Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
+  return read_queue(job, timeout).and_then(std::bind_front(select_queue_rows, job));
+}
+
+AllocationState query_allocation_state(const std::string& job) {
+  // A requeued job is PENDING.
+  static const RE2 kEndedState(
+      "BOOT_FAIL|CANCELLED|COMPLETED|COMPLETING|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|"
+      "TIMEOUT");
+  const auto rows = read_queue(job, kStateQueryTimeout);
+  if (!rows) return rows.error().code == ENOENT ? AllocationState::kEnded : AllocationState::kActive;
+  // The ID of an array's last task also lists the other tasks.
+  const auto row = std::ranges::find(*rows, job, &QueueRow::id);
+  const std::string& state = (row != rows->end() ? *row : rows->front()).state;
+  if (state == "SUSPENDED" || state == "STOPPED") return AllocationState::kSuspended;
+  return RE2::FullMatch(state, kEndedState) ? AllocationState::kEnded : AllocationState::kActive;
 }
 
 Status launch_with_srun(const SessionDirectory& session, const AgentRequest& request,

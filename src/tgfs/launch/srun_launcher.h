@@ -14,6 +14,11 @@ struct SlurmJob {
 // Returns an error unless `job` is running.
 Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout);
 
+enum class AllocationState : uint8_t { kActive, kSuspended, kEnded };
+
+// Returns kActive also if Slurm does not answer.
+AllocationState query_allocation_state(const std::string& job);
+
 // As launch_with_ssh. srun stays, as a process of the session, until the daemons exit.
 Status launch_with_srun(const SessionDirectory& session, const AgentRequest& request,
                         const ReportHandler& on_report);

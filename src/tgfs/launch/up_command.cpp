@@ -7,6 +7,7 @@
 #include "tgfs/command/options.h"
 #include "tgfs/launch/cluster_options.h"
 #include "tgfs/launch/commands.h"
+#include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_start.h"
 #include "tgfs/launch/srun_launcher.h"
@@ -22,7 +23,7 @@ struct UpOptions {
   std::string launcher;
   std::string key_file;
   bool is_front_end_only = false;
-  Duration timeout = std::chrono::seconds(20);
+  Duration timeout = kDefaultLaunchTimeout;
 };
 
 SessionKind choose_session_kind(const UpOptions& options, const LaunchPlan& plan) {
@@ -86,7 +87,7 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
     return make_error(EINVAL, "--launcher {} needs --hosts, --hostfile or --slurm-job", options.launcher);
   }
   if (!plan->is_single_host() && plan->network.empty() && plan->listen_address.empty())
-    plan->listen_address = "0.0.0.0";
+    plan->listen_address = kDefaultListenAddress;
 
   StartRequest request{.plan = std::move(*plan), .timeout = options.timeout};
   if (!options.key_file.empty()) {
@@ -106,15 +107,17 @@ Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& option
   }
   const Result<StartRequest> request = resolve_up_options(options);
   if (!request) return forward_error(request);
-  const Result<SessionDirectory> session = SessionDirectory::create(context.session_directory);
-  if (!session) return forward_error(session);
   // The front end would wait for its own mount when it saves its state.
   const std::string& mount_point = request->plan.mount_point;
-  const std::string session_path = resolve_directory("--session", session->get_path()).value_or("");
+  std::error_code error;
+  const std::string session_path =
+      std::filesystem::weakly_canonical(resolve_session_path(context.session_directory), error);
   if (!mount_point.empty() &&
       (session_path + "/").starts_with((std::filesystem::path(mount_point) / "").string())) {
     return make_error(EINVAL, "--mount {} would hide the session directory {}", mount_point, session_path);
   }
+  const Result<SessionDirectory> session = SessionDirectory::create(context.session_directory);
+  if (!session) return forward_error(session);
   return start_session(*session, *request);
 }
 

@@ -1,5 +1,7 @@
 #include "vfs/socket/client_server.h"
 
+#include <filesystem>
+
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "vfs/socket/client_connection.h"
@@ -25,11 +27,17 @@ class SocketServer final : public ClientServer {
   SocketServer(ServerContext context, std::string socket_path, FileDescriptor listener)
       : context_(std::move(context)),
         socket_path_(std::move(socket_path)),
+        socket_file_(::open(socket_path_.c_str(), O_PATH | O_CLOEXEC)),
         listener_(std::move(listener)),
         watch_(context_.loop.watch_descriptor(listener_.get(), [this](bool, bool) { accept_connection(); })),
         retry_timer_(context_.loop.create_timer([this] { watch_->set_interest(true, false); })) {}
 
-  ~SocketServer() override { ::unlink(socket_path_.c_str()); }
+  // After the deletion of the session directory, the path may be another session's.
+  ~SocketServer() override {
+    std::error_code error;
+    if (std::filesystem::equivalent(get_descriptor_path(socket_file_), socket_path_, error))
+      ::unlink(socket_path_.c_str());
+  }
 
  private:
   void accept_connection() {
@@ -52,6 +60,7 @@ class SocketServer final : public ClientServer {
 
   ServerContext context_;
   std::string socket_path_;
+  FileDescriptor socket_file_;
   FileDescriptor listener_;
   std::unique_ptr<DescriptorWatch> watch_;
   std::unique_ptr<Timer> retry_timer_;

@@ -1,7 +1,5 @@
 #!/bin/bash
-# The slot count 0 in a host file line `NAME COUNT` is parsed as a host named `0`, to which `tgfs up` logs in. Breaks
-# docs/launch.md, Hosts ("a number after a name and a space is a slot count").
-# expected_failure: strict
+# In the host file line `NAME 0`, the number is a slot count.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh

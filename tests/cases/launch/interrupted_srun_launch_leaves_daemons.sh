@@ -1,10 +1,7 @@
 #!/bin/bash
-# `tgfs up --slurm-job` gets SIGTERM while the node servers start. It cancels the step, which kills the agents before
-# they can clean up, and it sends no stop request to a host that has not joined. With proctrack/linuxproc the node
-# servers keep running outside the step, for half of --timeout. Expected: an interrupted `up` leaves no daemon.
+# An interrupted `tgfs up --slurm-job` leaves no daemon, also with proctrack/linuxproc.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -1,9 +1,6 @@
 #!/bin/bash
-# `tgfs up` is interrupted while a host waits for its relay to join a slow front end. That host's agent discards the
-# interruption, logs in to the hosts of its subtree after `up` has exited, and starts daemons there. They run for half
-# of --timeout, and `tgfs down` does not end them.
+# An agent that is interrupted while it waits for its relay logs in to no further host.
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh

@@ -1,10 +1,7 @@
 #!/bin/bash
-# `tgfs up --mount` is interrupted while its front end starts. The cleanup looks for a dead mount first, and only then
-# kills the front end, which has mounted meanwhile. It also deletes the saved mount point, so `tgfs down` does not
-# remove the dead mount either, and every access to the directory fails with ENOTCONN.
+# An interrupted `tgfs up --mount` leaves no mount.
 # user: root
 # packages: fuse3
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir mnt

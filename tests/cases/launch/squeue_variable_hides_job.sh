@@ -1,9 +1,7 @@
 #!/bin/bash
-# The user's profile exports SQUEUE_PARTITION (or SQUEUE_ACCOUNT), and the job runs in another partition. squeue applies
-# that filter also with --jobs, so `tgfs up --slurm-job` says that it cannot find the running job.
+# `tgfs up --slurm-job` finds the job whatever SQUEUE_PARTITION is.
 # user: root
 # packages: slurmctld slurmd slurm-client
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

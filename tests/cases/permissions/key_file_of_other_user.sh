@@ -1,8 +1,6 @@
 #!/bin/bash
-# The check of a key file tests its mode but not its owner. A session of root accepts a key file that another user owns
-# and can read and replace.
+# A key file that another user owns is refused, also by root.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)

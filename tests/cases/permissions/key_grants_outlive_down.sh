@@ -1,10 +1,7 @@
 #!/bin/bash
-# `tgfs up --slurm-job` is killed while the agents fetch the key. `tgfs down` leaves `key_grants`, which has the
-# launcher's private key and the public keys that may fetch the session key. Every later front end of the directory
-# consults that file. Expected: `down` removes the saved state.
+# `tgfs down` removes the `key_grants` of a killed `tgfs up --slurm-job`.
 # user: root
 # packages: slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

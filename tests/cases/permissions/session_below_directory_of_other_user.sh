@@ -1,10 +1,6 @@
 #!/bin/bash
-# The session path is /tmp/sessions/job1, and another user has created /tmp/sessions first. `tgfs up` checks only the
-# last component. The other user then renames the session directory: `tgfs down` exits with status 0 and does nothing,
-# so the daemons keep running and the rank stays stopped. That user could also put a directory of their own at the path,
-# where the front end saves its roster and looks for `key_grants`. A refusal of the path is accepted.
+# `tgfs up` refuses a session directory that another user could rename.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

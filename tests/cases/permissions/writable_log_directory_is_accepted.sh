@@ -1,10 +1,6 @@
 #!/bin/bash
-# An existing session directory of mode 0755 has a subdirectory `logs` that the user's group can write. `tgfs up` checks
-# only the session directory, and opens the logs without O_NOFOLLOW. It follows the symbolic link that another member of
-# the group has made there, and appends to a private file of the session's user. Expected: a directory that another user
-# can write is refused. A refusal and a log in memory are both accepted.
+# No daemon follows another user's symbolic link in a group-writable `logs` of the session directory.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

@@ -1,7 +1,5 @@
 #!/bin/bash
-# Concurrent `tgfs remove` commands each read, extend and replace the file `removed_nodes` without a lock. All exit with
-# status 0, but names are lost, and `tgfs down` neither names those nodes nor logs in to resume their ranks.
-# expected_failure: strict
+# `tgfs down` names each node that concurrent `tgfs remove` commands took off the roster.
 . "$CASE_COMMON"
 trigger=1
 for ((attempt = 1; attempt <= 10; attempt++)); do

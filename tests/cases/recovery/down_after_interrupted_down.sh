@@ -1,8 +1,5 @@
 #!/bin/bash
-# `tgfs down` is interrupted while it logs in to a host whose node server was killed. The front end has already deleted
-# the roster, so a second `tgfs down` takes every host for one that never joined, logs in nowhere, deletes the host list
-# and exits with status 0. The rank stays stopped for good.
-# expected_failure: strict
+# A second `tgfs down` finishes the logins of an interrupted one.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

@@ -1,7 +1,5 @@
 #!/bin/bash
-# A silent node is taken off the roster with `tgfs remove`. `tgfs down` leaves no process to end its node server, so
-# that server runs on when it is reachable again, and its rank stays stopped until --orphan-timeout.
-# expected_failure: strict
+# A removed node server that is silent during `tgfs down` ends when it is reachable again.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,11 +1,7 @@
 #!/bin/bash
-# `tgfs down` on a suspended Slurm job cancels the step `tgfs` while its daemons are stopped. With proctrack/linuxproc
-# they survive the step, so `scontrol resume` no longer reaches them. They stay stopped for ever, beyond the job's end
-# and --orphan-timeout, and `tgfs-down` can never end them. Expected: the daemons end with the job at the latest; also
-# if daemons are paused.
+# After `tgfs down` on a suspended Slurm job, the daemons exit when the job continues.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -1,10 +1,7 @@
 #!/bin/bash
-# The files of the session directory are deleted, but not the directory, as by `rm -r DIR/*` or a cleaner of /tmp. `tgfs
-# down` finds the live front end by its tag and sends it SIGKILL, and exits with status 0 and no message. The dead
-# mount, the other host's node server and the stop of its rank remain.
+# After the files of the session directory are deleted, `tgfs down` leaves no dead mount, daemon or stopped rank.
 # user: root
 # packages: fuse3 procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

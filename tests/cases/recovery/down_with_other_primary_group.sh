@@ -1,10 +1,7 @@
 #!/bin/bash
-# `tgfs up` runs with another primary group of the user, as after `newgrp`, and its front end crashes. `tgfs down` from
-# the user's ordinary shell cannot read the daemons' environment, finds none of them, and exits with status 0 without a
-# message. Expected: `down` ends every daemon, also if the front end is dead. An error or a partial status is accepted.
+# `tgfs down` ends the daemons of a crashed session that was started with another primary group.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

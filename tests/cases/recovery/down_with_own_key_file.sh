@@ -1,8 +1,6 @@
 #!/bin/bash
-# A front end that was started by hand with `--key-file`, as in docs/daemon.md, crashes. `tgfs down --leave-stopped`
-# starts a replacement with a new random key, although the session directory has the path of the right one. The node
-# server takes the rejected handshake for the end of its session, and resumes the rank.
-# expected_failure: strict
+# After the crash of a `tgfsd --role front_end --key-file`, `tgfs down --leave-stopped` uses that key and leaves the
+# rank stopped.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A login takes 6 s, which `tgfs up` accepts with its default --timeout. `tgfs down` has a fixed 5 s for all logins, so
-# it does not resume the rank of a killed node server on a reachable host. It also deletes the host list, so a second
-# `down` does nothing.
-# expected_failure: strict
+# `tgfs down` gives the login to a host with an unconfirmed node as much time as `tgfs up` did.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

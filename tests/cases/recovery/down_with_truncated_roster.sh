@@ -1,8 +1,5 @@
 #!/bin/bash
-# The front end is dead and its file `roster` is empty, as a power loss can leave a file that was renamed without fsync.
-# `tgfs down` has the host list, but takes every host for one that never joined. It logs in nowhere, deletes the key and
-# exits with status 0, while the node server runs and its rank stays stopped.
-# expected_failure: strict
+# Without a front end and with an empty roster, `tgfs down` logs in to each host of the launch and resumes its ranks.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

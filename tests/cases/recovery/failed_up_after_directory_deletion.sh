@@ -1,9 +1,7 @@
 #!/bin/bash
-# `rm -r SESSION; tgfs up --mount mnt` fails because the old front end has not unmounted yet. The cleanup of the failed
-# `up` then sends SIGKILL to that front end, which has the same tag, and a dead mount remains.
+# `rm -r SESSION; tgfs up --mount DIR` leaves no dead mount.
 # user: root
 # packages: fuse3
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_mounted_session

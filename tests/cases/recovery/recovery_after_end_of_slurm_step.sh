@@ -1,10 +1,7 @@
 #!/bin/bash
-# A logout or shutdown of the login host sends SIGTERM to the front end and to srun, and Slurm kills the node servers.
-# The plain `tgfs up` that the error messages and the manual suggest then deletes the session's host list without a
-# warning and starts a local session. `tgfs down` exits with status 0, and the whole job stays stopped for good.
+# After the front end and srun were terminated, a plain `tgfs up` keeps the host list, so `tgfs down` resumes the job.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -1,7 +1,5 @@
 #!/bin/bash
-# After the front end has exited, `tgfs up --key-file NEW_KEY` says "recovered", but keeps the old key. A daemon with
-# the old key joins, and one with the new key is refused. A refusal of `up` is acceptable.
-# expected_failure: strict
+# `tgfs up --key-file NEW_KEY` does not continue a session that has another key.
 . "$CASE_COMMON"
 trigger=1
 for name in old_key new_key; do (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > "$name"); done

@@ -1,10 +1,7 @@
 #!/bin/bash
-# After a front-end crash, `tgfs up --slurm-job B` continues the session of job A if both jobs have the same nodes, and
-# exits with status 0. The session then presents only job A, so `jobs/@all/@all/ctl` stops the wrong job. A refusal, as
-# for other hosts or exports, is acceptable.
+# After a front-end crash, `tgfs up --slurm-job B` does not continue the session of job A on the same nodes.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -1,8 +1,6 @@
 #!/bin/bash
-# After a front-end crash, a plain `tgfs up` that hears from no node server for 3 s deletes the session's key, roster
-# and host list without a warning, starts a local session and exits with status 0. The old node server can never join
-# again, results are `complete` without it, and `tgfs down` exits with status 0 while its rank stays stopped.
-# expected_failure: strict
+# A `tgfs up` that hears from no node server after a front-end crash keeps the session, so `tgfs down` resumes its
+# rank.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A front end that was started by hand with `--key-file`, as in docs/daemon.md, crashes. A plain `tgfs up` takes its
-# port and roster but makes a new key, although the session directory has the path of the right one. Every node server
-# is rejected, resumes its stopped ranks and exits. A refusal of `up` is acceptable.
-# expected_failure: strict
+# A plain `tgfs up` continues the session of a crashed `tgfsd --role front_end --key-file` with that key.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,8 +1,5 @@
 #!/bin/bash
-# `rm -r SESSION; tgfs up` starts a new session before the old front end has noticed the deletion. When the old one
-# exits, it unlinks the path of its client socket, which is now the new session's. Every client then reports "no session
-# is running", and `tgfs up` reports "a session is already running".
-# expected_failure: strict
+# After `rm -r SESSION; tgfs up`, the old front end leaves the new session's socket alone.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

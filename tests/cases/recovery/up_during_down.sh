@@ -1,9 +1,6 @@
 #!/bin/bash
-# `tgfs down` takes no lock. While it waits for a slow ssh login, its front end has exited, so `tgfs up` starts a new
-# session and exits with status 0. `down` then kills the new front end and deletes the new key and host list. The new
-# node server remains, and no `tgfs down` ends it or resumes its rank.
+# A `tgfs down` that waits for a login does not damage the session of a concurrent `tgfs up`.
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

@@ -1,8 +1,5 @@
 #!/bin/bash
-# The marker `.tgfs-session` outlives `tgfs down`, and turns the check for the user's own files off for good. In a
-# directory that has had a session, `tgfs up --key-file DIR/key` is accepted, and `tgfs down` deletes the user's only
-# copy of that key.
-# expected_failure: strict
+# A directory that has had a session is checked again for the user's own `key`, which `tgfs down` never deletes.
 . "$CASE_COMMON"
 trigger=1
 mkdir -m 700 "$TGFS_SESSION"

@@ -1,8 +1,5 @@
 #!/bin/bash
-# After a power loss, the unsynchronized file `epoch` of the session directory holds NUL bytes. Every later `tgfs up`
-# fails, also after `tgfs down`, which exits with status 0 and leaves the file. The next front end must not reuse an
-# epoch.
-# expected_failure: strict
+# NUL bytes in the file `epoch`, as after a power loss, do not prevent `tgfs up`.
 . "$CASE_COMMON"
 trigger=1
 start_session

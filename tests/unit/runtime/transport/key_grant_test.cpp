@@ -15,7 +15,7 @@ namespace {
 TEST(KeyGrantTest, OnlyAListedHostGetsTheKeyAndNoLink) {
   std::signal(SIGPIPE, SIG_IGN);
   const TemporaryDirectory directory;
-  const std::string path = get_key_grants_path(directory.get_path());
+  const std::string path = directory.get_path() + "/key_grants";
   const SessionKey key = generate_key().value();
   const auto context = TlsContext::create(key).value();
   context->set_grant_lookup(std::bind_front(find_key_grant, path));

@@ -28,8 +28,12 @@ TEST(HostListTest, ReadsTheFormsThatOtherLaunchersTake) {
   }
 }
 
+TEST(HostListTest, ZeroIsASlotCount) {
+  EXPECT_THAT(*parse_host_list("cn01 0\ncn02 0 cn03 4"), ElementsAre("cn01", "cn02", "cn03"));
+}
+
 TEST(HostListTest, KeepsSimilarNamesApart) {
-  EXPECT_THAT(*parse_host_list("n1 n01 n001 0 gpu-a.rack-1.example 192.0.2.7"),
+  EXPECT_THAT(*parse_host_list("n1 n01 n001,0 gpu-a.rack-1.example 192.0.2.7"),
               ElementsAre("n1", "n01", "n001", "0", "gpu-a.rack-1.example", "192.0.2.7"));
   EXPECT_THAT(*parse_host_list("a,4, 5 6"), ElementsAre("a", "4", "5", "6"));
 }

@@ -1,0 +1,36 @@
+// What remains to be done after the front end of a session has shut down. `tgfs down` saves it, so that a
+// later command can finish the work.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/common/daemon_info.h"
+#include "runtime/session/session_directory.h"
+
+namespace tgfs {
+
+// Stands for the nodes of a session whose roster is not available.
+inline constexpr const char* kUnknownNodes = "unknown_nodes";
+
+struct ShutdownRecord {
+  bool should_resume = true;
+  std::vector<std::string> login_hosts;        // Where an agent has yet to end the daemons.
+  std::vector<std::string> unconfirmed_nodes;  // They may have stopped processes.
+  std::vector<std::string> removed_nodes;      // Those of `unconfirmed_nodes` that the user has given up.
+  std::vector<DaemonIdentity> unconfirmed_daemons;  // No relay confirms.
+
+  TGFS_FIELDS(should_resume, login_hosts, unconfirmed_nodes, removed_nodes, unconfirmed_daemons)
+};
+
+inline Status save_shutdown_record(const SessionDirectory& session, const ShutdownRecord& record) {
+  return session.save_state(SavedState::kShutdownRecord, encode_value(record));
+}
+
+inline std::optional<ShutdownRecord> load_shutdown_record(const SessionDirectory& session) {
+  auto record = session.load_state(SavedState::kShutdownRecord).and_then(decode_value<ShutdownRecord>);
+  return record ? std::optional(std::move(*record)) : std::nullopt;
+}
+
+}  // namespace tgfs
