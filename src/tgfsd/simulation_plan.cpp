@@ -100,10 +100,19 @@ Result<std::vector<PlannedDaemon>> plan_simulation(const Workload& workload, con
   for (uint32_t index = 0; index < options.spare_relay_count; ++index) {
     daemons.push_back({.name = fmt::format("{}-spare{}", options.local_relay, index), .role = Role::kRelay});
   }
-  if (has_local_relay) daemons.push_back({.name = options.local_relay, .role = Role::kRelay});
+  const size_t local_relay_count =
+      has_local_relay ? std::max<size_t>(1, (positions->size() + options.fan_out - 1) / options.fan_out) : 0;
+  for (size_t index = 0; index < local_relay_count; ++index) {
+    daemons.push_back(
+        {.name = index == 0 ? options.local_relay : fmt::format("{}-{}", options.local_relay, index),
+         .role = Role::kRelay});
+  }
+  size_t node_count = 0;
   for (const uint32_t position : *positions) {
     daemons.push_back(tree.describe_daemon(position));
-    if (has_local_relay) daemons.back().preferred_parent = options.local_relay;
+    if (has_local_relay)
+      daemons.back().preferred_parent =
+          daemons[options.spare_relay_count + node_count++ / options.fan_out].name;
   }
   return daemons;
 }

@@ -5,6 +5,7 @@
 #include "provider/entry/basic_entries.h"
 #include "provider/entry/composition.h"
 #include "provider/exports/exported_entries.h"
+#include "provider/exports/log_directory.h"
 
 namespace tgfs {
 namespace {
@@ -25,12 +26,6 @@ EntryPointer make_system_directory() {
   }
   files.push_back({"log", make_generated_file([](Blocking) { return read_event_log(); })});
   return make_fixed_directory(std::move(files));
-}
-
-EntryPointer make_logs_directory(const std::string& node_name, const std::string& path) {
-  if (path.empty()) return make_fixed_directory({});
-  return select_subtree(
-      make_exports_directory(node_name, std::array{Export{"logs", path}}, make_regular_file), {"logs"});
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::array kStreams = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
 constexpr size_t kMaxRequestBytes = 4 << 20;
+constexpr size_t kAddressCount = 15;
 constexpr timeval kReceiveTimeout{.tv_sec = 10};
 
 union ControlBuffer {
@@ -17,14 +18,20 @@ union ControlBuffer {
   std::array<char, CMSG_SPACE(sizeof(kStreams))> bytes;
 };
 
-Result<FileDescriptor> open_socket(int (*attach)(int, const sockaddr*, socklen_t)) {
+std::string get_address_name(size_t index) {
+  return fmt::format("tgfs-anchor-{}{}", geteuid(), index == 0 ? "" : fmt::format("-{}", index));
+}
+
+// `attach` does not block, because `connect` would wait for another user's listener with a full backlog.
+Result<FileDescriptor> open_socket(int (*attach)(int, const sockaddr*, socklen_t), size_t index) {
   // An abstract address needs no file, and the kernel releases it with the process.
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "tgfs-anchor-{}", geteuid());
-  FileDescriptor descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  get_address_name(index).copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor ||
       attach(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
     return make_system_error("the socket of the tracing anchor");
+  fcntl(descriptor.get(), F_SETFL, 0);
   return descriptor;
 }
 
@@ -42,9 +49,18 @@ Result<AnchorPeer> identify_peer(FileDescriptor connection) {
 
 }  // namespace
 
-Result<FileDescriptor> bind_anchor_socket() { return open_socket(bind); }
+Result<FileDescriptor> bind_anchor_socket(size_t index) {
+  Result<FileDescriptor> listener = open_socket(bind, index % kAddressCount);
+  if (listener && listen(listener->get(), SOMAXCONN) != 0) return make_system_error("listen");
+  return listener;
+}
 
-Result<AnchorPeer> connect_to_anchor() { return open_socket(connect).and_then(identify_peer); }
+Result<AnchorPeer> connect_to_anchor() {
+  for (size_t index = 0; index < kAddressCount; ++index) {
+    if (auto anchor = open_socket(connect, index).and_then(identify_peer)) return anchor;
+  }
+  return make_error(ECONNREFUSED, "this user has no tracing anchor");
+}
 
 Result<AnchorPeer> accept_anchor_client(int listener) {
   return identify_peer(FileDescriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)));

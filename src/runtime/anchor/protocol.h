@@ -13,8 +13,9 @@
 
 namespace tgfs::process {
 
-// The only request of a connection. The anchor replies with an int: 0 at once to a rank, and the wait status
-// of a node server at its exit. It sends SIGTERM to a node server whose connection ends.
+// The only request of a connection. The anchor replies with an int: its PID (0 in earlier releases) at once
+// to a rank, and the wait status of a node server at its exit. It sends SIGTERM to a node server whose
+// connection ends.
 struct AnchorRequest {
   std::vector<std::string> arguments;  // Of tgfsd, without its name. Empty for a rank.
   std::vector<std::string> environment;
@@ -27,11 +28,11 @@ struct AnchorPeer {
   pid_t pid = 0;
 };
 
-// Returns EADDRINUSE if an anchor exists or is starting. The anchor itself must call listen, since a peer
-// gets the PID of the process that did.
-Result<FileDescriptor> bind_anchor_socket();
-// Both return EPERM for a peer of another user or outside this PID namespace. The first returns ECONNREFUSED
-// without an anchor.
+// Listens on the user's address with the number `index`, because another user can occupy any one address.
+// Returns EADDRINUSE if it is in use. The anchor must call listen again, since a peer gets the PID of the
+// last caller.
+Result<FileDescriptor> bind_anchor_socket(size_t index);
+// Both fail for a peer of another user or outside this PID namespace. The first tries each of the addresses.
 Result<AnchorPeer> connect_to_anchor();
 Result<AnchorPeer> accept_anchor_client(int listener);
 

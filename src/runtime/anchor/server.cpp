@@ -55,7 +55,7 @@ class Anchor {
     if (!request) return;
     if (request->arguments.empty()) {
       if (const auto rank = Process::open(client->pid)) rank_keys_.push_back((*rank)->get_key());
-      return send_anchor_reply(*client, 0);
+      return send_anchor_reply(*client, getpid());
     }
     const Result<pid_t> pid = start_node_server(*request, streams);
     if (pid) return static_cast<void>(servers_.emplace(*pid, NodeServer{std::move(*client)}));

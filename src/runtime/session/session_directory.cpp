@@ -77,6 +77,18 @@ bool is_missing(const FileDescriptor& directory, const char* name) {
   return fstatat(directory.get(), name, &status, AT_SYMLINK_NOFOLLOW) != 0 && errno == ENOENT;
 }
 
+bool has_current_marker(const std::string& directory) {
+  return !read_file(get_marker_path(directory)).value_or("").empty();
+}
+
+// The marker of earlier releases is empty, and outlives its session.
+bool is_marked_as_used(const SessionDirectory& session) {
+  return has_current_marker(session.get_path()) ||
+         (access(get_marker_path(session.get_path()).c_str(), F_OK) == 0 &&
+          (session.has_state(SavedState::kLaunchPlan) || session.has_state(SavedState::kAddress) ||
+           session.has_state(SavedState::kSocket)));
+}
+
 // A session replaces and removes these files, so they must not be the user's.
 Status check_no_foreign_files(const SessionDirectory& session) {
   for (size_t index = 0; index < kFileNames.size(); ++index) {
@@ -86,8 +98,7 @@ Status check_no_foreign_files(const SessionDirectory& session) {
         !session.has_state(state))
       continue;
     // A concurrent `clear_state` removes the file before the marker.
-    if (access(get_marker_path(session.get_path()).c_str(), F_OK) == 0 || !session.has_state(state))
-      return {};
+    if (is_marked_as_used(session) || !session.has_state(state)) return {};
     return make_error(EEXIST, "{} is not a session directory, and a session would remove its file '{}'",
                       session.get_path(), kFileNames.at(index));
   }
@@ -194,7 +205,8 @@ Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_launch_lock(Durat
 }
 
 Status SessionDirectory::mark_as_used() const {
-  return write_private_file(get_marker_path(path_), "", IfExists::kKeep);
+  if (has_current_marker(path_)) return {};
+  return write_private_file(get_marker_path(path_), "in use\n", IfExists::kReplace);
 }
 
 bool SessionDirectory::has_state(SavedState state) const {

@@ -14,9 +14,13 @@
 #include "tgfs/launch/job_end.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/ssh_launcher.h"
+#include "tgfs/launch/step_secret.h"
 
 namespace tgfs {
 namespace {
+
+// Under srun, a line without this secret's HMAC counts as empty.
+std::optional<SessionKey> step_secret;
 
 // The front end's host can also be one of the hosts, so the agents' daemons have their own tags.
 std::string get_host_tag(const AgentRequest& request) { return request.session_tag + "@" + request.host; }
@@ -58,7 +62,7 @@ void set_join_relay(std::vector<std::string>& arguments, const std::string& addr
 std::string read_input_line() {
   std::string line;
   std::getline(std::cin, line);
-  return line;
+  return step_secret ? verify_line(*step_secret, line) : line;
 }
 
 // Returns the relays of other hosts of the job step, unless this host has one in `addresses`.
@@ -110,9 +114,13 @@ Status stop_daemons(const AgentRequest& request) {
 }
 
 Result<AgentRequest> read_request(const std::optional<PublicKey>& key) {
-  if (const Status written = write_output(format_greeting(key)); !written) return forward_error(written);
+  const std::string greeting = format_greeting(key);
+  if (const Status written = write_output(step_secret ? sign_line(*step_secret, greeting) : greeting);
+      !written)
+    return forward_error(written);
   std::optional<AgentRequest> request = parse_request(read_input_line());
-  if (!request) return make_error(EBADMSG, "standard input has no launch request of tgfs {}", TGFS_VERSION);
+  if (!request)
+    return make_error(EBADMSG, "standard input has no valid launch request of tgfs {}", TGFS_VERSION);
   return std::move(*request);
 }
 
@@ -147,6 +155,9 @@ Status run_slurm_task(AgentRequest request, const KeyPair& key_pair) {
 
 Status run_agent() {
   ignore_job_signals();
+  const auto secret = take_step_secret();
+  if (!secret) return forward_error(secret);
+  step_secret = *secret;
   const char* slurm_node_name = std::getenv("SLURMD_NODENAME");
   const Result<KeyPair> key_pair = slurm_node_name != nullptr ? generate_key_pair() : KeyPair();
   if (!key_pair) return forward_error(key_pair);

@@ -5,7 +5,7 @@
 // prefix, because login scripts write to the same stream.
 //
 // Under srun, all agents start at once. Those with a relay print its address, and each agent reads a list of
-// such addresses before it starts its node server.
+// such addresses before it starts its node server. Greetings and input have an HMAC (step_secret.h).
 #pragma once
 
 #include <functional>
@@ -51,6 +51,9 @@ struct HostReport {
 
   TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id)
 };
+
+// An agent prints this line while it waits for its delegated hosts.
+inline constexpr std::string_view kAgentHeartbeat = "tgfs-agent heartbeat";
 
 using ReportHandler = std::function<void(const HostReport&)>;
 

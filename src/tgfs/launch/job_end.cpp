@@ -1,14 +1,19 @@
 #include "tgfs/launch/job_end.h"
 
+#include <re2/re2.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
+#include <map>
+#include <set>
 
-#include "base/common/file_descriptor.h"
+#include "base/common/lines.h"
 #include "base/common/time.h"
+#include "provider/process/process.h"
 #include "provider/process/procfs.h"
 #include "runtime/session/job_signals.h"
+#include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
 namespace {
@@ -21,15 +26,43 @@ std::string_view get_variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
-// A step's daemon has the title `slurmstepd: [JOB.STEP]`. The step `extern` only ends after all others.
+// Returns `JOB.STEP` if `pid` has the environment of a Slurm task, or else an empty string.
+std::string find_task_step(pid_t pid) {
+  std::map<std::string, std::string> variables = {{"SLURM_STEP_ID", "batch"}};
+  const std::string environment = read_process_file(pid, "environ");
+  for (const std::string_view entry : split_fields(environment, '\0'))
+    variables[std::string(entry.substr(0, entry.find('=')))] = entry.substr(entry.find('=') + 1);
+  return variables.contains("SLURMD_NODENAME") ? variables["SLURM_JOB_ID"] + '.' + variables["SLURM_STEP_ID"]
+                                               : "";
+}
+
+// The mount option hidepid hides root's slurmstepd, which is the parent of each task.
+bool has_hidden_parent(pid_t pid) {
+  const auto stat = process::Process::open(pid).and_then(&process::Process::read_stat);
+  return stat && stat->parent_pid > 1 && read_process_file(stat->parent_pid, "comm").empty();
+}
+
+// A step's daemon has the title `slurmstepd: [JOB.STEP]`. The step `extern` only ends after all others, and
+// the steps of other sessions wait like this one.
 bool has_other_steps() {
-  const std::string prefix = fmt::format("slurmstepd: [{}.", get_variable("SLURM_JOB_ID"));
-  const std::string own_title = fmt::format("{}{}]", prefix, get_variable("SLURM_STEP_ID"));
-  return std::ranges::any_of(process::list_ids("/proc").value_or(std::vector<pid_t>()), [&](pid_t pid) {
-    if (!is_slurm_step_daemon(pid)) return false;
-    const std::string title = read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
-    return title.starts_with(prefix) && !title.starts_with(own_title) &&
-           !title.starts_with(prefix + "extern");
+  static const RE2 kTitle(R"(^slurmstepd: \[([^\] ]+))");
+  const std::string prefix = fmt::format("{}.", get_variable("SLURM_JOB_ID"));
+  std::set<std::string> ignored_steps = {prefix + "extern",
+                                         prefix + std::string(get_variable("SLURM_STEP_ID"))};
+  std::set<std::string> steps;
+  for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
+    const std::string name = read_process_file(pid, "comm");
+    if (std::string step; name == "slurmstepd\n") {
+      if (RE2::PartialMatch(read_process_file(pid, "cmdline"), kTitle, &step)) steps.insert(step);
+    } else if (name == "tgfs\n" &&
+               read_process_file(pid, "cmdline").ends_with(std::string_view("\0agent\0", 7))) {
+      ignored_steps.insert(find_task_step(pid));
+    } else if (has_hidden_parent(pid)) {
+      steps.insert(find_task_step(pid));
+    }
+  }
+  return std::ranges::any_of(steps, [&](const std::string& step) {
+    return step.starts_with(prefix) && !ignored_steps.contains(step);
   });
 }
 

@@ -52,10 +52,6 @@ std::string format_tag_variable(const std::string& tag) {
   return fmt::format("{}={}", process::kSessionTagVariable, tag);
 }
 
-std::string read_process_file(pid_t pid, std::string_view name) {
-  return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
-}
-
 bool has_entry(const std::string& entries, const std::string& entry) {
   return ('\0' + entries).find('\0' + entry + '\0') != std::string::npos;
 }
@@ -106,6 +102,10 @@ int choose_exit_signal(ProcessKind kind, Duration elapsed) {
 }
 
 }  // namespace
+
+std::string read_process_file(pid_t pid, std::string_view name) {
+  return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+}
 
 std::string get_session_tag(const SessionDirectory& session) {
   std::error_code error;

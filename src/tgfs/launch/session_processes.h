@@ -14,6 +14,9 @@
 
 namespace tgfs {
 
+// Returns the content of /proc/PID/NAME, or an empty string.
+std::string read_process_file(pid_t pid, std::string_view name);
+
 // Returns a name of the session that is unique across hosts.
 std::string get_session_tag(const SessionDirectory& session);
 

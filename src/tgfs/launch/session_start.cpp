@@ -40,18 +40,25 @@ Result<MessagesByName> start_simulation(const SessionDirectory& session, const L
 }
 
 // On a saturated host, the forks and execs of a daemon take about 25 ms, so those of the two overlap.
-Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
+Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                           Duration timeout) {
   if (const std::string warning = explain_ptrace_restriction(); !warning.empty())
     print_diagnostic("warning: " + warning);
   get_background_threads().submit_job(process::prepare_user_mode_timers);
   const DaemonOptions front_end_options = make_local_daemon_options(session, plan, DaemonMode::kFrontEnd);
-  const DaemonOptions node_options = make_local_daemon_options(session, plan, DaemonMode::kNode);
+  DaemonOptions node_options = make_local_daemon_options(session, plan, DaemonMode::kNode);
+  node_options.join_timeout = std::max(timeout, kDefaultLaunchTimeout);
   StartingDaemon front_end(get_session_tag(session), format_daemon_arguments(front_end_options));
   StartingDaemon node(get_session_tag(session), format_daemon_arguments(node_options));
   if (const auto address = wait_for_daemon(front_end, front_end_options); !address)
     return forward_error(address);
   node.send_input("\n");
-  if (const auto address = wait_for_daemon(node, node_options); !address) return forward_error(address);
+  if (const auto address = wait_for_daemon(node, node_options); !address) {
+    const Error& error = address.error();
+    if (!error.message.starts_with("cannot join")) return forward_error(address);
+    return make_error(error.code, "{}; `ulimit -n` or `ulimit -u` may be too low, or else raise --timeout",
+                      error.message);
+  }
   return wait_for_roster(session, 1, kLocalStallTimeout);
 }
 
@@ -62,7 +69,7 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
   if (saved && request.key) saved = session.save_state(SavedState::kKeyFile, request.key_file);
   if (!saved) return forward_error(saved);
-  if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan);
+  if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan, request.timeout);
   const Result<std::string> address = start_front_end(session, plan);
   if (!address) return forward_error(address);
   if (plan.kind == SessionKind::kFrontEndOnly) {
@@ -174,7 +181,8 @@ std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, co
 }
 
 bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
-  if (!has_saved_roster(session) || session.has_state(SavedState::kShutdownRecord)) return false;
+  if (!session.has_state(SavedState::kAddress) || session.has_state(SavedState::kShutdownRecord))
+    return false;
   if (plan.is_single_host()) return has_session_processes(get_session_tag(session));
   return plan.remote.slurm_job.empty() ||
          query_allocation_state(plan.remote.slurm_job) != AllocationState::kEnded;

@@ -19,6 +19,7 @@ namespace {
 // A front end that does not answer within this time is replaced.
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kReattachTimeout = std::chrono::seconds(2);
+constexpr Duration kRejoinTimeout = std::chrono::seconds(10);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(15);
 
 using Names = std::set<std::string>;
@@ -106,14 +107,20 @@ class SessionShutdown {
   Status shut_down_with_new_front_end() {
     if (Status removed = remove_stale_mount(session_); !removed) return removed;
     if (plan_.kind == SessionKind::kSimulated) return {};
-    if (!has_saved_roster(session_))
-      return has_saved_address() && !plan_.hosts.empty() ? make_error(ENOENT, "its roster is lost")
-                                                         : Status();
+    const bool is_roster_lost = !has_saved_roster(session_);
+    if (is_roster_lost && !has_saved_address()) return {};
+    if (is_roster_lost && plan_.has_launcher()) return make_error(ENOENT, "its roster is lost");
+    if (is_roster_lost && plan_.hosts.empty() && !session_.has_state(SavedState::kRoster)) return {};
     LaunchPlan plan = plan_;
     plan.mount_point.clear();
-    return restart_front_end(session_, plan).and_then([this](const std::string& /*address*/) {
-      return request_shutdown(/*should_wait=*/true);
-    });
+    if (const auto address = restart_front_end(session_, plan); !address) return forward_error(address);
+    if (is_roster_lost) {
+      // Only the daemons that join again are known.
+      unconfirmed_nodes_ = removed_nodes_ = {kUnknownNodes};
+      if (Result<AdminClient> client = AdminClient::connect(session_.get_path()))
+        std::ignore = wait_until_up(*client, SIZE_MAX, {.stall_timeout = kRejoinTimeout});
+    }
+    return request_shutdown(/*should_wait=*/true);
   }
 
   // A removed node cannot confirm the shutdown, and may have stopped processes before it became silent.
@@ -179,7 +186,7 @@ class SessionShutdown {
 
   // Leaves the daemons that were not reached in `unconfirmed_daemons_`.
   Status send_exits() {
-    if (plan_.is_single_host() || !key_) unconfirmed_daemons_.clear();
+    if (plan_.kind == SessionKind::kSimulated || !key_) unconfirmed_daemons_.clear();
     if (unconfirmed_daemons_.empty()) return {};
     return deliver_exits(unconfirmed_daemons_, *key_, should_resume_, plan_.orphan_timeout)
         .map([this](std::vector<DaemonIdentity> daemons) { unconfirmed_daemons_ = std::move(daemons); });

@@ -93,9 +93,13 @@ struct JoinOptions {
 uint32_t count_upper_relays(const LaunchPlan& plan, const std::vector<PlannedDaemon>& nodes) {
   const uint64_t machine_index = nodes.front().node_index / nodes.size();
   const uint64_t machine_count = (plan.workload.node_count + nodes.size() - 1) / nodes.size();
+  const uint64_t local_count = (nodes.size() + plan.fan_out - 1) / plan.fan_out;
   uint32_t relay_count = 0;
-  for (uint64_t size = plan.fan_out; size < machine_count && machine_index % size == 0; size *= plan.fan_out)
-    ++relay_count;
+  for (uint64_t index = machine_index * local_count; index < (machine_index + 1) * local_count; ++index) {
+    for (uint64_t size = plan.fan_out; size < machine_count * local_count && index % size == 0;
+         size *= plan.fan_out)
+      ++relay_count;
+  }
   return relay_count;
 }
 

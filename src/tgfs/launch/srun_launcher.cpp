@@ -7,6 +7,7 @@
 
 #include "base/common/parsing.h"
 #include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/step_secret.h"
 
 namespace tgfs {
 namespace {
@@ -69,6 +70,9 @@ class SrunLauncher {
     Status written =
         session_.save_state(SavedState::kStepHosts, fmt::format("{}\n", fmt::join(hosts_, "\n")));
     if (!written) return written;
+    const Result<SessionKey> secret = export_step_secret(deadline_);
+    if (!secret) return forward_error(secret);
+    secret_ = *secret;
     std::vector<std::string> arguments = {"srun",
                                           "--job-name=tgfs",
                                           "--nodelist=" + node_file,
@@ -89,7 +93,9 @@ class SrunLauncher {
       arguments.insert(arguments.begin(), prefix.begin(), prefix.end());
     }
     if (component_) arguments.push_back(fmt::format("--het-group={}", *component_));
-    arguments.insert(arguments.end(), {"/bin/sh", "-c", kTaskScript, "sh", request_.remote.tgfs_path});
+    arguments.insert(arguments.end(),
+                     {"/bin/sh", "-c", fmt::format("{}; {}", kDecodeSecretCommand, kTaskScript), "sh",
+                      request_.remote.tgfs_path});
     return start_session_process(request_.session_tag,
                                  {.arguments = arguments,
                                   .log_file = session_.get_log_path(fmt::format(
@@ -110,8 +116,12 @@ class SrunLauncher {
                      make_error(ENOENT, "{}", explain_launcher_output(fields.second, request_.remote)));
                  !greeting) {
         complete_host({fields.first, greeting.error().message});
-      } else if (const std::optional<PublicKey> key = parse_greeting_key(line)) {
+      } else if (const std::optional<PublicKey> key = parse_greeting_key(verify_line(secret_, line))) {
         agent_keys_.push_back(*key);
+      } else {
+        complete_host(
+            {fields.first,
+             "its greeting is not authentic: srun's output was altered, or the host has an older tgfs"});
       }
       return silent_hosts.empty();
     };
@@ -135,7 +145,7 @@ class SrunLauncher {
   Status collect_reports() {
     request_.timeout = get_delegate_timeout(deadline_);
     request_.relay_hosts = choose_relay_hosts(hosts_, relay_count_);
-    process_->send_input(format_request(request_));
+    process_->send_input(sign_line(secret_, format_request(request_)));
     const auto handle_line = [this](const std::string& line) {
       if (const std::optional<HostReport> report = parse_report(line)) complete_host(*report);
       record_output(line);
@@ -166,7 +176,7 @@ class SrunLauncher {
       });
       if (!status) return status;
     }
-    process_->send_input(format_relays(addresses));
+    process_->send_input(sign_line(secret_, format_relays(addresses)));
     return {};
   }
 
@@ -195,6 +205,7 @@ class SrunLauncher {
   std::set<std::string> pending_hosts_;
   size_t relay_count_;                 // As planned for all hosts. Those that answer run them.
   std::vector<PublicKey> agent_keys_;  // Of the current step.
+  SessionKey secret_{};                // Of the current step.
   std::unique_ptr<Subprocess> process_;
   int step_count_ = 0;
   std::string srun_message_;

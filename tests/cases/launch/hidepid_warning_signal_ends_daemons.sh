@@ -1,10 +1,7 @@
 #!/bin/bash
-# The nodes mount /proc with hidepid=2. A job that handles SIGTERM gets SIGCONT and SIGTERM, as from the warning of
-# `sbatch --signal=TERM`, and keeps running. The agent cannot see the slurmstepd of the job's step, so it ends the
-# daemons at once. The manual says that it does so only "once the job's other steps there have ended".
+# With hidepid=2, the daemons outlive a SIGCONT and SIGTERM that the job's ranks survive.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

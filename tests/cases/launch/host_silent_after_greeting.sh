@@ -1,8 +1,5 @@
 #!/bin/bash
-# A host goes silent right after its agent's greeting. Nobody takes over its subtree, so `tgfs up` never contacts those
-# healthy hosts, and reports them as "no answer to ssh". Expected: by docs/launch.md, another host takes over the
-# subtree of one that is silent for a second.
-# expected_failure: strict
+# Another host takes over the subtree of one that is silent after its greeting.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh

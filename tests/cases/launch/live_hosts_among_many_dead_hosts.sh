@@ -1,7 +1,5 @@
 #!/bin/bash
-# The ssh launcher has at most 256 connections, and one to a dead host is held until --timeout. With more dead hosts
-# than that, live hosts stay in the queue, are never contacted, and are reported as "no answer to ssh".
-# expected_failure: strict
+# `tgfs up` reaches each live host among about 500 dead ones.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh

@@ -1,7 +1,5 @@
 #!/bin/bash
-# `tgfs sim join` starts one relay for all its node servers, whatever --fan-out is. With 16 nodes on each machine and
-# --fan-out 4, each relay has 16 children while no relay has failed.
-# expected_failure: strict
+# No relay of `tgfs sim join` has more children than --fan-out.
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then nodes_per_machine=16; else nodes_per_machine=4; fi

@@ -1,10 +1,7 @@
 #!/bin/bash
-# Two sessions observe one Slurm job, as `tgfs watch` and a `tgfs up` do, and the job completes. Each agent takes the
-# other's step for a step of the job and waits for it, so the job holds its nodes in COMPLETING until SIGKILL after
-# KillWait. Expected: the step takes no resources from the job and ends with it at the latest.
+# With two sessions on one Slurm job, the completed job releases its nodes before KillWait.
 # user: root
 # packages: slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 eval "$(declare -f start_slurm | sed s/KillWait=1/KillWait=30/)" # Slurm's default.

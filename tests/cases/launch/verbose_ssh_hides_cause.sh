@@ -1,10 +1,7 @@
 #!/bin/bash
-# The user's ssh configuration has `LogLevel VERBOSE`, and tgfs is missing on a host. `tgfs up` takes the last line of
-# ssh for the cause, and prints "Bytes per second: sent ..., received ...". The shell's error is in no output or log.
-# Expected: `up` names failed hosts with the cause.
+# With `LogLevel VERBOSE`, `tgfs up` still names the cause of a host's failure.
 # user: root
 # packages: openssh-client openssh-server
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mount -t tmpfs -o mode=755 tmpfs /run

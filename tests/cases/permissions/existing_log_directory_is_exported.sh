@@ -1,8 +1,5 @@
 #!/bin/bash
-# The session directory is an existing directory that already has the user's own `logs/`. Without any --export, the
-# namespace presents that whole tree, not only the daemons' logs. Expected: a real directory is visible only if it is
-# exported. A refusal of the directory is accepted.
-# expected_failure: strict
+# A node's `logs/` does not present the user's own files in the session's log directory.
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then directory=session/logs; else directory=session/output; fi

@@ -1,9 +1,6 @@
 #!/bin/bash
-# A host name contains U+009B, the 8-bit Control Sequence Introducer. `tgfs stacks --format json` prints it unescaped,
-# whereas the text format, `tgfs topology --format json` and the JSON of group results escape it. Expected: no output
-# format can drive a terminal.
+# `tgfs stacks --format json` escapes U+009B in a host name.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then printf 'host\xc2\x9b31m' > /proc/sys/kernel/hostname; fi # Of the case's UTS namespace.

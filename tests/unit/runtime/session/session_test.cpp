@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "runtime/session/session_directory.h"
 #include "runtime/session/session_key.h"
@@ -62,6 +63,14 @@ TEST_F(SessionTest, ClearingKeepsOnlyTheEpoch) {
   EXPECT_EQ(session_.load_state(SavedState::kRoster), "");
   EXPECT_EQ(load_key(session_.get_key_path()).error().code, ENOENT);
   EXPECT_EQ(session_.increment_epoch(), 2U);
+}
+
+TEST_F(SessionTest, StaleMarkerOfAnEarlierReleaseDoesNotClaimAKey) {
+  std::ofstream(path_ + "/.tgfs-session").close();
+  ASSERT_TRUE(load_or_create_key(session_.get_key_path()));
+  EXPECT_FALSE(SessionDirectory::open(path_));
+  std::ofstream(path_ + "/address") << "127.0.0.1:7000";
+  EXPECT_TRUE(SessionDirectory::open(path_));
 }
 
 TEST_F(SessionTest, LockExcludesOtherProcessesAndNamesItsHolder) {
