@@ -1,5 +1,7 @@
 #include "filter/predicate.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <array>
 #include <compare>
@@ -35,12 +37,28 @@ Result<Matcher> create_comparison_matcher(std::string_view symbol, std::string_v
     };
   }
   const Result<Number> bound = parse_number(operand);
-  if (!bound) return make_error(EINVAL, "operator '{}' needs a number, got '{}'", symbol, operand);
+  // parse_number reads only the first word.
+  if (!bound || operand.find_first_of(" \t\r\n\v\f") != std::string_view::npos)
+    return make_error(EINVAL, "operator '{}' needs a number, got '{}'", symbol, operand);
   return [symbol, bound = *bound](std::string_view text) {
     const Result<Number> value = parse_number(text);
     if (!value) return false;
     return *value == bound ? symbol.ends_with('=') : (*value < bound) == symbol.starts_with('<');
   };
+}
+
+// Whether `operand` continues with another comparison. As part of a text or a pattern, that would make `!=`,
+// `!~` and `||` select every process.
+bool has_second_comparison(std::string_view operand, bool is_pattern) {
+  if (operand.find_first_of("~=<>") == std::string_view::npos) return false;
+  static const RE2 kAfterPattern(R"((?i)(&&|\|\||\s(and|or|&)\s)[\s(!]*(not\s+)?\w+\s*!?[~=<>])"
+                                 R"(|[\s,;&|]\w+\s*(!?~|[!<>]=|==?\s*\w|[<>]\s*[\d.]+\s*$))",
+                                 RE2::Latin1);
+  static const RE2 kAfterText(R"(^[~=<>]|[\s,;&|(]\w+\s*!?[~=<>])", RE2::Latin1);
+  // The name of a C++ operator function is no comparison.
+  std::string text(operand);
+  RE2::GlobalReplace(&text, R"(operator\s*[!~=<>]+)", "operator");
+  return RE2::PartialMatch(text, is_pattern ? kAfterPattern : kAfterText);
 }
 
 Result<Predicate> create_predicate(std::string_view expression) {
@@ -56,6 +74,12 @@ Result<Predicate> create_predicate(std::string_view expression) {
   const std::string_view operand = expression.substr(symbol->size());
   const bool is_pattern = symbol->ends_with('~');
   if (subject == "stack" && !is_pattern) return make_error(EINVAL, "stack takes only the operators ~ and !~");
+  if (has_second_comparison(operand, is_pattern)) {
+    return make_error(EINVAL,
+                      "where takes one comparison, but '{}' has another operator; to match it as text, use ~ "
+                      "and put the operator in brackets, such as [=]",
+                      operand);
+  }
   auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand, subject == "stack")
                             : create_comparison_matcher(*symbol, trim_text(operand));
   if (!matcher) return forward_error(matcher);

@@ -8,6 +8,11 @@
 namespace tgfs {
 namespace {
 
+// Each path of at most PATH_MAX bytes is within this limit.
+constexpr size_t kMaxComponentCount = 2048;
+// Bounds the recursion depth of an expansion.
+constexpr size_t kMaxSelectorCount = 64;
+
 // Parses `@SET[:key=value...]`, and appends its options to `option_items`.
 Status parse_selector(std::string_view text, PathComponent& component,
                       std::vector<std::string_view>& option_items) {
@@ -48,6 +53,9 @@ Result<Path> parse_path(std::string_view text) {
   const Status status = for_each_field(text, '/', [&](std::string_view name) -> Status {
     if (name.empty() || name == ".") return {};
     if (name == "..") return make_error(EINVAL, "path {} has the component '..'", quote_excerpt(text));
+    if (path.components.size() == kMaxComponentCount)
+      return make_error(ENAMETOOLONG, "path {} has more than {} components", quote_excerpt(text),
+                        kMaxComponentCount);
     PathComponent& component = path.components.emplace_back();
     if (name.starts_with('@') && !name.starts_with("@@"))
       return parse_selector(name, component, option_items);
@@ -55,6 +63,9 @@ Result<Path> parse_path(std::string_view text) {
     return {};
   });
   if (!status) return forward_error(status);
+  if (path.get_selector_count() > kMaxSelectorCount)
+    return make_error(ENAMETOOLONG, "path {} has more than {} selectors", quote_excerpt(text),
+                      kMaxSelectorCount);
   if (option_items.empty()) return path;
   auto options = parse_options(option_items);
   if (!options) return forward_error(options);

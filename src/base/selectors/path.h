@@ -16,6 +16,10 @@ struct PathComponent {
   bool is_selector = false;
   std::string text;              // A literal name (`@@` decoded), or a selector's SET as written.
   std::optional<NameSet> names;  // A selector's set. Empty for `@all` and for a literal name.
+
+  bool matches_name(std::string_view name) const {
+    return is_selector ? !names || names->contains(name) : text == name;
+  }
 };
 
 struct Path {
@@ -26,7 +30,7 @@ struct Path {
 };
 
 // Parses a path relative to the namespace's root; empty components and `.` are skipped, and `..` is refused.
-// Returns EINVAL with the cause. Filter options are collected, not checked: FilterFactory checks them.
+// Returns EINVAL or ENAMETOOLONG. Filter options are collected, not checked: FilterFactory checks them.
 Result<Path> parse_path(std::string_view text);
 
 // Returns text that parses to the same components, without the options.

@@ -76,6 +76,7 @@ class GroupManager final : public GroupService {
   FilterFactory filters_;
   ReadResources resources_;
   PathLookup lookup_;
+  JobHistory job_history_;
   SharedTrips<SharedOpen> shared_opens_;
   SharedTrips<Report> shared_reads_;
   OperationQueues queues_;

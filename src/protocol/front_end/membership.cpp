@@ -94,7 +94,9 @@ Status check_quorum(const Quorum& quorum, const Membership& membership) {
                       *quorum.percent, share.reached_count, total_count, share.unit,
                       format_undecided(membership.undecided));
   }
-  return {};
+  // No share counts a missing node that may have a second claimant, or a process that may be a rank.
+  if (*quorum.percent < 100 || membership.undecided.empty()) return {};
+  return make_error(EHOSTUNREACH, "quorum=100% is not met: {}", format_undecided(membership.undecided));
 }
 
 }  // namespace tgfs

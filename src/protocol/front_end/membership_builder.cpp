@@ -4,6 +4,7 @@
 #include <numeric>
 #include <system_error>
 
+#include "base/common/parsing.h"
 #include "protocol/front_end/job_alias.h"
 #include "protocol/overlay/layout.h"
 #include "protocol/overlay/open_state.h"
@@ -66,9 +67,32 @@ void qualify_duplicates(MemberTable& table, const Roster& roster) {
   table.names = NameTable(std::move(runs));
 }
 
+// Appends the ranks that the size of a job implies. A rank in `members` is known not to be pruned.
+void append_implied_ranks(std::vector<NameRun>& runs, const std::string& prefix, const SelectorScope& scope,
+                          const NameTable& members) {
+  const NameRun all_ranks{.prefix = prefix, .count = scope.job_size};
+  if (scope.pruned_ranks.empty()) return runs.push_back(all_ranks);
+  for (const NameRun& run : members.find_missing({&all_ranks, 1})) {
+    for (uint32_t index = 0; index < run.count; ++index) {
+      const std::string name = get_name(run, index);
+      if (!is_pruned(scope.pruned_ranks, name.substr(prefix.size()))) append_name(runs, name);
+    }
+  }
+}
+
+// Returns what the component of `path` at `depth` is in the match `name`.
+std::string_view get_matched_component(const Path& path, size_t depth, std::string_view name) {
+  if (!path.components[depth].is_selector) return path.components[depth].text;
+  for (const PathComponent& component : std::span(path.components).first(depth)) {
+    if (component.is_selector) name.remove_prefix(name.find('/') + 1);
+  }
+  return name.substr(0, name.find('/'));
+}
+
 // Returns the names that `selector` asks for, or that a job's size implies, in each of `scopes`.
 Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
-                                                 const std::map<std::string, SelectorScope>& scopes) {
+                                                 const std::map<std::string, SelectorScope>& scopes,
+                                                 const NameTable& members) {
   const std::vector<NameRun> requested = selector.names ? selector.names->get_runs() : std::vector<NameRun>{};
   std::vector<NameRun> expected;
   uint64_t count = 0;
@@ -84,7 +108,7 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
       return make_error(E2BIG, "the selectors name more than {} members", NameSet::kMaxSize);
     }
     if (expected.empty()) expected.reserve(requested.size());
-    if (!selector.names && is_job(scope)) expected.push_back({.prefix = prefix, .count = scope.job_size});
+    if (!selector.names && is_job(scope)) append_implied_ranks(expected, prefix, scope, members);
     for (const NameRun& run : requested) expected.emplace_back(run).prefix.insert(0, prefix);
   }
   return expected;
@@ -133,6 +157,7 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
         span.first_node, uint64_t{span.first_node} + span.node_count);
   }
   has_writable_member_ |= record.has_writable_member;
+  rank_depth_ = std::max(rank_depth_, record.rank_depth);
   is_exclusive_ &= record.is_exclusive;
   if (record.scopes == previous_scopes_) return;
   previous_scopes_ = record.scopes;
@@ -142,22 +167,28 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     // order.
     merged.job_size = std::max(merged.job_size, scope.job_size);
     merged.is_size_known |= scope.is_size_known;
+    merged.pruned_ranks = std::max(merged.pruned_ranks, scope.pruned_ranks);
+    merged.job_name = std::max(merged.job_name, scope.job_name);
+    if (scope.run_id != 0 && !scope.job_name.empty()) run_ids_by_job_[scope.job_name].insert(scope.run_id);
   }
 }
 
 Result<Membership> MembershipBuilder::build_membership(const Path& path, const Roster& roster,
-                                                       uint64_t target_count, Undecided undecided) {
+                                                       OpenTargets targets) {
   auto membership = build_table(roster);
   if (!membership) return membership;
   JobSurvey survey = build_survey(membership->table);
   if (const Status status = remove_other_jobs(path, *membership); !status) return forward_error(status);
   if (is_exclusive_) remove_ambiguous_ranks(*membership, roster);
+  record_ambiguous_ranks(path, *membership, targets.missing_nodes);
+  remove_ranks_claimed_by(targets.missing_nodes, path, *membership);
+  apply_earlier_job_sizes();
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);
-  explain_missing_members(*missing, roster, undecided);
-  membership->undecided = std::move(undecided);
-  membership->shares = compute_shares(path, *membership, target_count);
+  explain_missing_members(path, *missing, roster, targets.undecided);
+  membership->undecided = std::move(targets.undecided);
+  membership->shares = compute_shares(path, *membership, targets.count);
   if (!is_exclusive_) qualify_duplicates(membership->table, roster);
   return membership;
 }
@@ -249,6 +280,73 @@ void MembershipBuilder::remove_ambiguous_ranks(Membership& membership, const Ros
   membership = select_indexes(membership, all - ambiguous);
 }
 
+std::optional<std::pair<std::string, uint32_t>> MembershipBuilder::identify_rank(
+    const Path& path, std::string_view name) const {
+  if (rank_depth_ == 0 || rank_depth_ >= path.components.size()) return std::nullopt;
+  const auto rank = parse_unsigned<uint32_t>(get_matched_component(path, rank_depth_, name));
+  if (!rank) return std::nullopt;
+  if (nodes_by_resolved_job_.size() == 1) return std::pair(nodes_by_resolved_job_.begin()->first, *rank);
+  return std::pair(std::string(get_matched_component(path, rank_depth_ - 1, name)), *rank);
+}
+
+void MembershipBuilder::record_ambiguous_ranks(const Path& path, const Membership& membership,
+                                               const RangeSet& missing_nodes) {
+  // Every claimant of a selected rank matches a path that ends with the rank or with one of its files.
+  const bool has_all_claims = !membership.nodes.empty() && nodes_by_resolved_job_.size() == 1 &&
+                              rank_depth_ < path.components.size() &&
+                              rank_depth_ + 2 >= path.components.size() &&
+                              has_literal_component(path, 0, kJobsDirectory);
+  JobObservations* job = has_all_claims ? history_.find_job(nodes_by_resolved_job_.begin()->first) : nullptr;
+  if (job != nullptr && (job->claiming_nodes & missing_nodes).empty()) {
+    const PathComponent& component = path.components[rank_depth_];
+    std::exchange(job->ambiguous_ranks, {}).for_each([&](uint64_t rank) {
+      if (!component.matches_name(std::to_string(rank))) job->ambiguous_ranks.insert(rank);
+    });
+  }
+  for (const auto& [cause, affected] : undecided_) {
+    if (cause.code != ENOTUNIQ) continue;
+    for (const NameRun& run : affected.names) {
+      for (uint32_t index = 0; index < run.count; ++index) {
+        if (const auto rank = identify_rank(path, get_name(run, index)))
+          history_.add_ambiguous_rank(rank->first, rank->second, affected.nodes);
+      }
+    }
+  }
+}
+
+void MembershipBuilder::remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path,
+                                                Membership& membership) {
+  if (rank_depth_ == 0 || !history_.has_claiming_node(missing_nodes)) return;
+  const NameTable& names = membership.table.names;
+  RangeSet ambiguous;
+  RangeSet nodes;
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    const auto rank = identify_rank(path, names.get_name(index));
+    if (!rank) continue;
+    const JobObservations* job = history_.find_job(rank->first);
+    if (job == nullptr || !job->ambiguous_ranks.contains(rank->second)) continue;
+    const RangeSet claiming_nodes = job->claiming_nodes & missing_nodes;
+    if (!claiming_nodes.empty()) ambiguous.insert(index);
+    nodes |= claiming_nodes;
+  }
+  if (ambiguous.empty()) return;
+  const Error cause{ENOTUNIQ, "ambiguous: a missing node also claimed the rank in its last answer"};
+  undecided_[cause] = {names.select_runs(ambiguous), nodes};
+  membership = select_indexes(membership, RangeSet::from_range(0, names.size()) - ambiguous);
+}
+
+// A node on which all ranks have exited no longer has the job.
+void MembershipBuilder::apply_earlier_job_sizes() {
+  if (run_ids_by_job_.empty()) return;
+  for (auto& [selector_index, scopes] : scopes_) {
+    for (auto& [prefix, scope] : scopes) {
+      const auto run_ids = run_ids_by_job_.find(scope.job_name);
+      if (is_job_without_size(scope) && run_ids != run_ids_by_job_.end())
+        scope.job_size = history_.update_size(scope.job_name, scope.job_size, run_ids->second);
+    }
+  }
+}
+
 Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path& path,
                                                                      const NameTable& members) const {
   std::vector<NameRun> missing = list_undecided_names();
@@ -257,7 +355,7 @@ Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path&
     if (!component.is_selector) continue;
     const auto scopes = scopes_.find(selector_index++);
     if (scopes == scopes_.end()) break;
-    auto expected = list_expected_names(component, scopes->second);
+    auto expected = list_expected_names(component, scopes->second, members);
     if (!expected) return expected;
     // A selector before the last matched the prefixes of the next selector's scopes.
     std::vector<NameRun> matched = excluded_;
@@ -278,8 +376,8 @@ Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path&
   return missing;
 }
 
-void MembershipBuilder::explain_missing_members(const std::vector<NameRun>& missing, const Roster& roster,
-                                                Undecided& undecided) const {
+void MembershipBuilder::explain_missing_members(const Path& path, const std::vector<NameRun>& missing,
+                                                const Roster& roster, Undecided& undecided) const {
   undecided.missing_members = fold_runs(missing);
   const auto add_record = [&](const Error& cause, std::span<const NameRun> names, const RangeSet& nodes) {
     undecided.causes.push_back(
@@ -292,8 +390,8 @@ void MembershipBuilder::explain_missing_members(const std::vector<NameRun>& miss
     const auto names = NameTable(missing_names.find_missing(affected.names)).find_missing(affected.names);
     if (!names.empty()) add_record(cause, names, affected.nodes);
   }
-  // Without a size, a job may have ranks above the highest that was found.
-  if (missing.empty() && !has_scope(is_job_without_size)) return;
+  // Without a size, a job may have ranks above the highest that was found. A node's part has no size.
+  if (missing.empty() && is_merged_path(path) && !has_scope(is_job_without_size)) return;
   for (const auto& [cause, affected] : unidentified_ranks_) add_record(cause, {}, affected.nodes);
 }
 
@@ -302,8 +400,7 @@ std::vector<Share> MembershipBuilder::compute_shares(const Path& path, const Mem
   const Undecided& undecided = membership.undecided;
   const uint64_t decided_count = membership.table.names.size() + count_names(excluded_);
   const bool has_job = has_scope(is_job);
-  std::vector<Share> shares{has_job ? Share{decided_count, undecided.missing_members.count, "ranks"}
-                                    : Share{decided_count, count_names(list_undecided_names()), "members"}};
+  std::vector<Share> shares{{decided_count, undecided.missing_members.count, has_job ? "ranks" : "members"}};
   // The size of a single job shows what the missing nodes have of it.
   if (has_job && !has_scope(is_job_without_size) && path.get_selector_count() == 1) return shares;
   // A node that the selector names counts even if the roster lacks it.

@@ -7,19 +7,29 @@
 
 #include <set>
 #include "base/selectors/path.h"
+#include "protocol/front_end/job_history.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/open_state.h"
 #include "protocol/overlay/roster.h"
 
 namespace tgfs {
 
+// The nodes that an open has asked.
+struct OpenTargets {
+  uint64_t count = 0;
+  RangeSet missing_nodes;  // They gave no record.
+  Undecided undecided;     // Names `missing_nodes`.
+};
+
 class MembershipBuilder {
  public:
+  // `build_membership` applies and updates `history`.
+  explicit MembershipBuilder(JobHistory& history) : history_(history) {}
+
   // Adds the state of an OpenOperation. An error adds no members.
   Status add_records(std::string_view state);
-  // `undecided` has those of the open's `target_count` nodes that gave no record. Call it once.
-  Result<Membership> build_membership(const Path& path, const Roster& roster, uint64_t target_count,
-                                      Undecided undecided);
+  // Call it once.
+  Result<Membership> build_membership(const Path& path, const Roster& roster, OpenTargets targets);
 
   bool has_writable_member() const { return has_writable_member_; }
   // See OpenRecord::is_exclusive.
@@ -55,14 +65,22 @@ class MembershipBuilder {
   Status remove_other_jobs(const Path& path, Membership& membership);
   // Moves each rank that several processes claim from `membership` to `undecided_`.
   void remove_ambiguous_ranks(Membership& membership, const Roster& roster);
+  // Returns the job name and the rank of the match `name`, if it is below a rank.
+  std::optional<std::pair<std::string, uint32_t>> identify_rank(const Path& path,
+                                                                std::string_view name) const;
+  void record_ambiguous_ranks(const Path& path, const Membership& membership, const RangeSet& missing_nodes);
+  // Moves each rank whose other claimant was on one of `missing_nodes` from `membership` to `undecided_`.
+  void remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path, Membership& membership);
+  void apply_earlier_job_sizes();
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
-  void explain_missing_members(const std::vector<NameRun>& missing, const Roster& roster,
+  void explain_missing_members(const Path& path, const std::vector<NameRun>& missing, const Roster& roster,
                                Undecided& undecided) const;
   std::vector<Share> compute_shares(const Path& path, const Membership& membership,
                                     uint64_t target_count) const;
   std::vector<NameRun> list_undecided_names() const;
   bool has_scope(bool (*predicate)(const SelectorScope&)) const;
 
+  JobHistory& history_;
   std::vector<NodeRuns> nodes_;
   std::vector<NameRun> runs_;
   std::vector<NameRun> excluded_;
@@ -73,6 +91,8 @@ class MembershipBuilder {
   std::vector<SelectorScope> previous_scopes_;
   std::set<std::string> job_names_;
   std::map<std::string, RangeSet> nodes_by_resolved_job_;
+  std::map<std::string, std::set<uint64_t>> run_ids_by_job_;
+  uint32_t rank_depth_ = 0;
   bool has_writable_member_ = false;
   bool is_exclusive_ = true;
 };

@@ -32,14 +32,27 @@ Status decide_single_file(const OpenContext& context, const Roster& roster, Memb
   }
   if (!context.builder.is_exclusive() && !membership.undecided.empty())
     return make_shared_file_error(context.path, membership.undecided);
+  // A node on which the rank is ambiguous answers with this error, whatever another node has.
+  for (const ErrorRecord& cause : membership.undecided.causes) {
+    if (cause.error.code == ENOTUNIQ)
+      return make_error(ENOTUNIQ, "{} (on {})", cause.error.message, cause.nodes);
+  }
   membership.undecided = {};
   return {};
 }
 
+RangeSet find_answering_nodes(const Coverage& coverage) {
+  RangeSet nodes = coverage.covered;
+  for (const Failure& failure : coverage.failures) nodes -= failure.nodes;
+  return nodes;
+}
+
 Result<Membership> finish_open(OpenContext& context, const Roster& roster, const Coverage& coverage) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
-  auto membership = context.builder.build_membership(context.path, roster, context.targets.size(),
-                                                     find_missing_nodes(roster, context.targets, coverage));
+  auto membership = context.builder.build_membership(
+      context.path, roster,
+      {context.targets.size(), context.targets - find_answering_nodes(coverage),
+       find_missing_nodes(roster, context.targets, coverage)});
   if (!membership) return membership;
   if (membership->nodes.empty()) {
     if (auto refusal = find_refusal(roster, context.targets, coverage)) return tl::unexpected(*refusal);
@@ -70,8 +83,7 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
                  .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
   query.on_done = [&coordinator, splitter, number, open = std::move(open)](Coverage query_coverage) mutable {
     coordinator.end_operation(number);
-    open.targets = query_coverage.covered;
-    for (const Failure& failure : query_coverage.failures) open.targets -= failure.nodes;
+    open.targets = find_answering_nodes(query_coverage);
     std::get<OpenOperation>(open.body).path = splitter->format_default_path();
     open.arguments = splitter->take_node_paths();
     open.on_done = [failures = std::move(query_coverage.failures),
@@ -86,10 +98,11 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 
 }  // namespace
 
-void start_open(Coordinator& coordinator, const OpenParameters& parameters, Callback<OpenedGroup> on_done) {
+void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
+                Callback<OpenedGroup> on_done) {
   const auto& [path, mode, first_read] = parameters;
-  const auto context =
-      std::make_shared<OpenContext>(OpenContext{path, mode, select_targets(coordinator.get_roster(), path)});
+  const auto context = std::make_shared<OpenContext>(
+      OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history)});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
   auto report_group = [&coordinator, context, number,

@@ -3,6 +3,7 @@
 
 #include "protocol/front_end/first_read.h"
 #include "protocol/front_end/group_service.h"
+#include "protocol/front_end/job_history.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -19,6 +20,7 @@ struct OpenParameters {
   std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
 };
 
-void start_open(Coordinator& coordinator, const OpenParameters& parameters, Callback<OpenedGroup> on_done);
+void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
+                Callback<OpenedGroup> on_done);
 
 }  // namespace tgfs

@@ -48,13 +48,19 @@ Status SelectorSplitter::add_candidates(std::string_view state) {
 
 void SelectorSplitter::add_record(NodeId node, const OpenRecord& record) {
   std::vector<std::string> selected_names;
-  for (const NameRun& run : record.members) {
-    for (uint32_t index = 0; index < run.count; ++index) {
-      std::string name = get_name(run, index);
-      name.erase(0, name.rfind('/') + 1);  // What the earlier selectors matched.
-      if (names_.contains(name)) selected_names.push_back(std::move(name));
+  const auto select_names = [&](std::span<const NameRun> runs) {
+    for (const NameRun& run : runs) {
+      for (uint32_t index = 0; index < run.count; ++index) {
+        std::string name = get_name(run, index);
+        name.erase(0, name.rfind('/') + 1);  // What the earlier selectors matched.
+        if (names_.contains(name)) selected_names.push_back(std::move(name));
+      }
     }
-  }
+  };
+  select_names(record.members);
+  // A node reports the cause of an absence only for a name that it receives.
+  for (const Absence& absence : record.absent_ranks) select_names(absence.names);
+  for (const Absence& absence : record.undecided) select_names(absence.names);
   if (!selected_names.empty()) paths_by_node_[node] = format_path(selected_names);
 }
 

@@ -29,10 +29,17 @@ Status ignore_absence(const Error& error) {
   return tl::unexpected(error);
 }
 
+// A view can put other entries beside a job's ranks.
+bool is_rank_name(const JobRanks& job, const std::string& name) {
+  return parse_numeric_name(name) && !is_pruned(job.pruned_ranks, name);
+}
+
 // Ranks count from 0, so without a size the highest rank implies the lower ones.
 uint32_t estimate_job_size(const JobRanks& job, std::span<const DirectoryEntry> ranks) {
   if (job.size > 0) return job.size;
-  uint32_t highest_rank = ranks.empty() ? 0 : parse_numeric_name(ranks.back().name).value_or(0);
+  const auto last = std::find_if(ranks.rbegin(), ranks.rend(),
+                                 [&](const DirectoryEntry& entry) { return is_rank_name(job, entry.name); });
+  uint32_t highest_rank = last == ranks.rend() ? 0 : parse_numeric_name(last->name).value_or(0);
   for (const AbsentRank& absent : job.absent_ranks)
     highest_rank = std::max(highest_rank, absent.rank.value_or(0));
   return std::min(highest_rank, UINT32_MAX - 1) + 1;
@@ -46,7 +53,9 @@ class PathWalker {
   Result<Expansion> expand_root() && {
     expansion_.memory = std::make_shared<MemoryReservation>(
         tree_.budget, options_.mode == OpenMode::kRead ? MemoryUse::kRead : MemoryUse::kAny);
-    if (const Status status = visit_entry(tree_.root, *tree_.root, 0); !status) return forward_error(status);
+    if (const Status status = visit_entry(tree_.root, tree_.root, 0); !status) return forward_error(status);
+    if (expansion_.matches.empty() && !expansion_.record.undecided.empty())
+      return tl::unexpected(expansion_.record.undecided.front().cause);
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
         !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
       expansion_.job_version = 0;
@@ -55,10 +64,24 @@ class PathWalker {
   }
 
  private:
-  Status visit_entry(const EntryPointer& entry, Entry& parent, size_t depth) {
-    if (depth == path_.components.size()) return add_match(entry, parent);
+  // Only a selector recurses, so the stack does not grow with the number of literal components.
+  Status visit_entry(EntryPointer entry, EntryPointer parent, size_t depth) {
+    for (; depth < path_.components.size() && !is_file(*entry); ++depth) {
+      const PathComponent& component = path_.components[depth];
+      const auto job = find_job(*entry, depth);
+      if (!job) return ignore_absence(job.error());
+      if (component.is_selector) return visit_selected(entry, *job, depth);
+      if (*job) add_absent_ranks(**job, component, /*includes_unidentified=*/is_merged_);
+      is_exclusive_ |= job->has_value();
+      auto child = find_child(*entry, component.text, depth);
+      if (!child) return ignore_absence(child.error());
+      parent = std::exchange(entry, std::move(*child));
+    }
+    return depth == path_.components.size() ? add_match(entry, *parent) : visit_file(entry, *parent, depth);
+  }
+
+  Status visit_file(const EntryPointer& entry, Entry& parent, size_t depth) {
     const PathComponent& component = path_.components[depth];
-    if (!is_file(*entry)) return visit_directory(*entry, depth);
     if (!is_merged_ || depth + 1 != path_.components.size()) return {};
     if (!component.is_selector)
       return component.text == tree_.node_name ? add_node_match(entry, parent) : Status{};
@@ -74,59 +97,89 @@ class PathWalker {
     return status;
   }
 
-  Status visit_directory(Entry& directory, size_t depth) {
-    // One node's part of a job does not imply the job's other ranks, and no job is below a rank.
-    const auto job = !is_exclusive_ ? directory.describe_job(blocking_) : std::nullopt;
-    if (!job) return ignore_absence(job.error());
+  // Returns the job whose ranks the component at `depth` names in `directory`, and records it.
+  Result<std::optional<JobRanks>> find_job(Entry& directory, size_t depth) {
+    if (is_exclusive_) return std::nullopt;  // No job is below a rank.
+    auto job = directory.describe_job(blocking_);
+    if (!job || !*job) return job;
     const PathComponent& component = path_.components[depth];
-    if (*job) add_absent_ranks(**job, component);
-    if (*job && selector_index_ == 0) expansion_.record.resolved_job_name = (*job)->name;
-    if (*job && selector_index_ == 0 && path_.components.size() == 4 &&
-        path_.components[0].text == kJobsDirectory)
+    if (!component.is_selector && !is_rank_name(**job, component.text)) return std::nullopt;
+    if (!is_merged_) return job;
+    expansion_.record.rank_depth = static_cast<uint32_t>(depth);
+    if (selector_index_ > 0) return job;
+    expansion_.record.resolved_job_name = (*job)->name;
+    if (path_.components.size() == 4 && path_.components[0].text == kJobsDirectory)
       expansion_.job_version = (*job)->version;
-    const bool was_exclusive = std::exchange(is_exclusive_, is_exclusive_ || job->has_value());
-    Status status = component.is_selector ? visit_selected(directory, *job, depth)
-                                          : visit_child(directory, component.text, depth);
-    is_exclusive_ = was_exclusive;
-    return status;
+    return job;
   }
 
-  void add_absent_ranks(const JobRanks& job, const PathComponent& component) {
+  void add_absent_ranks(const JobRanks& job, const PathComponent& component, bool includes_unidentified) {
     for (const auto& [rank, cause] : job.absent_ranks) {
+      if (!rank && !includes_unidentified) continue;
       Absence absence{.cause = cause};
       if (rank) {
         const std::string name = std::to_string(*rank);
-        if (component.is_selector ? component.names && !component.names->contains(name)
-                                  : component.text != name)
-          continue;
+        if (!component.matches_name(name)) continue;
         append_name(absence.names, component.is_selector ? prefix_ + name : get_match_name());
       }
       expansion_.record.absent_ranks.push_back(std::move(absence));
     }
   }
 
-  Status visit_selected(Entry& directory, const std::optional<JobRanks>& job, size_t depth) {
-    const auto children = directory.list_children(blocking_);
+  void add_scope(const std::optional<JobRanks>& job, std::span<const DirectoryEntry> children) {
+    SelectorScope& scope = expansion_.record.scopes.emplace_back(SelectorScope{selector_index_, prefix_});
+    // One node's part of a job does not imply the job's other ranks.
+    if (!job || !is_merged_) return;
+    scope.job_size = estimate_job_size(*job, children);
+    scope.is_size_known = job->size > 0;
+    scope.pruned_ranks = job->pruned_ranks;
+    if (scope.is_size_known) return;
+    scope.job_name = job->name;
+    scope.run_id = job->run_id;
+  }
+
+  Status visit_selected(const EntryPointer& directory, const std::optional<JobRanks>& job, size_t depth) {
+    const auto children = directory->list_children(blocking_);
     if (!children) return ignore_absence(children.error());
     MemoryReservation listing_memory(tree_.budget);
     if (Status status = listing_memory.resize(count_listing_bytes(*children)); !status) return status;
-    expansion_.record.scopes.push_back(
-        {selector_index_, prefix_, job ? estimate_job_size(*job, *children) : 0, job && job->size > 0});
+    add_scope(job, *children);
     const std::optional<NameSet>& names = path_.components[depth].names;
+    if (job) {
+      const bool has_all_ranks = job->size > 0 && children->size() >= job->size;
+      add_absent_ranks(*job, path_.components[depth], is_merged_ || (!names && !has_all_ranks));
+    }
     if (!names && expansion_.matches.empty()) expansion_.matches.reserve(children->size());
+    const bool was_exclusive = is_exclusive_;
     for (const DirectoryEntry& child : *children) {
       if (names && !names->contains(child.name)) continue;
-      Status status = capture_name(child.name, [&] { return visit_child(directory, child.name, depth); });
+      is_exclusive_ = was_exclusive || (job && is_rank_name(*job, child.name));
+      Status status = capture_name(child.name, [&] {
+        auto entry = find_child(*directory, child.name, depth);
+        return entry ? visit_entry(std::move(*entry), directory, depth + 1)
+                     : add_failed_lookup(entry.error());
+      });
       if (!status) return status;
     }
     return {};
   }
 
-  Status visit_child(Entry& directory, std::string_view name, size_t depth) {
+  Result<EntryPointer> find_child(Entry& directory, std::string_view name, size_t depth) const {
     const bool may_create = options_.mode == OpenMode::kCreate && depth + 1 == path_.components.size();
-    const auto child =
-        may_create ? directory.prepare_child(name, blocking_) : directory.find_child(name, blocking_);
-    return child ? visit_entry(*child, directory, depth + 1) : ignore_absence(child.error());
+    return may_create ? directory.prepare_child(name, blocking_) : directory.find_child(name, blocking_);
+  }
+
+  // Makes the selected name undecided, unless `error` concerns the whole node.
+  Status add_failed_lookup(const Error& error) {
+    constexpr size_t kMaxFailedLookupCount = 256;
+    if (ignore_absence(error)) return {};
+    std::vector<Absence>& undecided = expansion_.record.undecided;
+    if (error.code == EWOULDBLOCK || error.code == EMFILE || error.code == ENFILE || error.code == ENOMEM ||
+        undecided.size() == kMaxFailedLookupCount) {
+      return tl::unexpected(error);
+    }
+    append_name(undecided.emplace_back(Absence{.cause = error}).names, get_match_name());
+    return {};
   }
 
   template <typename Visitor>
@@ -157,12 +210,14 @@ class PathWalker {
         return status;
     }
     if (!options_.predicate_file_name.empty()) {
-      auto file = (is_file(*entry) ? parent : *entry).find_child(options_.predicate_file_name, blocking_);
+      const EntryPointer process = entry->get_process_directory();
+      Entry& directory = is_file(*entry) ? parent : *entry;
+      auto file = (process ? *process : directory).find_child(options_.predicate_file_name, blocking_);
       if (!file) return ignore_absence(file.error());
       expansion_.predicate_files.push_back(std::move(*file));
     }
     expansion_.matches.push_back(entry);
-    expansion_.record.is_exclusive &= is_exclusive_;
+    expansion_.record.is_exclusive &= is_exclusive_ || !is_merged_;
     append_name(expansion_.record.members, get_match_name());
     return {};
   }
@@ -172,7 +227,8 @@ class PathWalker {
   const ExpansionOptions& options_;
   Blocking blocking_;
   bool is_merged_;
-  bool is_exclusive_ = !is_merged_;  // Of a match below the current entry.
+  bool is_exclusive_ =
+      false;  // The current entry is below a rank, or below the node's name in a merged tree.
   uint32_t selector_index_ = 0;
   std::string prefix_;
   Expansion expansion_;
@@ -208,6 +264,7 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
   if (!expansion) return forward_error(expansion);
   if (expansion->matches.empty()) return std::nullopt;
   if (!operation.is_listing) return describe_matches(*expansion, node);
+  if (!expansion->record.undecided.empty()) return tl::unexpected(expansion->record.undecided.front().cause);
 
   std::map<Attributes, std::vector<NameRun>> names_by_attributes;
   std::unordered_set<std::string> listed_names;

@@ -9,6 +9,7 @@
 
 #include "base/common/file_types.h"
 #include "base/selectors/options.h"
+#include "base/selectors/pruned_names.h"
 #include "base/sets/member_table.h"
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
@@ -98,9 +99,13 @@ struct SelectorScope {
   // 0 if the directory is not a job. Without `is_size_known`, one more than the node's highest rank.
   uint32_t job_size = 0;
   bool is_size_known = false;
+  PrunedNames pruned_ranks;
+  // These two are from JobRanks, and are set only without `is_size_known`.
+  std::string job_name;
+  uint64_t run_id = 0;
 
   bool operator==(const SelectorScope&) const = default;
-  TGFS_FIELDS(selector_index, prefix, job_size, is_size_known)
+  TGFS_FIELDS(selector_index, prefix, job_size, is_size_known, pruned_ranks, job_name, run_id)
 };
 
 // Names that are not members on a node, and why.
@@ -117,17 +122,18 @@ struct OpenRecord {
   bool is_exclusive = true;
   std::vector<NameRun> members;
   std::vector<NameRun> excluded;      // Matches that the `where` option rejected.
-  std::vector<Absence> undecided;     // Matches whose file for the `where` option could not be read.
+  std::vector<Absence> undecided;     // Names whose lookup, or whose read for the `where` option, failed.
   std::vector<Absence> absent_ranks;  // See AbsentRank. One whose rank is unknown has no name.
   std::vector<SelectorScope> scopes;
   std::string resolved_job_name;  // JobRanks::name of the one job that the path leads to, or empty.
+  uint32_t rank_depth = 0;        // The index of the component that names ranks in a merged path, or 0.
 
   // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
   TGFS_FIELDS(has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
-              resolved_job_name, job_names, stopped_indexes)
+              resolved_job_name, rank_depth, job_names, stopped_indexes)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.

@@ -1,1 +1,1 @@
-tgfs_add_module(entry tgfs_common)
+tgfs_add_module(entry tgfs_selectors)

@@ -58,10 +58,16 @@ class PrunedDirectory final : public Entry {
       : tree_(std::move(tree)), pattern_(std::move(pattern)) {}
 
   Attributes get_attributes() const override { return tree_->get_attributes(); }
-  // Pruned ranks are not missing ranks.
   Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
-    if (pattern_.size() == 1) return std::nullopt;
-    return tree_->describe_job(blocking);
+    auto job = tree_->describe_job(blocking);
+    if (!job || !*job || pattern_.size() > 1) return job;
+    PrunedNames& pruned_ranks = (*job)->pruned_ranks;
+    if (pruned_ranks.empty()) pruned_ranks.emplace_back();
+    for (std::vector<std::string>& patterns : pruned_ranks) patterns.push_back(pattern_.front());
+    std::erase_if((*job)->absent_ranks, [this](const AbsentRank& absent) {
+      return absent.rank && is_removed(std::to_string(*absent.rank));
+    });
+    return job;
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
@@ -110,6 +116,9 @@ class MergedDirectory final : public Entry {
       if (!*job) continue;
       if (!merged) merged.emplace();
       if (merged->name.empty()) merged->name = (*job)->name;
+      if (merged->run_id == 0) merged->run_id = (*job)->run_id;
+      if ((*job)->pruned_ranks.empty()) merged->pruned_ranks.emplace_back();
+      std::ranges::move((*job)->pruned_ranks, std::back_inserter(merged->pruned_ranks));
       merged->size = std::max(merged->size, (*job)->size);
       std::ranges::move((*job)->absent_ranks, std::back_inserter(merged->absent_ranks));
     }

@@ -13,6 +13,7 @@
 #include "base/common/error.h"
 #include "base/common/file_types.h"
 #include "base/common/time.h"
+#include "base/selectors/pruned_names.h"
 
 namespace tgfs {
 
@@ -36,7 +37,9 @@ struct JobRanks {
   std::vector<AbsentRank> absent_ranks;
   // Two directories of one path with equal versions have the same description and processes. 0 if unknown.
   uint64_t version = 0;
-  std::string name;  // As `jobs/` lists it, which the path to the directory need not use. May be empty.
+  std::string name;     // As `jobs/` lists it, which the path to the directory need not use. May be empty.
+  uint64_t run_id = 0;  // Changes if all ranks of this node restart. 0 if unknown.
+  PrunedNames pruned_ranks;  // These are not missing.
 };
 
 // Gets the next part of a content, and the size that all parts together are expected to have. Returns whether
@@ -69,6 +72,8 @@ class Entry {
   virtual Result<std::vector<DirectoryEntry>> list_children(Blocking blocking);
   // Empty unless this is a job's directory, whose children are its ranks.
   virtual Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) { return std::nullopt; }
+  // Returns the directory of the real process that this entry belongs to, or null.
+  virtual EntryPointer get_process_directory() const { return nullptr; }
 
   virtual Result<Bytes> read(const ByteRange& range, Blocking blocking);
   // As read, but content that needs answers about files gets them from the session. See file_query.h.

@@ -81,6 +81,8 @@ class ExportedDirectory final : public Entry {
         if (check_entry_name(item->d_name)) listing.push_back({item->d_name, get_attributes()});
       } else if (const Result<EntryPointer> child = find_child(item->d_name, blocking)) {
         listing.push_back({item->d_name, (*child)->get_attributes()});
+      } else if (child.error().code != ENOENT && child.error().code != ENOTDIR) {
+        listing.push_back({item->d_name, file_attributes});  // A group names it with the error.
       }
     }
     sort_listing(listing);

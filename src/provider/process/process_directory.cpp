@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/control_command.h"
 #include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/process/capture/loaded_files.h"
@@ -66,6 +67,14 @@ constexpr auto kFileTypes = std::to_array<FileType>({
     {"wait", Content::kWaits},
 });
 
+// Whether `data` ends or extends an earlier stop, which must reach the process that was stopped.
+bool continues_stop(std::string_view data) {
+  using Kind = ControlCommand::Kind;
+  const auto command = parse_control_command(data);
+  return command &&
+         (command->kind == Kind::kResume || command->kind == Kind::kRelease || command->kind == Kind::kRenew);
+}
+
 // What all files and directories of one process share.
 class ProcessEntry : public Entry {
  public:
@@ -74,8 +83,15 @@ class ProcessEntry : public Entry {
 
   Attributes get_attributes() const override { return kDirectoryAttributes; }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
+  EntryPointer get_process_directory() const override {
+    return make_process_directory(state_, process_, nullptr);
+  }
 
  protected:
+  Status check_rank(Blocking blocking, bool needs_new_scan) const {
+    return may_become_wrapper_ ? state_->scanner.check_rank(*process_, blocking, needs_new_scan) : Status();
+  }
+
   // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All of
   // `globals/` shares one, which bounds the threads that its names can block.
   uint64_t make_call_key(std::string_view path) const {
@@ -84,6 +100,7 @@ class ProcessEntry : public Entry {
 
   StatePointer state_;
   ProcessPointer process_;
+  bool may_become_wrapper_ = false;  // It was found as a rank, and no communication library proves that.
 };
 
 class ProcessFile : public ProcessEntry {
@@ -107,6 +124,8 @@ class ProcessFile : public ProcessEntry {
   }
 
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
+    if (const Status status = check_rank(blocking, /*needs_new_scan=*/false); !status)
+      return forward_error(status);
     if (blocking == Blocking::kAllowed)
       return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
     return type_.content == Content::kStacks ? read_stacks(make_stack_read(range), blocking, queries)
@@ -116,6 +135,9 @@ class ProcessFile : public ProcessEntry {
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (type_.content != Content::kControl) return Entry::write(request, blocking);
     if (blocking == Blocking::kForbidden) return make_would_block_error();
+    if (!continues_stop(request.data)) {
+      if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
+    }
     return state_->controller.apply_command(process_, request.data);
   }
 
@@ -190,7 +212,10 @@ class ProcessDirectory : public ProcessEntry {
                    bool has_children_directory)
       : ProcessEntry(std::move(state), std::move(process)),
         snapshot_(std::move(snapshot)),
-        has_children_directory_(has_children_directory) {}
+        has_children_directory_(has_children_directory) {
+    may_become_wrapper_ = snapshot_ && snapshot_->tree.find_process(process_->get_pid())->library ==
+                                           CommunicationLibrary::kNone;
+  }
 
   uint64_t get_call_key(std::span<const std::string> relative_path) const override {
     return make_call_key(fmt::to_string(fmt::join(relative_path, "/")));

@@ -1,8 +1,5 @@
 #!/bin/bash
-# An export has a link to its own directory, like /usr/bin/X11. A node server walks a path by recursion, so one read of
-# a path of 120 KB that repeats the link overflows the stack of every node server. The read may succeed or be refused,
-# but no daemon may end. With trigger=0 the path repeats the link 30 times instead of 30,000.
-# expected_failure: strict
+# A path that repeats a symbolic link 30,000 times ends no daemon. With trigger=0 it repeats the link 30 times.
 trigger=1
 . "$CASE_COMMON"
 mkdir data

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A job has no size variable. The session reads its ranks 0-1 on host a and 2-3 on host b, and then both ranks of host b
-# exit. A later read of `@all` is partial and names rank 3, as it does if only rank 3 exits.
-# expected_failure: strict
+# A job without a size has ranks 0-1 on host a and 2-3 on host b. After both ranks of host b have exited, `@all` is
+# partial. With trigger=0 only rank 3 exits.
 . "$CASE_COMMON"
 trigger=1
 tgfsd --role front_end --detach

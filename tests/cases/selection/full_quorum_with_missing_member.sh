@@ -1,9 +1,6 @@
 #!/bin/bash
-# `quorum=100%` is the documented way to write to all members or to none. The selector names four nodes, and sim3 lacks
-# the directory of the file. The open must be refused, or else the write must be complete. Instead the files of three
-# nodes are replaced and the report is partial. The same holds for a named PID that does not exist. With trigger=0
+# `quorum=100%` refuses a write if a named node lacks the directory, or a named PID does not exist. With trigger=0
 # nothing is absent.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 for node in sim{0..3}; do

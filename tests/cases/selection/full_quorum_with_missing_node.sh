@@ -1,8 +1,6 @@
 #!/bin/bash
-# A node server is down, so every write to ranks is partial. With `quorum=100%`, any absence refuses the open and
-# nothing is written. So a write either is complete or reaches no member. Instead `stop` is applied, and fails with a
-# partial report, directly and through a named group. With trigger=0 every node server is up.
-# expected_failure: strict
+# While a node server is down, `quorum=100%` refuses a write to other ranks, directly and through a named group. With
+# trigger=0 every node server is up.
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 4

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A `ctl` group is opened while the rank's shell wrapper has not started the solver. After the solver has started, a
-# `stop` on that group stops the solver or is not `complete`, and does not stop the wrapper.
-# expected_failure: strict
+# A `ctl` group is opened before the rank's wrapper has started the solver. A later `stop` on that group does not stop
+# the wrapper.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver << 'END'

@@ -1,10 +1,7 @@
 #!/bin/bash
-# /proc has the mount option hidepid=1, and the user runs one unrelated process that is not dumpable, such as ssh-agent.
-# Opening its directory fails with EPERM, which fails the whole process scan, so no job of that node can be read.
-# Expected: jobs are found without preparation; a process costs only the members that depend on it.
+# With the mount option hidepid=1 of /proc, an unrelated process that is not dumpable does not affect the jobs.
 # user: root
 # packages: openssh-client
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

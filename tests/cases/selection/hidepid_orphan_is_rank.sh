@@ -1,10 +1,7 @@
 #!/bin/bash
-# The nodes mount /proc with hidepid=2, and slurmd runs below a subreaper of root. Rank 1 forks a worker and exits
-# before the session starts. The worker's new parent is invisible and is not PID 1, so the orphan passes for rank 1 in a
-# `complete` result. Without hidepid, rank 1 is absent with ESRCH. Expected: an orphan is never shown as a rank.
+# With hidepid=2, the orphan of an exited rank does not stand for it, although its new parent is invisible.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir bin

@@ -1,11 +1,7 @@
 #!/bin/bash
-# The nodes mount /proc with hidepid=2. The ranks' program is execute-only, so they are not dumpable and are invisible.
-# Each has started a monitor program, which inherits its variables. The monitors pass for the ranks in a `complete`
-# result, and `stop` is `ok` for all ranks although none has stopped. Without hidepid, the ranks are reported as
-# ambiguous. Expected: a subcommand is never shown as a rank.
+# With hidepid=2, the subprocess of a rank that is not dumpable does not stand for the rank.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

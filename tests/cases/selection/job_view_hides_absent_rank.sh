@@ -1,8 +1,6 @@
 #!/bin/bash
-# A view has a job's ranks, and grafts logs beside them or prunes rank 0. Either operation drops the job's size and its
-# absent ranks, so a read is complete, even with `quorum=100%`, although rank 5 has exited. With trigger=0 the views use
-# `extend`, and prune a file of each rank.
-# expected_failure: strict
+# A view of a job with `graft` or `prune` names an exited rank as missing, but not a pruned one. With trigger=0 the
+# views use `extend`, and prune a file of each rank.
 trigger=1
 . "$CASE_COMMON"
 mkdir logs

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Two processes claim rank 1. With a selector above 4 KiB, a node gets only the names that it lists, so it does not
-# report the ambiguous rank. The result lacks ENOTUNIQ and the PIDs. With trigger=0 the same set is a range.
-# expected_failure: strict
+# With a selector above 4 KiB, an ambiguous rank is named with ENOTUNIQ and the PIDs. With trigger=0 the same set is a
+# range.
 trigger=1
 . "$CASE_COMMON"
 start_job 3 sleep 600

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Two live processes of one node claim rank 1. Below `nodes/NODE/jobs/`, the rank is left out without being named, and a
-# `stop` of all ranks is complete while both processes run. With trigger=0 the path starts with `jobs/`.
-# expected_failure: strict
+# Two processes of one node claim rank 1. A `stop` of all ranks below `nodes/NODE/jobs/` is partial and names the
+# rank. With trigger=0 the path starts with `jobs/`.
 trigger=1
 . "$CASE_COMMON"
 start_job 3 sleep 600

@@ -1,9 +1,8 @@
 #!/bin/bash
-# Each rank is a one-file PyInstaller program, whose bootloader unpacks libpython and waits for a child. The children
-# are the ranks, and have Python frames and variables.
+# Each rank is a one-file PyInstaller program, whose bootloader waits for a child. The children are the ranks, and
+# have Python frames and variables.
 # conda: python=3.12 pyinstaller
 # timeout: 240
-# expected_failure: strict
 . "$CASE_COMMON"
 cat > train.py << 'END'
 import os, signal

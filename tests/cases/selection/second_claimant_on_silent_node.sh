@@ -1,9 +1,7 @@
 #!/bin/bash
-# Processes on n1 and n2 both claim rank 0, and tgfs refuses its single files. Then the node server of n2 is paused.
-# jobs/job/0/cmdline is now read, and `stop` is applied on n1, both with status 0. The rank is still ambiguous, so both
-# must fail or be partial.
+# Processes on n1 and n2 claim rank 0. The rank stays ambiguous while the node server of n2 is paused, and other ranks
+# stay readable.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 1 --ranks-per-node 1

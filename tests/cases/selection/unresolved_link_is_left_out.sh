@@ -1,8 +1,6 @@
 #!/bin/bash
-# An exported directory has a symbolic link to a file in a directory without search permission. A listing drops each
-# entry whose lookup fails, so `@all` is complete and does not name the link. With trigger=0 the directory can be
-# searched and the file itself is unreadable; the link is then a failed member.
-# expected_failure: strict
+# `@all` names a symbolic link whose target is in a directory without search permission. With trigger=0 the target
+# itself is unreadable.
 trigger=1
 . "$CASE_COMMON"
 mkdir -p logs/current logs/private

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A rank runs as `bash run.sh`, with `./solver | tee log`. A package upgrade replaces bash and tee during the job, so
-# /proc/PID/exe ends in " (deleted)" and they are no longer known as a shell and a utility. Expected: the program of a
-# shell script is the rank.
-# expected_failure: strict
+# The program of a shell script stays the rank after a package upgrade has replaced bash and tee.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver <<< 'int main(void) { pause(); }'

@@ -1,8 +1,6 @@
 #!/bin/bash
-# `where` examines the `stack` or `status` of a process. In a path that ends with `globals/NAME` it examines the
-# program's global variable `stack` or `status` instead. If the program has that variable, the result is complete and
-# has the wrong ranks. Otherwise the open fails. With trigger=0 the same selections go through a named group.
-# expected_failure: strict
+# In a path that ends with `globals/NAME`, `where` examines the process's `stack` or `status`, not a variable of that
+# name. With trigger=0 the selections go through a named group.
 trigger=1
 . "$CASE_COMMON"
 compile_c program -g -O0 << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Four ranks start through a Python wrapper. The wrappers of ranks 0-1 wait for their solvers, and those of ranks 2-3
-# have not started theirs yet. A `stop` of ranks 0-1 stops the solvers or is refused, and never stops the wrappers.
-# expected_failure: strict
+# The wrappers of ranks 0-1 wait for their solvers, and those of ranks 2-3 have not started theirs. A `stop` of ranks
+# 0-1 stops the solvers or is refused.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver << 'END'

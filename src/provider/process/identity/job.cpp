@@ -56,6 +56,8 @@ class RankIdentifier {
     add_unreadable_siblings();
     add_unseen_ranks();
     remember_processes();
+    // `memory` keeps the exited ranks of the current run.
+    if (!job_.memory.empty()) job_.description.run_id = job_.memory.begin()->second.root_key;
     return std::move(job_);
   }
 
@@ -246,9 +248,12 @@ class RankIdentifier {
       return false;
     if (candidate.process->library == CommunicationLibrary::kMpi && !candidate.process->stat.is_forked)
       return false;
-    // sshd is not dumpable either, but no launcher starts it.
+    // sshd is not dumpable either, but no launcher starts it, and its child has another session.
     const bool is_unreadable =
         parent->access == Access::kBlocked ||
+        (parent->access == Access::kHidden &&
+         (candidate.task->claim.is_from_launcher ||
+          parent->stat.session_id == candidate.task->root->stat.session_id)) ||
         (parent->access == Access::kNotDumpable && candidate.task->parentage == Parentage::kLauncher);
     return is_unreadable && !has_peer(candidate, [&](const Candidate& peer) {
              return peer.task->root->stat.parent_pid == parent->pid;
@@ -363,7 +368,7 @@ std::optional<Error> explain_access(const ProcessInfo& process) {
   const auto explain = [&](int code, std::string_view state) {
     return Error{code, fmt::format("{} may be a rank, but {}", describe_process(process), state)};
   };
-  if (process.access == Access::kNotDumpable) return explain(EPERM, "it is not dumpable");
+  if (process.is_not_dumpable()) return explain(EPERM, "it is not dumpable");
   if (process.access == Access::kBlocked) return explain(ETIMEDOUT, "reading its memory blocks");
   if (process.access == Access::kExiting) return explain(ESRCH, "it is exiting");
   return std::nullopt;

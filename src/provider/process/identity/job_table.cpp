@@ -75,7 +75,7 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
 // rank.
 void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
   for (const ProcessInfoPointer& process : tree.get_processes()) {
-    if (process->access != Access::kNotDumpable || process->has_claims() || process->stat.is_forked) continue;
+    if (!process->is_not_dumpable() || process->has_claims() || process->stat.is_forked) continue;
     const ProcessInfo* parent = tree.find_parent(*process);
     if (parent == nullptr || !parent->launcher || process->launcher) continue;
     if (parent->launcher->launcher == Launcher::kTgfs) continue;

@@ -1,6 +1,7 @@
 #include "provider/process/identity/probe.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/common/digest.h"
 #include "provider/process/capture/remote_memory.h"
@@ -35,6 +36,11 @@ CommunicationLibrary classify_library(std::string_view name) {
     if (name.starts_with(prefix)) return CommunicationLibrary::kOther;
   }
   return CommunicationLibrary::kNone;
+}
+
+// PyInstaller sets the first from version 6.10 on, and the second before.
+bool is_bootloader_variable(std::string_view assignment) {
+  return assignment == "_PYI_PARENT_PROCESS_LEVEL=0" || assignment.starts_with("_MEIPASS2=");
 }
 
 bool is_denied(const Error& error) { return error.code == EACCES || error.code == EPERM; }
@@ -135,7 +141,9 @@ class ProcessProbe {
     std::erase_if(*command_line, [](char character) { return is_digit(character) || character == '\0'; });
     info_.signature = compute_digest(*command_line).low;
     // A script's command is the script's name, but a process that is not dumpable hides its executable.
-    const std::string executable = read_link("exe");
+    std::string executable = read_link("exe");
+    constexpr std::string_view kDeletedSuffix = " (deleted)";
+    if (executable.ends_with(kDeletedSuffix)) executable.resize(executable.size() - kDeletedSuffix.size());
     info_.kind = classify_program(get_file_name(executable.empty() ? info_.stat.command : executable));
     info_.launcher = find_launcher_program(info_.stat.command, info_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
@@ -154,6 +162,8 @@ class ProcessProbe {
   }
 
   void set_initial_claims(std::string_view environment) {
+    info_.is_started_by_bootloader =
+        std::ranges::any_of(split_fields(environment, '\0'), is_bootloader_variable);
     EnvironmentClaims parsed = parse_rank_claims(environment, node_name_);
     // Otherwise the process has overwritten or dropped its variables, which does not change its rank.
     if (parsed.claims.empty() && info_.has_claims()) return;
@@ -242,6 +252,15 @@ std::optional<ProcessInfo> read_basic_info(pid_t pid, Access access) {
   info.stat.parent_pid = get_pid("PPid");
   info.stat.session_id = get_pid("NSsid");
   info.launcher = find_launcher_program(info.stat.command, {});
+  return info;
+}
+
+std::optional<ProcessInfo> read_hidden_info(pid_t pid) {
+  if (pid <= 0 || access(fmt::format("/proc/{}/status", pid).c_str(), F_OK) == 0) return std::nullopt;
+  ProcessInfo info{.pid = pid, .access = kill(pid, 0) == 0 ? Access::kHidden : Access::kOtherUser};
+  info.stat.command = "hidden by hidepid";
+  info.stat.session_id = getsid(pid);
+  if (info.stat.session_id < 0) return std::nullopt;
   return info;
 }
 

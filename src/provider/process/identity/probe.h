@@ -10,6 +10,9 @@ namespace tgfs::process {
 // Reads only /proc/PID/status, which never blocks. The result has no start time, and is empty after an exit.
 std::optional<ProcessInfo> read_basic_info(pid_t pid, Access access);
 
+// Returns nothing unless the process exists and /proc hides it. The result has no parent and no start time.
+std::optional<ProcessInfo> read_hidden_info(pid_t pid);
+
 using InfoPublisher = std::function<void(const ProcessInfo&)>;
 
 // `previous` is the last information with this PID, or null. Any step can block for as long as the process

@@ -104,10 +104,27 @@ Status ProcessTable::refresh_listing() {
   std::erase_if(entries_, [&](const auto& entry) {
     if (std::ranges::binary_search(*listing, entry.first, {}, &std::pair<pid_t, uint64_t>::first))
       return false;
-    if (entry.second.info) set_info(entry.first, entries_.at(entry.first), std::nullopt);
+    CacheEntry& unlisted = entries_.at(entry.first);
+    if (unlisted.info && unlisted.info->has_claims() && mark_hidden(entry.first, unlisted)) {
+      unlisted = {.is_own = true, .is_due = false, .is_ignored = true, .info = unlisted.info};
+      return false;
+    }
+    if (unlisted.info) set_info(entry.first, unlisted, std::nullopt);
     return true;
   });
+  has_changed_ |= std::erase_if(hidden_relative_pids_, [](pid_t pid) { return !read_hidden_info(pid); }) > 0;
   return {};
+}
+
+bool ProcessTable::mark_hidden(pid_t pid, CacheEntry& entry) {
+  std::optional<ProcessInfo> info = read_hidden_info(pid);
+  if (!info || info->access != Access::kHidden) return false;
+  if (entry.info && entry.info->access == Access::kHidden) return true;
+  if (entry.info) info = *entry.info;
+  info->access = Access::kHidden;
+  info->address_space = nullptr;
+  set_info(pid, entry, std::move(info));
+  return true;
 }
 
 void ProcessTable::mark_changed(pid_t pid, TimePoint change_time) {
@@ -238,6 +255,7 @@ Status ProcessTable::finish_probes() {
     const Status& status = *probe->status;
     entry.probe.reset();
     entry.is_due |= entry.read_time != now_;
+    if (!status && mark_hidden(pid, entry)) continue;
     entry.is_ignored = !status && status.error().code == ESRCH;
     if (status || entry.is_ignored) {
       set_info(pid, entry, status ? std::move(probe->info) : std::nullopt);
@@ -263,7 +281,35 @@ ProcessTree ProcessTable::build_tree() {
       info = std::make_shared<const ProcessInfo>(std::move(*basic));
     if (info && std::ranges::count(processes, info) == 0) processes.push_back(info);
   }
+  add_hidden_relatives(processes);
   return ProcessTree(std::move(processes));
+}
+
+// Without its parent, a worker or an orphan would pass for a rank. A launcher's child may be a rank.
+void ProcessTable::add_hidden_relatives(std::vector<ProcessInfoPointer>& processes) {
+  std::map<pid_t, pid_t> parents_by_pid;  // 0 if unknown.
+  for (const ProcessInfoPointer& process : processes) {
+    if (process->has_claims()) parents_by_pid.try_emplace(process->stat.parent_pid, 0);
+    if (!process->launcher || process->launcher->launcher == Launcher::kTgfs) continue;
+    const std::string children =
+        read_file(fmt::format("/proc/{0}/task/{0}/children", process->pid)).value_or("");
+    for (const std::string_view child : split_fields(children, ' '))
+      parents_by_pid[static_cast<pid_t>(parse_leading_number(child))] = process->pid;
+  }
+  // With hidepid=1, the listing has such a process, but not its parent.
+  std::erase_if(processes, [&](const ProcessInfoPointer& process) {
+    return process->access == Access::kHidden && process->stat.parent_pid == 0 &&
+           parents_by_pid.contains(process->pid);
+  });
+  for (const ProcessInfoPointer& process : processes) parents_by_pid.erase(process->pid);
+  hidden_relative_pids_.clear();
+  for (const auto& [pid, parent_pid] : parents_by_pid) {
+    std::optional<ProcessInfo> info = read_hidden_info(pid);
+    if (!info) continue;
+    info->stat.parent_pid = parent_pid;
+    hidden_relative_pids_.insert(pid);
+    processes.push_back(std::make_shared<const ProcessInfo>(std::move(*info)));
+  }
 }
 
 }  // namespace tgfs::process

@@ -39,7 +39,7 @@ class ProcessTable {
     bool is_own = false;
     bool is_due = true;
     Polling polling = Polling::kRegular;
-    bool is_ignored = false;           // A kernel thread, or a process that has exited.
+    bool is_ignored = false;  // A kernel thread, or a process that has exited or that /proc does not list.
     std::optional<Duration> cpu_time;  // Before the last read.
     TimePoint read_time;
     TimePoint change_time;  // When it started, or last gained or lost a parent or child.
@@ -53,11 +53,15 @@ class ProcessTable {
   void start_read(pid_t pid, CacheEntry& entry);  // Afterward, only a process of the current user is due.
   bool start_probes();                            // Returns whether it started one.
   Status finish_probes();
+  // Returns false unless /proc hides the process, and it belongs to the current user.
+  bool mark_hidden(pid_t pid, CacheEntry& entry);
+  void add_hidden_relatives(std::vector<ProcessInfoPointer>& processes);
   void set_info(pid_t pid, CacheEntry& entry, std::optional<ProcessInfo> info);
 
   const ProcessReader reader_;
   std::map<pid_t, CacheEntry> entries_;
-  std::set<pid_t> exited_pids_;  // Since the last start of probes.
+  std::set<pid_t> exited_pids_;           // Since the last start of probes.
+  std::set<pid_t> hidden_relative_pids_;  // In the last tree.
   bool has_changed_ = true;
   bool has_job_changed_ = false;  // A process with claims was read again.
   TimePoint now_;

@@ -11,7 +11,14 @@
 namespace tgfs::process {
 
 // Whether the process's memory, which holds its variables, could be read.
-enum class Access : uint8_t { kReadable, kNotDumpable, kBlocked, kExiting, kOtherUser };
+enum class Access : uint8_t {
+  kReadable,
+  kNotDumpable,
+  kHidden,  // It is not dumpable, and the mount option `hidepid` of /proc denies all of its files.
+  kBlocked,
+  kExiting,
+  kOtherUser,
+};
 
 enum class ProgramKind : uint8_t {
   kOther,
@@ -38,6 +45,7 @@ struct ProcessInfo {
   uint64_t signature = 0;  // Equal for command lines that differ only in numbers.
   ProgramKind kind = ProgramKind::kOther;
   std::optional<LauncherProgram> launcher;
+  bool is_started_by_bootloader = false;  // Its initial variables are from the bootloader of PyInstaller.
   // These stay when the process overwrites its variables or becomes unreadable.
   std::vector<RankClaim> initial_claims;  // From the variables that the program started with.
   std::vector<RankClaim> added_claims;    // From those that it has set since.
@@ -56,6 +64,7 @@ struct ProcessInfo {
 
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
+  bool is_not_dumpable() const { return access == Access::kNotDumpable || access == Access::kHidden; }
   // Whether an exec or an exit has released `address_space`. Takes no lock of the process.
   bool is_address_space_released() const;
 };

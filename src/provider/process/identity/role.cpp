@@ -144,6 +144,8 @@ struct RoleFinder {
     if (process.library != CommunicationLibrary::kNone) return Role::kRank;
     if (has_descendant([&](Other other) {
           return other->library == CommunicationLibrary::kMpi || has_forwarded_arguments(process, *other) ||
+                 (other->is_started_by_bootloader && !process.is_started_by_bootloader &&
+                  other->signature == process.signature) ||
                  other->get_key() == pinned_key;
         })) {
       return Role::kWrapper;
@@ -178,6 +180,9 @@ std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vec
       if (process.stat.is_zombie() ||
           (&process != task->root && get_program_key(*tree.find_parent(process)) == key))
         continue;
+      // A process that has neither a child nor much CPU time may be a wrapper that has yet to start its
+      // program.
+      if (tree.get_children(pid).empty() && process.stat.cpu_ticks <= kMaxWrapperCpuTicks) continue;
       balances[key] += may_be_waiting(tree, process) ? -1 : 1;
     }
   }

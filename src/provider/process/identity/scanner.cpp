@@ -12,6 +12,8 @@ constexpr Duration kMaxSnapshotAge = std::chrono::milliseconds(100);
 Result<ProcessPointer> ProcessSnapshot::open_process(pid_t pid) const {
   const ProcessInfo* info = tree.find_process(pid);
   if (info == nullptr || info->access == Access::kOtherUser) return make_exited_error();
+  if (info->access == Access::kHidden)
+    return make_error(EPERM, "the process is not dumpable, and the mount option hidepid of /proc hides it");
   return Process::reopen(info->get_key(), info->inode);
 }
 
@@ -19,6 +21,7 @@ Result<std::vector<ProcessPointer>> ProcessSnapshot::list_descendants(const Proc
   if (tree.find_by_key(process.get_key()) == nullptr) return make_exited_error();
   std::vector<ProcessPointer> descendants;
   for (const ProcessInfo* info : tree.list_descendants(process.get_pid())) {
+    if (info->access == Access::kHidden) continue;
     auto descendant = open_process(info->pid);
     if (!descendant && descendant.error().code != ESRCH) return forward_error(descendant);
     if (descendant) descendants.push_back(std::move(*descendant));
@@ -39,6 +42,7 @@ SnapshotPointer ProcessScanner::build_snapshot(const ProcessSnapshot* previous) 
   });
   const auto open_rank = [&](pid_t pid) {
     const bool is_open = previous != nullptr && previous->ranks.contains(pid) &&
+                         next->tree.find_process(pid)->access != Access::kHidden &&
                          next->tree.find_by_key(previous->ranks.at(pid)->get_key()) != nullptr;
     return is_open ? previous->ranks.at(pid) : next->open_process(pid);
   };
@@ -103,6 +107,23 @@ std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
     }
   }
   return std::nullopt;
+}
+
+Status ProcessScanner::check_rank(const Process& process, Blocking blocking, bool needs_new_scan) {
+  SnapshotPointer snapshot = needs_new_scan ? nullptr : get_snapshot_since(Clock::now() - kMaxSnapshotAge);
+  if (!snapshot) {
+    const auto scanned = scan_processes(blocking);
+    if (!scanned && blocking == Blocking::kForbidden) return make_would_block_error();
+    // A lack of descriptors must not prevent a `kill`.
+    snapshot = scanned ? *scanned : get_snapshot_since({});
+  }
+  if (snapshot->ranks.contains(process.get_pid())) return {};
+  const ProcessInfo* info = snapshot->tree.find_by_key(process.get_key());
+  if (info == nullptr || info->stat.is_exiting) return {};
+  if (info->access == Access::kHidden) return forward_error(snapshot->open_process(info->pid));
+  if (info->kind == ProgramKind::kOther && snapshot->tree.get_children(info->pid).empty()) return {};
+  return make_error(
+      ESTALE, "the process is no longer known to be the rank, and may be its wrapper; open the path again");
 }
 
 Result<std::vector<ProcessPointer>> ProcessScanner::list_descendants(const Process& process) {

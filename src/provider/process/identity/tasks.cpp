@@ -171,6 +171,7 @@ class TaskFinder {
   // until it calls exec.
   static bool is_adopted_by(const ProcessInfo& child, const ProcessInfo& parent) {
     if (child.stat.session_id != child.pid && child.stat.session_id != parent.stat.session_id) return true;
+    if (parent.access == Access::kHidden && child.stat.session_id == parent.stat.session_id) return false;
     return child.stat.is_forked && child.access == Access::kReadable &&
            child.stat.environment_address != parent.stat.environment_address;
   }

@@ -98,6 +98,8 @@ TEST_F(JobTableTest, RankThatWaitsForASubcommandStaysTheRankWhileItsPeerWorks) {
     get_process(pid).child_wait = ChildWait::kExit;
   };
   start_subcommand(pids[0]);
+  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Key(1))) << "its idle peer may be a wrapper too";
+  get_process(pids[1]).stat.cpu_ticks = 900;
   EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), pids[0]) << "its peer shows that the program does work";
   advance_time(1000);
   start_subcommand(pids[1]);

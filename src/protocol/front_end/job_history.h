@@ -1,0 +1,39 @@
+// What earlier opens have shown about each job, and a later open may not learn from the nodes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/sets/range_set.h"
+
+namespace tgfs {
+
+struct JobObservations {
+  // Of a job without a stated size: one more than the highest rank of the run that has `run_ids`.
+  uint32_t estimated_size = 0;
+  std::set<uint64_t> run_ids;
+  // These ranks stay ambiguous until all of `claiming_nodes` have answered or were removed.
+  RangeSet ambiguous_ranks;
+  RangeSet claiming_nodes;
+  uint64_t update_number = 0;
+};
+
+class JobHistory {
+ public:
+  // Returns the largest `size` of the job's run. The run is new if no node has kept its element of `run_ids`.
+  uint32_t update_size(const std::string& job_name, uint32_t size, const std::set<uint64_t>& run_ids);
+  void add_ambiguous_rank(const std::string& job_name, uint32_t rank, const RangeSet& nodes);
+  // Returns null for a job without observations.
+  JobObservations* find_job(const std::string& job_name);
+  bool has_claiming_node(const RangeSet& nodes) const;
+
+ private:
+  // May evict the job that was updated least recently.
+  JobObservations& update_job(const std::string& job_name);
+
+  std::map<std::string, JobObservations> jobs_;
+  uint64_t update_count_ = 0;
+};
+
+}  // namespace tgfs
