@@ -1,6 +1,7 @@
 #include "runtime/transport/key_grant.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <future>
@@ -11,6 +12,16 @@
 
 namespace tgfs {
 namespace {
+
+TEST(KeyGrantTest, FileThatOthersCanWriteGrantsNothing) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/key_grants";
+  const PublicKey host = generate_key_pair().value().public_key;
+  ASSERT_TRUE(save_key_grants(path, generate_key_pair().value(), {host}));
+  EXPECT_TRUE(find_key_grant(path, host));
+  ASSERT_EQ(chmod(path.c_str(), 0666), 0);
+  EXPECT_FALSE(find_key_grant(path, host));
+}
 
 TEST(KeyGrantTest, OnlyAListedHostGetsTheKeyAndNoLink) {
   std::signal(SIGPIPE, SIG_IGN);
