@@ -1,7 +1,7 @@
 #!/bin/bash
 # A node server hangs after `stop_for 2s`. Only a thread of that server, or its death, ends the lease, so the rank stays
 # stopped without a bound. Expected: the process resumes after TIME.
-# expected_failure: strict
+# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 

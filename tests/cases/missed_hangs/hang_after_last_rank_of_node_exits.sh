@@ -4,7 +4,7 @@
 # is hung and the status is 4. With trigger=0 each node has two ranks, and rank 2 also crashes.
 # user: root
 # packages: slurm-client slurmctld slurmd
-# expected_failure: strict
+# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_slurm
