@@ -74,6 +74,9 @@ TGFS_API bool tgfs_is_complete(const tgfs_file* file);
  * or a `select` line without a newline. Accepts NULL. */
 TGFS_API int tgfs_close(tgfs_file* file);
 
+/* As tgfs_close, for error paths: without a write, O_TRUNC and O_CREAT leave each file as it was. */
+TGFS_API int tgfs_discard(tgfs_file* file);
+
 /* Directories */
 
 typedef struct tgfs_status {

@@ -21,9 +21,17 @@ class WriteError(OSError):
 class File(Handle):
     """An open file, as bytes. `Session.open_file` returns it. One thread at a time may use it."""
 
-    def __init__(self, pointer: int, path: str) -> None:
-        super().__init__(pointer, "tgfs_close")
+    def __init__(self, pointer: int, path: str, session: Handle) -> None:
+        super().__init__(pointer, "tgfs_discard")
         self.path = path
+        self._session = session  # Its finalizer would disconnect.
+
+    def close(self) -> None:
+        """Close the file. Unlike an exception or garbage collection, this applies O_TRUNC without a write."""
+        self._release_with("tgfs_close")
+
+    def __exit__(self, *exception: object) -> None:
+        self._release_with("tgfs_close" if exception[0] is None else "tgfs_discard")
 
     def __repr__(self) -> str:
         return f"<tgfs.{type(self).__name__} {self.path!r:.200}>"

@@ -4,6 +4,7 @@ import ctypes
 import functools
 import os
 import shutil
+import threading
 import weakref
 from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_uint64, c_void_p
 from pathlib import Path
@@ -40,6 +41,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "tgfs_write": (c_ssize_t, c_void_p, c_char_p, c_size_t, c_uint64),
     "tgfs_is_complete": (c_bool, c_void_p),
     "tgfs_close": (c_int, c_void_p),
+    "tgfs_discard": (c_int, c_void_p),
     "tgfs_stat": (c_int, c_void_p, c_char_p, POINTER(CStatus)),
     "tgfs_list": (POINTER(CListing), c_void_p, c_char_p),
     "tgfs_free_listing": (None, POINTER(CListing)),
@@ -122,17 +124,32 @@ class Handle:
 
     def __init__(self, pointer: int, release_function_name: str) -> None:
         self._pointer = pointer
+        self._owner_pid = os.getpid()
+        self._release_function_name = release_function_name
+        self._call_locks: set[threading.RLock] = set()  # Each running call holds one.
         self._finalizer = weakref.finalize(
-            self, _release_pointer, release_function_name, pointer, os.getpid()
+            self, _release_pointer, release_function_name, pointer, self._owner_pid
         )
 
     def _call_function(self, name: str, *arguments: object) -> Any:
-        if not self._finalizer.alive:
-            raise ValueError(f"{self!r} is closed")
-        return call_function(name, self._pointer, *arguments)
+        with (lock := threading.RLock()):
+            try:
+                self._call_locks.add(lock)
+                if not self._finalizer.alive:
+                    raise ValueError(f"{self!r} is closed")
+                return call_function(name, self._pointer, *arguments)
+            finally:
+                self._call_locks.discard(lock)
+
+    def _release_with(self, function_name: str) -> None:
+        if self._finalizer.detach() and os.getpid() == self._owner_pid:
+            for lock in self._call_locks.copy():
+                with lock:  # Waits until another thread's call has stopped using the pointer.
+                    pass
+            call_function(function_name, self._pointer)
 
     def close(self) -> None:
-        self._finalizer()
+        self._release_with(self._release_function_name)
 
     def __enter__(self: _HandleType) -> _HandleType:
         return self

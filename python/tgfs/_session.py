@@ -44,7 +44,7 @@ class Session(Handle):
         if ":format=json" not in path:
             options["format"] = "json"
         path = _add_options(path, options)
-        return Group(self._call_function("tgfs_open", path, flags), path)
+        return Group(self._call_function("tgfs_open", path, flags), path, self)
 
     def read(self, path: str, **options: object) -> Result:
         """Open a group file, read it once and close it."""
@@ -53,13 +53,13 @@ class Session(Handle):
 
     def write(self, path: str, data: str | bytes, **options: object) -> Result:
         """Send a command to a group, or replace a group of exported files. See `Group.write`."""
-        data = encode_data(data)  # Before the open: closing without a write empties the files.
+        data = encode_data(data)
         with self.open(path, _REPLACE_FLAGS, **options) as group:
             return group.write(data)
 
     def open_file(self, path: str, flags: int = os.O_RDONLY) -> File:
         """Open any file for access to its bytes."""
-        return File(self._call_function("tgfs_open", path, flags), path)
+        return File(self._call_function("tgfs_open", path, flags), path, self)
 
     def read_bytes(self, path: str) -> bytes:
         with self.open_file(path, _READ_ONCE_FLAGS) as file:

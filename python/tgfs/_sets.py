@@ -86,6 +86,16 @@ class NameSet(Set[Name]):
     def __sub__(self, other: Iterable[Name]) -> "NameSet":
         return NameSet(itertools.filterfalse(_convert_to_name_set(other)._names.__contains__, self))
 
+    # The inherited ones would take each character of folded text for a name.
+    def __or__(self, other: Iterable[Name]) -> "NameSet":  # type: ignore[override]
+        return NameSet(itertools.chain(self, _convert_to_name_set(other)))
+
+    __ror__ = __or__
+    __rand__ = __and__
+
+    def isdisjoint(self, other: Iterable[Name]) -> bool:
+        return not self & other
+
     def __contains__(self, name: object) -> bool:
         return (_normalize_name(name) if isinstance(name, str) else name) in self._names
 

@@ -16,6 +16,7 @@ struct tgfs_file {
   tgfs::Duration timeout{};
   bool is_select_file = false;  // Its timeout is that of the selection written to it.
   bool is_complete = true;
+  bool has_written = false;
   bool has_unsent_write = false;
   tgfs::ReceiveBuffer content;  // Of tgfs_read_all.
 };

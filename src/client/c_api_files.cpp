@@ -71,6 +71,12 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
     const auto reply = file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes},
                                                       file->timeout * part_count);
     file->has_unsent_write = !reply;
+    file->has_written = true;
+    if (!reply && (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
+      file->is_complete = false;
+      return tgfs::make_error(reply.error().code, "{}; the outcome of the write is unknown for every member",
+                              reply.error().message);
+    }
     if (!reply) return forward_error(reply);
     file->is_complete = reply->is_complete;
     if (reply->error) return tl::unexpected(*reply->error);
@@ -79,6 +85,11 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
 }
 
 bool tgfs_is_complete(const tgfs_file* file) { return file != nullptr && file->is_complete; }
+
+int tgfs_discard(tgfs_file* file) {
+  if (file != nullptr && !file->has_written) file->has_unsent_write = true;
+  return tgfs_close(file);
+}
 
 int tgfs_close(tgfs_file* file) {
   if (file == nullptr) return 0;

@@ -30,6 +30,12 @@ Status Connection::wait_until_closed(Duration timeout) {
 
 void Connection::close() {
   const std::scoped_lock lock(mutex_);
+  close_socket();
+}
+
+// A forked child has a copy of the socket, which must neither keep the connection nor end it.
+void Connection::close_socket() {
+  if (socket_ && ::getpid() == owner_pid_) ::shutdown(socket_.get(), SHUT_RDWR);
   socket_.reset();
 }
 
@@ -43,7 +49,7 @@ Result<std::string> Connection::exchange_frames(std::string_view frame, Duration
   if (!socket_) return make_error(ENOTCONN, "the connection to the front end is closed");
   deadline_ = Clock::now() + timeout;
   Result<std::string> body = send_bytes(frame).and_then([&] { return receive_frame(allocate_payload); });
-  if (!body) socket_.reset();
+  if (!body) close_socket();
   return body;
 }
 

@@ -43,6 +43,7 @@ class Connection {
   void close();
 
  private:
+  void close_socket();
   Result<std::string> exchange_frames(std::string_view frame, Duration timeout,
                                       const PayloadAllocator& allocate_payload);
   Result<std::string> receive_frame(const PayloadAllocator& allocate_payload);
@@ -53,6 +54,7 @@ class Connection {
   std::mutex mutex_;
   FileDescriptor socket_;
   pid_t front_end_pid_;
+  const pid_t owner_pid_ = ::getpid();
   TimePoint deadline_;  // Of the call that holds `mutex_`.
 };
 

@@ -118,7 +118,12 @@ void add_file_commands(CommandLine& command_line) {
   add_command("read", "Prints a file, or the merged result of a group.", read_path);
   CLI::App& write =
       add_command("write", "Writes to a file, or to a group and prints the report.", write_path);
-  write.add_option("WORDS", arguments->words, "The line to write (default: standard input).");
+  // With `allow_extra_args`, CLI11 splits a word in brackets at its commas. Without it, a positional takes
+  // as many words as its minimum count, which `take_all` does not enforce.
+  write.add_option("WORDS", arguments->words, "The line to write (default: standard input).")
+      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args(false)
+      ->take_all();
   write.add_flag("-a,--append", arguments->should_append,
                  "Appends to exported files instead of replacing them.");
   add_command("mkdir", "Creates the named group groups/NAME.", make_directory);

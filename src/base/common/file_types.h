@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/common/codec.h"
+#include "base/common/time.h"
 
 namespace tgfs {
 
@@ -36,13 +38,26 @@ struct DirectoryEntry {
   TGFS_FIELDS(name, attributes)
 };
 
+// The identity and state of a real file.
+struct FileVersion {
+  uint64_t device_id = 0;  // Differs between hosts, even for a file system that they share.
+  uint64_t inode_number = 0;
+  uint64_t size = 0;
+  int64_t modification_seconds = 0;
+  uint32_t modification_nanoseconds = 0;
+
+  bool operator==(const FileVersion&) const = default;
+  TGFS_FIELDS(device_id, inode_number, size, modification_seconds, modification_nanoseconds)
+};
+
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t length = UINT64_MAX;
-  bool is_tail = false;  // Selects the last `length` bytes; `offset` is 0.
+  bool is_tail = false;     // Selects the last `length` bytes; `offset` is 0.
+  bool is_version = false;  // Selects the encoded FileVersion of a real file instead of its bytes.
 
   bool operator==(const ByteRange&) const = default;
-  TGFS_FIELDS(offset, length, is_tail)
+  TGFS_FIELDS(offset, length, is_tail, is_version)
 };
 
 // A flag of `open` for a single real file: writes at consecutive offsets collect a new content, and an empty
@@ -59,9 +74,14 @@ enum class WriteMode : uint8_t {
   kStage,    // Adds to a new content, which starts at offset 0 and is not yet visible.
   // These have no data. Only a real file sees them.
   kOpen,             // Creates a missing file.
-  kOpenExclusively,  // As kOpen, but fails with EEXIST if the name exists.
+  kOpenExclusively,  // As kOpen, but fails with EEXIST if the name exists. See `creation_token`.
   kResize,           // Sets the size to `offset`.
+  kSync,             // As fsync.
+  kRefuse,           // Fails if the file is one of `refused_files`, or if that list is empty.
 };
+
+// A write at this offset fails in a real file.
+inline constexpr uint64_t kAmbiguousOffset = uint64_t{1} << 63;
 
 constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kOpen; }
 
@@ -72,8 +92,20 @@ struct WriteRequest {
   uint64_t offset = 0;
   uint32_t creation_permissions = kDefaultPermissions;  // Of a new file, before the node server's umask.
   bool should_truncate = false;  // First empties a real file in place, unless this open has already done so.
+  bool should_sync = false;      // As O_SYNC.
+  bool needs_replacement = false;  // Fails unless this open has replaced the file.
+  // A call above kMaxWriteBytes has parts with consecutive sequence numbers. A file that missed a part fails
+  // the later ones.
+  uint64_t sequence_number = 0;
+  bool is_continuation = false;
+  uint64_t remaining_size = 0;  // Of the later parts.
+  // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
+  uint64_t creation_token = 0;
+  std::vector<FileVersion> refused_files;
+  TimePoint arrival_time = kNever;  // At the node server. Not sent.
 
-  TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate)
+  TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
+              sequence_number, is_continuation, remaining_size, creation_token, refused_files)
 };
 
 enum class OpenMode : uint8_t {

@@ -42,6 +42,7 @@ Status set_timeout(std::string_view value, Duration& timeout) {
 }
 
 Status set_quorum(std::string_view value, Quorum& quorum) {
+  quorum.is_explicit = true;
   if (value.ends_with('%')) {
     quorum.percent = parse_unsigned<double>(value.substr(0, value.size() - 1));
     if (quorum.percent && *quorum.percent <= 100) return {};

@@ -28,6 +28,7 @@ struct FilterSpec {
 struct Quorum {
   uint64_t member_count = 1;
   std::optional<double> percent;  // If set, replaces `member_count`.
+  bool is_explicit = false;
 };
 
 // See job_survey.h.

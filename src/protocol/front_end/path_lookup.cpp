@@ -33,7 +33,7 @@ FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entr
     return {std::ranges::max(entries, {}, &ListingEntry::attributes).attributes};
   if (entries.size() > 1 || entries.front().node_count > 1) return {kDirectoryAttributes};
   if (!entries.front().is_exclusive && !undecided.empty()) return {kDirectoryAttributes, {}, undecided};
-  return {entries.front().attributes, entries.front().size};
+  return {entries.front().attributes, entries.front().size, {}, entries.front().version};
 }
 
 // Returns whether `path` is a directory that the roster alone decides.

@@ -242,7 +242,8 @@ std::vector<ListingEntry> describe_matches(const Expansion& expansion, NodeId no
       entries.push_back({.attributes = attributes,
                          .node = node,
                          .size = match->get_size(),
-                         .is_exclusive = expansion.record.is_exclusive});
+                         .is_exclusive = expansion.record.is_exclusive,
+                         .version = match->get_version()});
     }
   }
   return entries;

@@ -221,6 +221,7 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
 void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation) {
   auto members = select_members(operation.files.group, context.argument);
   if (!members) return resources_.handler.finish_operation(context, forward_error(members));
+  operation.request.arrival_time = resources_.environment.get_time();
   // A call that blocks keeps the data beyond the end of the operation.
   auto memory = reserve_memory(resources_.budget, operation.request.data.size());
   if (!memory) return resources_.handler.finish_operation(context, forward_error(memory));

@@ -65,8 +65,9 @@ struct ListingEntry {
   std::optional<uint64_t> size;
   bool is_exclusive = false;  // These two are as in OpenRecord.
   std::string resolved_job_name;
+  std::optional<FileVersion> version;
 
-  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive, resolved_job_name)
+  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive, resolved_job_name, version)
 };
 
 // A read of the members that an open finds. It is an operation of its own, which a node starts without a

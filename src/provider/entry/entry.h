@@ -61,6 +61,8 @@ class Entry {
   virtual Attributes get_attributes() const = 0;
   // The size of a real file when it was looked up. Empty for generated content.
   virtual std::optional<uint64_t> get_size() const { return std::nullopt; }
+  // As get_size. Empty also for a file that has yet to be created.
+  virtual std::optional<FileVersion> get_version() const { return std::nullopt; }
   // Whether this is a file of a process that keeps nothing between calls, so that several opens can share it.
   virtual bool is_shareable() const { return false; }
 

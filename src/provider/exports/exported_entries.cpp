@@ -7,6 +7,7 @@
 
 #include "base/common/memory_budget.h"
 #include "provider/entry/basic_entries.h"
+#include "provider/exports/pinned_file.h"
 
 namespace tgfs {
 namespace {
@@ -47,13 +48,11 @@ class ExportedDirectory final : public Entry {
   Attributes get_attributes() const override { return {FileType::kDirectory, settings_.is_writable}; }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
-    const Result<LocationPointer> target = resolve_child(location_, name, blocking);
-    if (target && !(*target)->inode) return make_not_found_error(name);
-    return make_child(name, target);
+    return look_up_child(name, /*may_be_missing=*/false, blocking);
   }
 
   Result<EntryPointer> prepare_child(std::string_view name, Blocking blocking) override {
-    return make_child(name, resolve_child(location_, name, blocking));
+    return look_up_child(name, /*may_be_missing=*/true, blocking);
   }
 
   Result<Listing> list_children(Blocking blocking) override {
@@ -65,7 +64,10 @@ class ExportedDirectory final : public Entry {
     if (!directory) return make_system_error(location_->name);
     descriptor.release();
     const Attributes file_attributes =
-        settings_.make_file({.is_writable = settings_.is_writable, .target = location_})->get_attributes();
+        settings_
+            .make_file({.is_writable = settings_.is_writable,
+                        .target = std::make_shared<Location>(Location{location_})})
+            ->get_attributes();
     Listing listing;
     for (MemoryReservation memory(get_process_budget());;) {
       errno = 0;
@@ -90,6 +92,18 @@ class ExportedDirectory final : public Entry {
   }
 
  private:
+  Result<EntryPointer> look_up_child(std::string_view name, bool may_be_missing, Blocking blocking) const {
+    const auto look_up_once = [&]() -> Result<EntryPointer> {
+      const Result<LocationPointer> target = resolve_child(location_, name, blocking);
+      if (target && !(*target)->inode && !may_be_missing) return make_not_found_error(name);
+      return make_child(name, target);
+    };
+    const uint64_t replacement_count = get_replacement_count();
+    Result<EntryPointer> child = look_up_once();
+    if (replacement_count != get_replacement_count()) child = look_up_once();
+    return child;
+  }
+
   Result<EntryPointer> make_child(std::string_view name, const Result<LocationPointer>& target) const {
     if (!target) {
       if (target.error().code != EXDEV && target.error().code != ELOOP) return forward_error(target);

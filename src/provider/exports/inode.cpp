@@ -74,6 +74,13 @@ Inode::~Inode() {
   }
 }
 
+Result<struct stat> Inode::read_status(Blocking blocking) const {
+  if (!is_local_ && blocking == Blocking::kForbidden) return make_would_block_error();
+  struct stat status {};
+  if (fstat(descriptor_.get(), &status) != 0) return make_system_error("fstat");
+  return status;
+}
+
 bool Inode::is_same_file(const Inode& other) const {
   return status_.st_dev == other.status_.st_dev && status_.st_ino == other.status_.st_ino;
 }

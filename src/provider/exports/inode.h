@@ -34,6 +34,7 @@ class Inode {
   int get_descriptor() const { return descriptor_.get(); }
   // The status when the file was pinned.
   const struct stat& get_status() const { return status_; }
+  Result<struct stat> read_status(Blocking blocking) const;
   bool is_same_file(const Inode& other) const;
 
   // Pins `name` in this directory. Follows no symbolic link, and triggers an automount.

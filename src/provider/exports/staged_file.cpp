@@ -13,6 +13,21 @@ Status write_at_offset(int descriptor, std::string_view data, uint64_t offset) {
                     data.size() - remainder.size(), data.size());
 }
 
+Status sync_descriptor(const FileDescriptor& file) {
+  return fsync(file.get()) == 0 || errno == EINVAL ? Status() : make_system_error("fsync");
+}
+
+Status sync_directory(const Inode& directory, const FileDescriptor& file) {
+  const FileDescriptor opened(openat(directory.get_descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  Status status;
+  if (opened) {
+    status = sync_descriptor(opened);
+  } else if (syncfs(file.get()) != 0) {  // A writable directory need not be readable.
+    status = make_system_error("syncfs");
+  }
+  return status ? status : make_error(EINPROGRESS, "cannot flush the directory: {}", status.error().message);
+}
+
 Result<std::unique_ptr<StagedFile>> StagedFile::create_for(LocationPointer target, mode_t mode) {
   std::unique_ptr<StagedFile> staged(new StagedFile(std::move(target)));
   const Status status =
@@ -49,10 +64,24 @@ Status StagedFile::reserve_name() {
   });
 }
 
-// Looks the target up again, because its rights may have changed since the open.
+// On a shared file system, another node can replace the target meanwhile, which invalidates its old inode.
 Status StagedFile::copy_target_access() const {
+  constexpr int kMaxAttemptCount = 1000;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = try_copy_target_access();
+    const bool is_stale = !status && (status.error().code == ENOENT || status.error().code == ESTALE);
+    if (!is_stale || attempt_count == kMaxAttemptCount) return status;
+  }
+}
+
+// Looks the target up again, because its rights may have changed since the open.
+Status StagedFile::try_copy_target_access() const {
   const auto original = target_->parent->inode->pin_child(target_->name, Blocking::kAllowed);
-  if (!original) return original.error().code == ENOENT ? Status() : forward_error(original);
+  if (!original) {
+    const bool is_missing = original.error().code == ENOENT &&
+                            faccessat(get_directory_descriptor(), target_->name.c_str(), F_OK, 0) != 0;
+    return is_missing ? Status() : forward_error(original);
+  }
   if (!S_ISREG((*original)->get_status().st_mode))
     return make_error(EINVAL, "'{}' is not a regular file", target_->name);
   // A rename needs no permission on the file that it replaces, so the check is explicit.
@@ -66,7 +95,12 @@ Status StagedFile::append_data(std::string_view data) {
   return write_all(file_.get(), data);
 }
 
-Result<InodePointer> StagedFile::install_file() {
+Status StagedFile::skip_bytes(uint64_t size) {
+  size_ += size;
+  return write_at_offset(file_.get(), {}, size_);
+}
+
+Status StagedFile::install_file(const std::function<void(const InodePointer&)>& on_renamed) {
   if (const Status status = copy_target_access(); !status) return forward_error(status);
   if (fsync(file_.get()) != 0) return make_system_error("fsync");
   const int directory = get_directory_descriptor();
@@ -78,12 +112,14 @@ Result<InodePointer> StagedFile::install_file() {
       return make_system_error("link the temporary file");
   }
   Result<InodePointer> inode = Inode::pin_path(directory, name_->get_text(), O_NOFOLLOW, Blocking::kAllowed);
-  if (!inode) return inode;
+  if (!inode) return forward_error(inode);
   if (renameat(directory, name_->get_text(), directory, target_->name.c_str()) != 0)
     return make_system_error("rename");
+  on_renamed(*inode);
+  Status status = sync_directory(*target_->parent->inode, file_);
   file_.reset();
   name_.reset();
-  return inode;
+  return status;
 }
 
 }  // namespace tgfs

@@ -13,6 +13,11 @@ namespace tgfs {
 // Writes all of `data`. Returns EINPROGRESS if only a part was written.
 Status write_at_offset(int descriptor, std::string_view data, uint64_t offset);
 
+// As fsync, but succeeds for a file without storage, as in sysfs.
+Status sync_descriptor(const FileDescriptor& file);
+// Makes the new name of `file` in `directory` survive a power loss. A failure is EINPROGRESS.
+Status sync_directory(const Inode& directory, const FileDescriptor& file);
+
 // The next content of a file, in a temporary file beside it. Where the file system has O_TMPFILE, that file
 // has no name until it is complete, so even a crash leaves nothing behind. The destructor discards the
 // content unless it was installed, and does not block.
@@ -28,8 +33,11 @@ class StagedFile {
   uint64_t get_size() const { return size_; }
   // After an error, the file must be discarded.
   Status append_data(std::string_view data);
-  // Flushes the content to storage and renames it to the target. After an error, the target is unchanged.
-  Result<InodePointer> install_file();
+  // Adds a hole, which counts only if data follows it.
+  Status skip_bytes(uint64_t size);
+  // Flushes the content to storage, renames it to the target, calls `on_renamed` and flushes the directory.
+  // After an error other than EINPROGRESS, the target is unchanged.
+  Status install_file(const std::function<void(const InodePointer&)>& on_renamed);
 
  private:
   explicit StagedFile(LocationPointer target) : target_(std::move(target)) {}
@@ -38,6 +46,7 @@ class StagedFile {
   Status open_temporary_file(mode_t mode);
   Status reserve_name();
   Status copy_target_access() const;
+  Status try_copy_target_access() const;
 
   const LocationPointer target_;
   std::shared_ptr<TemporaryName> name_;  // Null while the file has no name.

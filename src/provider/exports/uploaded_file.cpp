@@ -62,7 +62,7 @@ class UploadedFile final : public ExportedEntry {
     remaining_size_ -= data.size();
     Status status = staged_->append_data(data);
     if (!status || remaining_size_ > 0) return status;
-    return staged_->install_file().map([](const InodePointer&) {});
+    return staged_->install_file([](const InodePointer&) {});
   }
 
   Status start_upload(std::string_view& data) {

@@ -61,6 +61,12 @@ Result<ExitStatus> copy_file(client::Session& session, const CopyArguments& argu
                       group.error().message);
   }
   if (!group) return forward_error(group);
+  // A read consumes nothing, and names the nodes whose open found a directory.
+  const Result<GroupReport> open_report = read_report(*group);
+  if (!open_report) return forward_error(open_report);
+  const auto directory = std::ranges::find(open_report->problems, "EISDIR", &Problem::error_name);
+  if (destination == arguments.destination && directory != open_report->problems.end())
+    return make_error(EISDIR, "{} is a directory on {}", destination, directory->members);
   Result<GroupReport> report = upload_content(*group, arguments.source, status);
   if (!report) return forward_error(report);
   const Status listing_status = add_unmatched_nodes(session, *path, *report);
@@ -80,7 +86,7 @@ Result<ExitStatus> run_copy(client::Session& session, const CopyArguments& argum
   struct stat status {};
   if (stat(arguments.source.c_str(), &status) != 0) return make_system_error(arguments.source);
   if (!S_ISREG(status.st_mode)) return make_error(EINVAL, "{} is not a regular file", arguments.source);
-  if (!arguments.destination.ends_with('/')) {
+  if (!arguments.destination.ends_with('/') && !arguments.destination.ends_with("/.")) {
     Result<ExitStatus> result = copy_file(session, arguments, arguments.destination, status);
     if (result || result.error().code != EISDIR) return result;
   }

@@ -1,7 +1,9 @@
 // Open files. All I/O is direct: the page cache would repeat old results and merge writes.
 #include <climits>
 
+#include "vfs/fuse/caller_files.h"
 #include "vfs/fuse/request.h"
+#include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
@@ -9,11 +11,12 @@ namespace {
 
 fuse_file_info add_file(MountState& state, const InodePointer& inode, int flags, OpenFilePointer file) {
   ++inode->open_count;
-  state.files[++state.last_handle] = {std::move(file), inode};
   fuse_file_info info{};
-  info.fh = state.last_handle;
+  info.fh = ++state.last_handle;
   info.direct_io = 1;
-  info.noflush = is_opened_for_writing(flags) ? 0 : 1;
+  // In older kernels, a close that flushes waits for a pending write of another thread.
+  info.noflush = file->needs_flush(flags) ? 0 : 1;
+  state.files[info.fh] = {std::move(file), inode};
   return info;
 }
 
@@ -27,11 +30,13 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
   state.listed_lookup = {};
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
-  const auto apply_flags = [request, flags, permissions,
+  const auto apply_flags = [&state, request, path, flags, permissions,
                             reply = std::move(reply)](const OpenFilePointer& file) {
+    OpenSettings settings{flags, permissions};
+    if ((flags & O_TRUNC) != 0 && !state.file_system.predict_attributes(path))
+      settings.source_files = find_source_files(request, path);
     file->apply_open_flags(
-        flags, permissions,
-        make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));
+        settings, make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));
   };
   // Only a descriptor for writing creates a file, as `flock` expects of O_RDONLY | O_CREAT. The kernel
   // enforces the caller's access mode.
@@ -76,13 +81,20 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
     return;
   }
   const OpenFilePointer file = state.files.at(info->fh).file;
-  const auto reply = [&state, request, offset, key = info->fh,
-                      is_report = file->has_pending_report()](const ChunkedContent& content) {
+  const bool is_report = file->has_pending_report();
+  if (FileHandle& handle = state.files.at(info->fh); !is_report && is_generated_file(handle.inode->status)) {
+    // An interrupted read still replaces the content, whose start the caller has then never seen.
+    if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
+    handle.is_content_lost = offset == 0;
+  }
+  const auto reply = [&state, request, offset, key = info->fh, is_report](const ChunkedContent& content) {
+    FileHandle& handle = state.files.at(key);
+    handle.is_content_lost = false;
     // Partial content ends with its cause instead of an end of file.
-    if (const auto failure = state.files.at(key).file->get_read_failure(); failure && content.size() == 0)
-      return reply_status(request, tl::unexpected(*failure));
-    uint64_t& position = state.files.at(key).position;
-    if (is_report && position == static_cast<uint64_t>(offset)) position += content.size();
+    const std::optional<Error> failure = handle.file->get_read_failure();
+    handle.has_reported_failure = failure && content.size() == 0;
+    if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
+    if (is_report) handle.write_position.record_report_read(offset, content);
     state.read_replies.send_reply(request, content);
   };
   file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
@@ -92,20 +104,45 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
                 fuse_file_info* info) {
   MountState& state = get_state(request);
   state.listed_lookup = {};
-  const FileHandle handle = state.files.at(info->fh);
+  const FileHandle& handle = state.files.at(info->fh);
+  const OpenFilePointer file = handle.file;
+  const std::string& path = handle.inode->path;
   const uint64_t position = offset;
-  const uint64_t start = position == handle.position ? handle.write_end : position;
-  const auto reply = [&state, request, size, position, start, key = info->fh] {
-    state.files.at(key).position = position + size;
-    state.files.at(key).write_end = start + size;
-    fuse_reply_write(request, size);
-  };
-  handle.file->write(start, {data, size}, make_callback<void>(request, OnInterrupt::kContinue, reply));
+  // A file whose attributes the layout implies ignores offsets.
+  const uint64_t start = handle.write_position.translate_offset(position, [&] {
+    return state.file_system.predict_attributes(path) || may_have_position(request, path, position);
+  });
+  file->set_write_flags(info->flags);
+  file->write(start, {data, size},
+              [weak_state = state.weak_from_this(), request, size, position, start,
+               key = info->fh](const Status& status) {
+                if (weak_state.expired()) return;
+                FileHandle& written = get_state(request).files.at(key);
+                if (status) {
+                  written.write_position.record_write(position + size, start + size);
+                  fuse_reply_write(request, size);
+                  return;
+                }
+                // Some members may have the data, and the next write may repeat it or follow it.
+                if (written.file->has_pending_report() && !written.file->is_complete())
+                  written.write_position.record_write(position, kAmbiguousOffset);
+                reply_status(request, status);
+              });
+}
+
+Callback<void> make_status_callback(fuse_req_t request) {
+  return make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); });
 }
 
 void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
-  get_state(request).files.at(info->fh).file->flush(
-      make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); }));
+  const FileHandle& handle = get_state(request).files.at(info->fh);
+  if (const auto failure = handle.file->get_read_failure(); failure && !handle.has_reported_failure)
+    return reply_status(request, tl::unexpected(*failure));
+  handle.file->flush(make_status_callback(request));
+}
+
+void sync_file(fuse_req_t request, fuse_ino_t /*id*/, int /*is_data_only*/, fuse_file_info* info) {
+  get_state(request).files.at(info->fh).file->sync(make_status_callback(request));
 }
 
 // close has returned already, so only `results/` reports a failure here.
@@ -143,6 +180,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = read_file;
   operations.write = write_file;
   operations.flush = flush_file;
+  operations.fsync = sync_file;
   operations.release = release_file;
   operations.setattr = pass_inode<set_attributes>;
 }

@@ -28,8 +28,9 @@ void negotiate_features(void* state, fuse_conn_info* connection) {
   connection->max_read = static_cast<fuse::MountState*>(state)->max_read_bytes;
   connection->max_write = kMaxTransferBytes;
   connection->want =
-      connection->capable & (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
-                             FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_HANDLE_KILLPRIV);
+      connection->capable &
+      (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS |
+       FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
 }
 
 // libfuse prints the cause of a failed mount instead of returning it.
@@ -72,6 +73,7 @@ class SessionMount final : public FuseMount {
     fuse::add_lookup_operations(operations);
     fuse::add_directory_operations(operations);
     fuse::add_file_operations(operations);
+    fuse::add_lock_operations(operations);
     fuse_args arguments{};
     fuse_opt_add_arg(&arguments, "tgfsd");
     fuse_opt_add_arg(&arguments,

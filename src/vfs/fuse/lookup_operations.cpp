@@ -85,11 +85,13 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
         inode->status = status;
         reply_attributes(request, *inode);
       });
-  // An open file may have been unlinked, or await its creation by the first write.
-  state.file_system.stat_path(
-      inode->path, [reply, is_open, last_status = inode->status](const Result<FileStatus>& status) {
-        reply(status || !is_open ? status : last_status);
-      });
+  if (!is_open) return state.file_system.stat_path(inode->path, reply);
+  // The path may lead to another file by now. Each open has its own inode, and fstat passes no handle.
+  const auto handle =
+      std::ranges::find_if(state.files, [&](const auto& entry) { return entry.second.inode == inode; });
+  handle->second.file->read_version([reply, last_status = inode->status](const Result<FileVersion>& version) {
+    reply(version ? FileStatus{last_status.attributes, version->size, {}, *version} : last_status);
+  });
 }
 
 void check_access(fuse_req_t request, const InodePointer& inode, int mask) {

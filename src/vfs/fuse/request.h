@@ -5,6 +5,7 @@
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/walk_timer.h"
+#include "vfs/fuse/write_position.h"
 #include "vfs/namespace/file_system.h"
 
 namespace tgfs::fuse {
@@ -12,9 +13,9 @@ namespace tgfs::fuse {
 struct FileHandle {
   OpenFilePointer file;
   InodePointer inode;
-  // Reading a report advances the kernel's file position too. A write at `position` continues at `write_end`.
-  uint64_t position = 0;
-  uint64_t write_end = 0;
+  WritePosition write_position;
+  bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
+  bool has_reported_failure = false;  // Of the latest content.
 };
 
 struct DirectoryHandle {
@@ -57,8 +58,14 @@ inline MountState& get_state(fuse_req_t request) {
   return *static_cast<MountState*>(fuse_req_userdata(request));
 }
 
+// The kernel takes ENOSYS to mean that the mount lacks the operation, and rejects a reply with an errno that
+// is internal to it.
 inline void reply_status(fuse_req_t request, const Status& status) {
-  fuse_reply_err(request, status ? 0 : status.error().code);
+  constexpr int kFirstInternalCode = 512;
+  int code = status ? 0 : status.error().code;
+  if (code == ENOSYS) code = EOPNOTSUPP;
+  if (!status && (code <= 0 || code >= kFirstInternalCode)) code = EIO;
+  fuse_reply_err(request, code);
 }
 
 // A request with effects is never interrupted: its caller would repeat it.
@@ -100,5 +107,6 @@ void reply_attributes(fuse_req_t request, const Inode& inode);
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace tgfs::fuse

@@ -7,7 +7,7 @@ namespace {
 
 OpenMode get_open_mode(const MemberFileTraits& traits) {
   if (!is_opened_for_writing(traits.flags)) return OpenMode::kRead;
-  const bool can_create = (traits.flags & O_CREAT) != 0 && !get_implied_attributes(traits.kind);
+  const bool can_create = (traits.flags & O_CREAT) != 0 && traits.may_create;
   return can_create ? OpenMode::kCreate : OpenMode::kWrite;
 }
 

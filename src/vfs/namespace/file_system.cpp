@@ -1,5 +1,7 @@
 #include "vfs/namespace/file_system.h"
 
+#include <unistd.h>
+
 #include "base/common/event_log.h"
 #include "protocol/overlay/layout.h"
 #include "vfs/namespace/distributed_subtree.h"
@@ -130,11 +132,13 @@ void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done
 }
 
 void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
-                           Duration lookup_duration) {
-  on_done = [excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
+                           Duration lookup_duration, pid_t caller_pid) {
+  const ClientId client_id = caller_pid > 0 ? std::max(getsid(caller_pid), 0) : 0;
+  on_done = [client_id, excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
              report = std::move(on_done)](Result<OpenFilePointer> file) {
     if (!file && file.error().code != ENOENT)
       log_event("refused to open {}: {}", excerpt, file.error().message);
+    if (file) (*file)->set_client_id(client_id);
     report(std::move(file));
   };
   if ((flags & O_EXCL) != 0) return on_done(make_error(EINVAL, "the flag O_EXCL is not supported"));
@@ -145,6 +149,10 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   }
   Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
+  if (route->subtree == &context_->results && has_literal_component(route->path, 1, "last")) {
+    if (const auto operation = context_->results.find_last_operation(client_id))
+      route->path.components[1].text = std::to_string(*operation);
+  }
   // The nodes keep at least half of the timeout.
   route->path.options.add_lookup_duration(lookup_duration);
   route->path.options.is_read_at_open = (flags & kReadAtOpenFlag) != 0;

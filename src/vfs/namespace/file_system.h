@@ -30,7 +30,7 @@ class FileSystem {
   void list_directory(std::string_view path, Callback<Listing> on_done);
   // `flags` are those of open(2). The caller has already waited for `lookup_duration`.
   void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
-                 Duration lookup_duration = {});
+                 Duration lookup_duration = {}, pid_t caller_pid = 0);
   // See GroupService.
   void guess_jobs(Callback<Listing> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const;

@@ -23,10 +23,12 @@ class FunctionFile final : public GeneratedFile {
 
 void GeneratedFile::read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) {
   if (offset != 0 && content_) return on_done(content_->get_range(offset, size));
+  if (offset != 0 && has_generated_content_) return on_done(make_lost_content_error(offset));
   content_.reset();
   generate_content([this, self = shared_from_this(), offset, size,
                     on_done = std::move(on_done)](Result<ChunkedContent> content) {
     if (!content) return on_done(forward_error(content));
+    has_generated_content_ = true;
     on_done(content_.emplace(std::move(*content)).get_range(offset, size));
   });
 }

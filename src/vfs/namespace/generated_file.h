@@ -21,7 +21,13 @@ class GeneratedFile : public OpenFile {
   virtual void generate_content(Callback<ChunkedContent> on_done) = 0;
 
   std::optional<ChunkedContent> content_;
+  bool has_generated_content_ = false;
 };
+
+inline tl::unexpected<Error> make_lost_content_error(uint64_t offset) {
+  return make_error(ESTALE, "cannot continue at offset {}: the latest read at offset 0 returned nothing",
+                    offset);
+}
 
 // Returns a read-only file whose content `generate` produces at once.
 OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate);

@@ -1,11 +1,22 @@
 #include "vfs/namespace/member_file.h"
 
+#include <unistd.h>
+
+#include <ctime>
+
 #include "base/common/event_log.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/read_ahead.h"
 
 namespace tgfs {
 namespace {
+
+// Returns a time within the next months, in seconds, which every file system can store.
+uint64_t generate_creation_token() {
+  uint32_t random_number = 0;
+  if (getentropy(&random_number, sizeof random_number) != 0) return 0;
+  return std::time(nullptr) + (1 << 16) + random_number % (1 << 24);
+}
 
 class MemberFile final : public GeneratedFile {
  public:
@@ -17,9 +28,11 @@ class MemberFile final : public GeneratedFile {
 
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
     if (size == 0) return on_done(ChunkedContent());
-    if (report_cursor_) return on_done(read_report(size));
+    if (report_cursor_) return on_done(read_report(offset, size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
     if (is_truncation_pending_) return on_done(ChunkedContent());
+    const uint64_t write_count = group_.get_ended_write_count();
+    if (std::exchange(read_ahead_write_count_, write_count) != write_count) read_ahead_ = {};
     if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
     fetch_range(offset, size, read_ahead_.get_fetch_size(size), std::move(on_done));
   }
@@ -33,31 +46,62 @@ class MemberFile final : public GeneratedFile {
     auto memory = reserve_bytes(data.size());
     if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
-    const bool is_first_append = mode == WriteMode::kReplace && has_real_file_flag(O_APPEND);
-    write_parts(mode, is_first_append ? 0 : offset,
-                attach_reservation(make_bytes(std::string(data)), std::move(*memory)), std::move(on_done));
+    if (mode == WriteMode::kReplace && has_real_file_flag(O_APPEND)) offset = 0;
+    // An append lands at an unknown offset, so no later write is known to cover it.
+    written_end_ = has_real_file_flag(O_APPEND) ? UINT64_MAX : std::max(written_end_, offset + data.size());
+    write_parts(mode, offset, attach_reservation(make_bytes(std::string(data)), std::move(*memory)),
+                /*is_continuation=*/false, std::move(on_done));
   }
 
-  void apply_open_flags(int flags, uint32_t permissions, Callback<void> on_done) override {
+  void apply_open_flags(const OpenSettings& settings, Callback<void> on_done) override {
     is_in_place_ = true;
-    creation_permissions_ = permissions;
+    creation_permissions_ = settings.permissions;
     if (!std::exchange(needs_write_at_close_, false)) return on_done({});
-    const bool is_exclusive = (flags & O_EXCL) != 0;
-    group_.get_service().write_group(
-        group_.get_handle(), make_request(is_exclusive ? WriteMode::kOpenExclusively : WriteMode::kOpen, 0),
-        [this, self = shared_from_this(), is_exclusive, on_done = std::move(on_done)](Result<Report> report) {
+    if ((settings.flags & O_EXCL) != 0) return create_exclusively(on_done);
+    check_truncation(settings.source_files, [this, on_done = std::move(on_done)](const Status& status) {
+      status ? send_open_request(make_request(WriteMode::kOpen, 0), on_done) : on_done(status);
+    });
+  }
+
+  void set_write_flags(int flags) override {
+    constexpr int kMask = O_APPEND | O_SYNC;
+    traits_.flags = (traits_.flags & ~kMask) | (flags & kMask);
+  }
+
+  void cancel_writes() override { is_canceled_ = true; }
+
+  // Leaves the descriptor's report, which belongs to its latest write.
+  void sync(Callback<void> on_done) override {
+    if (!may_be_real()) return on_done({});
+    send_request(
+        {.mode = WriteMode::kSync}, [this, on_done = std::move(on_done)](const Result<Report>& report) {
           if (!report) return on_done(forward_error(report));
-          on_done(record_open_report(*report, is_exclusive));
+          if (report->is_complete()) return on_done({});
+          store_report(*report);
+          on_done(make_error(EIO, "not every member was flushed; see results/{}", report->operation));
+        });
+  }
+
+  void read_version(Callback<FileVersion> on_done) override {
+    if (!is_single_real_file()) return GeneratedFile::read_version(std::move(on_done));
+    group_.get_service().read_file(
+        group_.get_handle(), {.is_version = true},
+        [on_done = std::move(on_done)](const Result<FileContent>& content) {
+          on_done(content ? decode_value<FileVersion>(content->bytes.view) : forward_error(content));
         });
   }
 
   void truncate(uint64_t size, Callback<void> on_done) override {
     if (!may_be_real()) return on_done({});
     if (const Status status = prepare_write(0); !status) return on_done(status);
-    write_parts(WriteMode::kResize, size, {}, std::move(on_done));
+    write_parts(WriteMode::kResize, size, {}, /*is_continuation=*/false, std::move(on_done));
   }
 
   void flush(Callback<void> on_done) override { on_done(open_status_); }
+  // The close of a single generated file reports a failure that no read has delivered.
+  bool needs_flush(int flags) const override {
+    return !open_status_ || (!is_opened_for_writing(flags) && !traits_.is_group && !is_single_real_file());
+  }
 
   void finish(Callback<void> on_done) override {
     if (!needs_write_at_close_) return on_done({});
@@ -111,9 +155,15 @@ class MemberFile final : public GeneratedFile {
         });
   }
 
-  ChunkedContent read_report(uint64_t size) {
+  ChunkedContent read_report(uint64_t offset, uint64_t size) {
     failure_.reset();
+    if (offset == 0 && size == UINT64_MAX) report_cursor_ = 0;  // The start of tgfs_read_all.
+    // A shell's `read` takes a block from the mount, and seeks back to the end of its line.
+    const uint64_t last_end = last_report_range_.offset + last_report_range_.length;
+    if (is_in_place_ && *report_cursor_ > 0 && offset > last_report_range_.offset && offset < last_end)
+      *report_cursor_ -= last_end - offset;
     ChunkedContent slice = report_->content.get_range(*report_cursor_, size);
+    last_report_range_ = {offset, slice.size()};
     *report_cursor_ += slice.size();
     if (slice.size() == 0) report_cursor_.reset();
     return slice;
@@ -146,36 +196,101 @@ class MemberFile final : public GeneratedFile {
   WriteMode choose_write_mode(uint64_t offset, size_t size) const {
     if (has_real_file_flag(kStagedWritesFlag)) return size == 0 ? WriteMode::kReplace : WriteMode::kStage;
     const bool is_append = has_real_file_flag(O_APPEND);
-    const bool is_start = is_append ? !report_ : offset == 0;
+    // Members that missed the first write can catch up only with one that covers all writes so far.
+    const bool is_start = !report_ || (offset == 0 && size >= written_end_);
     const bool can_stage = size <= kMaxWriteBytes || traits_.has_pinned_files;
     if (is_truncation_pending_ && !is_in_place_ && is_start && can_stage) return WriteMode::kReplace;
     return is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
   }
 
   WriteRequest make_request(WriteMode mode, uint64_t offset, std::string_view data = {}) const {
+    WriteRequest request{std::string(data), mode, offset, creation_permissions_};
     // Only a node that has pinned the file knows whether it has truncated it. Otherwise a repetition would
     // remove the earlier writes from the members that applied them.
-    const bool should_truncate = is_truncation_pending_ && (traits_.has_pinned_files || !report_);
-    return {std::string(data), mode, offset, creation_permissions_, should_truncate};
+    request.should_truncate = is_truncation_pending_ && (traits_.has_pinned_files || !report_);
+    request.should_sync = has_real_file_flag(O_DSYNC);
+    request.needs_replacement = is_truncation_pending_ && !is_in_place_ && traits_.has_pinned_files &&
+                                (mode == WriteMode::kAtOffset || mode == WriteMode::kAppend);
+    return request;
   }
 
-  // Sends `data` in operations of at most kMaxWriteBytes. A replacement takes effect with the last of them.
-  void write_parts(WriteMode mode, uint64_t offset, Bytes data, Callback<void> on_done) {
+  void send_request(WriteRequest request, Callback<Report> on_done) {
+    group_.get_service().write_group(
+        group_.get_handle(), std::move(request),
+        [this, self = shared_from_this(), on_done = std::move(on_done)](Result<Report> report) {
+          if (may_be_real()) group_.record_write_end();
+          on_done(std::move(report));
+        });
+  }
+
+  // Sends `data` in operations of at most kMaxWriteBytes. A member that missed one fails the later ones, so
+  // the last report covers them all.
+  void write_parts(WriteMode mode, uint64_t offset, Bytes data, bool is_continuation,
+                   Callback<void> on_done) {
     const std::string_view part = data.view.substr(0, kMaxWriteBytes);
     data.view.remove_prefix(part.size());
     const bool is_staged_part = mode == WriteMode::kReplace && !data.view.empty();
-    const WriteMode part_mode = is_staged_part ? WriteMode::kStage : mode;
-    group_.get_service().write_group(
-        group_.get_handle(), make_request(part_mode, offset, part),
-        [this, self = shared_from_this(), mode, part_mode, end = offset + part.size(), data,
-         on_done = std::move(on_done)](Result<Report> report) {
-          // The members get every part, even if a missing node makes the write fail.
-          const bool is_applied = report && !report->member_error;
-          const Status status = report ? record_report(*report) : forward_error(report);
-          if (is_applied && part_mode != WriteMode::kStage) is_truncation_pending_ = false;
-          if (!is_applied || data.view.empty()) return on_done(status);
-          write_parts(mode, end, data, on_done);
-        });
+    WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
+    if (traits_.has_pinned_files) {
+      request.sequence_number = ++last_sequence_number_;
+      request.is_continuation = is_continuation;
+      request.remaining_size = data.view.size();
+    }
+    send_request(std::move(request), [this, mode, end = offset + part.size(), data,
+                                      on_done = std::move(on_done)](const Result<Report>& report) {
+      if (!report) return on_done(forward_error(report));
+      if (!data.view.empty() && (!report->member_error || (traits_.is_group && traits_.has_pinned_files))) {
+        if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
+        return write_parts(mode, end, data, /*is_continuation=*/true, on_done);
+      }
+      if (!report->member_error && mode != WriteMode::kStage) is_truncation_pending_ = false;
+      on_done(record_report(*report));
+    });
+  }
+
+  // Refuses an O_TRUNC that would lose content for certain. Only the nodes know which members are real files.
+  void check_truncation(const std::vector<FileVersion>& source_files, const Callback<void>& on_done) {
+    const Undecided undecided = group_.get_service().get_undecided(group_.get_handle());
+    const bool will_write_fail = !undecided.empty() && !traits_.has_explicit_quorum;
+    if (!is_truncation_pending_ || (!will_write_fail && source_files.empty())) return on_done({});
+    WriteRequest request{.mode = WriteMode::kRefuse};
+    if (!will_write_fail) request.refused_files = source_files;
+    send_request(std::move(request), [this, will_write_fail, on_done](const Result<Report>& report) {
+      if (!report) return on_done(forward_error(report));
+      if (!report->member_error) return on_done({});
+      store_report(*report);
+      if (!will_write_fail) return on_done(tl::unexpected(*report->member_error));
+      on_done(make_error(EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; {}",
+                         format_undecided(report->undecided)));
+    });
+  }
+
+  // Of the members that share a directory, one creates the file. The second request lets the others find its
+  // token, and the third removes that.
+  void create_exclusively(const Callback<void>& on_done) {
+    WriteRequest request = make_request(WriteMode::kOpenExclusively, 0);
+    if (!traits_.is_group || !traits_.has_pinned_files) return send_open_request(request, on_done);
+    request.creation_token = generate_creation_token();
+    send_request(request, [this, request, on_done](const Result<Report>& report) {
+      if (!report) return on_done(forward_error(report));
+      const auto remove_token = [this, on_done](const Status& status) {
+        status ? send_open_request(make_request(WriteMode::kOpen, 0), on_done) : on_done(status);
+      };
+      if (report->member_error && report->member_error->code == EEXIST)
+        return send_open_request(request, remove_token);
+      remove_token(record_open_report(*report, /*is_exclusive=*/true));
+    });
+  }
+
+  void send_open_request(const WriteRequest& request, const Callback<void>& on_done) {
+    const bool is_exclusive = request.mode == WriteMode::kOpenExclusively;
+    send_request(request, [this, is_exclusive, on_done](const Result<Report>& report) {
+      on_done(report ? record_open_report(*report, is_exclusive) : forward_error(report));
+    });
+  }
+
+  std::shared_ptr<StoredReport> store_report(const Report& report) {
+    return group_.get_results().add_report(report.operation, report.content, get_client_id());
   }
 
   // The open of a group succeeds although some members failed: the others are empty by now, and only the
@@ -183,7 +298,7 @@ class MemberFile final : public GeneratedFile {
   Status record_open_report(const Report& report, bool is_exclusive) {
     if (!report.member_error) is_truncation_pending_ = false;
     if (report.is_complete()) return {};
-    group_.get_results().add_report(report.operation, report.content);
+    store_report(report);
     const int code = report.member_error ? report.member_error->code : EIO;
     if (code == EEXIST || (!traits_.is_group && code != EINTR)) return tl::unexpected(*report.member_error);
     open_status_ = make_error(EIO, "not every member was opened; see results/{}", report.operation);
@@ -191,8 +306,7 @@ class MemberFile final : public GeneratedFile {
   }
 
   Status record_report(const Report& report) {
-    read_ahead_ = {};
-    report_ = group_.get_results().add_report(report.operation, report.content);
+    report_ = store_report(report);
     if (!is_single_real_file()) {
       is_complete_ = report.is_complete();
       report_cursor_ = 0;
@@ -211,6 +325,10 @@ class MemberFile final : public GeneratedFile {
   ScopedGroup group_;
   MemberFileTraits traits_;
   ReadAhead read_ahead_;
+  uint64_t read_ahead_write_count_ = 0;  // FileContext::ended_write_count before its fetch.
+  uint64_t last_sequence_number_ = 0;
+  uint64_t written_end_ = 0;  // The highest end offset of a write.
+  bool is_canceled_ = false;
   bool is_truncation_pending_;  // O_TRUNC, until every member has confirmed it.
   bool needs_write_at_close_;   // O_TRUNC or O_CREAT, which nothing has applied yet.
   bool is_in_place_ = false;    // Otherwise O_TRUNC makes the first write replace each file atomically.
@@ -221,6 +339,7 @@ class MemberFile final : public GeneratedFile {
   std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.
   std::optional<Error> failure_;           // Of that write, until a read returns its report.
   std::optional<uint64_t> report_cursor_;  // Set until a read has returned the end of `report_`.
+  ByteRange last_report_range_;            // The offsets of the latest read of `report_`.
 };
 
 }  // namespace
@@ -228,14 +347,23 @@ class MemberFile final : public GeneratedFile {
 void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
                          Callback<MemberFileTraits> on_done) {
   const PathKind kind = classify_path(path);
-  if (is_group || kind != PathKind::kUnknown) return on_done(MemberFileTraits{flags, is_group, kind});
-  service.stat_path(path, [path, flags, on_done = std::move(on_done)](const Result<FileStatus>& status) {
-    if (status && !status->undecided.empty()) return on_done(make_shared_file_error(path, status->undecided));
-    const bool is_new = !status && status.error().code == ENOENT && (flags & O_CREAT) != 0;
-    if (!status && !is_new) return on_done(forward_error(status));
-    on_done(MemberFileTraits{flags, false,
-                             is_new || status->size ? PathKind::kExported : PathKind::kGeneratedFile});
-  });
+  MemberFileTraits traits{flags, is_group, kind};
+  traits.may_create = !get_implied_attributes(kind);
+  traits.has_explicit_quorum = path.options.quorum.is_explicit;
+  if (is_group || kind != PathKind::kUnknown) return on_done(traits);
+  service.stat_path(
+      path, [path, traits, on_done = std::move(on_done)](const Result<FileStatus>& status) mutable {
+        if (status && !status->undecided.empty())
+          return on_done(make_shared_file_error(path, status->undecided));
+        const bool is_new = !status && status.error().code == ENOENT && (traits.flags & O_CREAT) != 0;
+        if (!status && !is_new) return on_done(forward_error(status));
+        const bool is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");
+        const bool is_real = is_new ? !is_followed : status->size.has_value();
+        traits.kind = is_real ? PathKind::kExported : PathKind::kGeneratedFile;
+        // In a view, O_CREAT would give every node the file that one of them has.
+        traits.may_create = is_new;
+        on_done(traits);
+      });
 }
 
 OpenFilePointer create_member_file(ScopedGroup group, const MemberFileTraits& traits) {

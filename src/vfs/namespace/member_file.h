@@ -11,6 +11,8 @@ struct MemberFileTraits {
   bool is_group = false;  // Reads return a rendered result instead of the only member's bytes.
   PathKind kind = PathKind::kUnknown;
   bool has_pinned_files = true;  // False in a named group, whose nodes look the file up for each operation.
+  bool may_create = true;        // False if O_CREAT must not add members.
+  bool has_explicit_quorum = false;
 };
 
 // Returns the traits of the file at the distributed path `path`. Only for a single file of a view does it ask

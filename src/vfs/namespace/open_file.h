@@ -1,6 +1,8 @@
 // The state behind one descriptor.
 #pragma once
 
+#include <fcntl.h>
+
 #include <memory>
 #include <string>
 
@@ -9,6 +11,15 @@
 namespace tgfs {
 
 class ScopedGroup;
+
+// The process session, as in getsid(2), of a client. 0 if unknown.
+using ClientId = uint64_t;
+
+struct OpenSettings {
+  int flags = 0;
+  uint32_t permissions = kDefaultPermissions;  // Of a new file.
+  std::vector<FileVersion> source_files;  // The caller has yet to read these, so O_TRUNC must spare them.
+};
 
 // Dropping the last reference releases the file's group. A pending operation holds a reference.
 class OpenFile : public std::enable_shared_from_this<OpenFile> {
@@ -21,15 +32,25 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void write(uint64_t /*offset*/, std::string_view /*data*/, Callback<void> on_done) {
     on_done(make_error(EBADF, "the file is not open for writing"));
   }
-  // Gives real files the semantics of local ones: `flags` (O_CREAT, O_EXCL, O_TRUNC) take effect now, and
-  // every write is in place. Without this call, they await the first write. A new file gets `permissions`.
-  virtual void apply_open_flags(int /*flags*/, uint32_t /*permissions*/, Callback<void> on_done) {
-    on_done({});
+  // Gives real files the semantics of local ones: O_CREAT, O_EXCL and O_TRUNC take effect now, and every
+  // write is in place. Without this call, they await the first write.
+  virtual void apply_open_flags(const OpenSettings& /*settings*/, Callback<void> on_done) { on_done({}); }
+  // Sets O_APPEND, O_SYNC and O_DSYNC for the next writes.
+  virtual void set_write_flags(int /*flags*/) {}
+  // Sends no further part of a pending write.
+  virtual void cancel_writes() {}
+  // Flushes a real file to storage.
+  virtual void sync(Callback<void> on_done) { on_done({}); }
+  // Returns the current state of a single real file.
+  virtual void read_version(Callback<FileVersion> on_done) {
+    on_done(make_error(EINVAL, "the file is not a single real file"));
   }
   // Sets the size of a real file.
   virtual void truncate(uint64_t /*size*/, Callback<void> on_done) { on_done({}); }
   // Called at each close of a descriptor, whose duplicates may still be open.
   virtual void flush(Callback<void> on_done) { on_done({}); }
+  // False if `flush` will do nothing, for a file that was opened with `flags`.
+  virtual bool needs_flush(int flags) const { return (flags & O_ACCMODE) != O_RDONLY; }
   // Called after the last close. Includes the work of `flush`.
   virtual void finish(Callback<void> on_done) { flush(std::move(on_done)); }
 
@@ -45,14 +66,17 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
 
   // Takes the reservation that counts this file, before its first use.
   void set_reservation(SharedReservation memory) { memory_ = std::move(memory); }
+  void set_client_id(ClientId id) { client_id_ = id; }
 
  protected:
+  ClientId get_client_id() const { return client_id_; }
   Result<SharedReservation> reserve_bytes(uint64_t size) const {
     return reserve_memory(memory_->get_budget(), size);
   }
 
  private:
   SharedReservation memory_;
+  ClientId client_id_ = 0;
 };
 
 using OpenFilePointer = std::shared_ptr<OpenFile>;

@@ -6,11 +6,12 @@ namespace tgfs {
 
 constexpr uint64_t kReportOverheadBytes = 1024;
 
-std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, const ChunkedContent& content) {
+std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, const ChunkedContent& content,
+                                                      ClientId client_id) {
   const auto memory = std::make_shared<MemoryReservation>(budget_);
   memory->force_size(content.size() + kReportOverheadBytes);
   auto report = std::make_shared<StoredReport>(
-      StoredReport{operation, ChunkedContent(make_parts(content.render_chunks()), memory)});
+      StoredReport{operation, ChunkedContent(make_parts(content.render_chunks()), memory), client_id});
   total_bytes_ += memory->size();
   while (!reports_.empty() && total_bytes_ > budget_->get_limit_bytes() / 32) {
     total_bytes_ -= reports_.front()->content.size() + kReportOverheadBytes;
@@ -18,6 +19,12 @@ std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, const 
   }
   reports_.push_back(report);
   return report;
+}
+
+std::optional<uint64_t> ResultStore::find_last_operation(ClientId client_id) const {
+  const auto found = std::find_if(reports_.rbegin(), reports_.rend(),
+                                  [client_id](const auto& report) { return report->client_id == client_id; });
+  return found != reports_.rend() ? std::optional((*found)->operation) : std::nullopt;
 }
 
 Result<std::shared_ptr<StoredReport>> ResultStore::find_report(const Path& path) const {

@@ -11,6 +11,7 @@ namespace tgfs {
 struct StoredReport {
   uint64_t operation = 0;
   ChunkedContent content;
+  ClientId client_id = 0;
 };
 
 class ResultStore final : public Subtree {
@@ -19,7 +20,10 @@ class ResultStore final : public Subtree {
 
   // The write has happened, so its report is never refused. The oldest reports are dropped beyond 1/32
   // of the budget.
-  std::shared_ptr<StoredReport> add_report(uint64_t operation, const ChunkedContent& content);
+  std::shared_ptr<StoredReport> add_report(uint64_t operation, const ChunkedContent& content,
+                                           ClientId client_id);
+  // Returns the operation number of the client's latest report.
+  std::optional<uint64_t> find_last_operation(ClientId client_id) const;
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
   void list_directory(const Path& path, Callback<Listing> on_done) override;

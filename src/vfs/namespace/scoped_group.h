@@ -14,6 +14,7 @@ struct FileContext {
 
   GroupService& service;
   ResultStore results;
+  uint64_t ended_write_count = 0;  // Of the writes that may have changed a real file.
 };
 
 // Closes its group when destroyed, unless the FileSystem is gone: the service's own destructor drops the
@@ -31,6 +32,8 @@ class ScopedGroup {
   GroupHandle get_handle() const { return handle_; }
   GroupService& get_service() const { return context_.lock()->service; }
   ResultStore& get_results() const { return context_.lock()->results; }
+  uint64_t get_ended_write_count() const { return context_.lock()->ended_write_count; }
+  void record_write_end() const { ++context_.lock()->ended_write_count; }
 
  private:
   std::weak_ptr<FileContext> context_;

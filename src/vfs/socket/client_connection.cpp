@@ -2,6 +2,7 @@
 
 #include "base/common/chunked_content.h"
 #include "runtime/client_protocol/frame.h"
+#include "runtime/client_protocol/unix_socket.h"
 #include "vfs/namespace/scoped_group.h"
 #include "vfs/socket/encoded_listing.h"
 
@@ -12,6 +13,7 @@ namespace protocol = client_protocol;
 ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket,
                                    std::function<void()> on_closed)
     : context_(context),
+      client_pid_(protocol::get_peer_credentials(socket.get()).value_or(ucred{}).pid),
       stream_(
           context.loop, std::move(socket), context.admission,
           [this](const Result<std::string_view>& body) {
@@ -20,6 +22,8 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
           std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
+  // The rest of a large write would overwrite what other clients write from now on.
+  for (const auto& [id, file] : files_) file->cancel_writes();
   // Another client may have removed a group already.
   for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);
 }
@@ -87,7 +91,8 @@ void ClientConnection::handle_request(const protocol::OpenRequest& request) {
     files_.emplace(++last_file_id_, std::move(file));
     send_reply(last_file_id_);
   };
-  context_.file_system.open_file(request.path, request.flags, make_callback<OpenFilePointer>(add_file));
+  context_.file_system.open_file(request.path, request.flags, make_callback<OpenFilePointer>(add_file), {},
+                                 client_pid_);
 }
 
 void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {

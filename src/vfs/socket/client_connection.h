@@ -54,6 +54,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   Callback<Value> make_callback(Handler on_value);
 
   ServerContext& context_;
+  pid_t client_pid_;
   FrameStream stream_;
   std::map<client_protocol::FileId, OpenFilePointer> files_;
   client_protocol::FileId last_file_id_ = 0;

@@ -1,10 +1,7 @@
 #!/bin/bash
-# An exported FUSE file system does not implement truncation, so `>` on one of its files gives ENOSYS on the node. The
-# mount passes that on as the reply to OPEN, which the kernel takes for "no open is needed". The write then has the
-# handle 0, and the front end aborts.
+# An export's ENOSYS fails only the call on the mount that caused it.
 # user: root
 # packages: libfuse3-dev
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c file_server -DTRIGGER=$trigger -I/usr/include/fuse3 -lfuse3 << 'END'

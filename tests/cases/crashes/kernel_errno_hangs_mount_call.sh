@@ -1,9 +1,6 @@
 #!/bin/bash
-# A node's file system returns a kernel-internal errno, as NFS does with ENOTSUPP (524). A seccomp filter on the daemons
-# injects it into ftruncate. The mount passes it to the kernel, which rejects a reply with an errno of 512 or more. The
-# caller never gets an answer, and SIGKILL does not end it.
+# A kernel-internal errno of a node, which a seccomp filter injects, fails the call on the mount.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c inject_error -DERROR_CODE=$((trigger ? 524 : 95)) << 'END'

@@ -1,8 +1,6 @@
 #!/bin/bash
-# `tgfs cp` copies one node's file, which nothing changes, from the mount to the other nodes. The mount reports the
-# current time as st_mtime, so a copy that spans a full second fails with "changed during the copy".
+# `tgfs cp` copies an unchanged file from the mount.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..1}

@@ -1,9 +1,6 @@
 #!/bin/bash
-# The mount reports the current time as st_mtime of an exported file, so `ls -l` and `find -mmin` show a log that has
-# been idle for three hours as just written. Breaks docs/namespace.md, Single files ("one ordinary file"); no promise
-# names timestamps, and no document excludes them.
+# The mount reports the modification time of an exported file.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

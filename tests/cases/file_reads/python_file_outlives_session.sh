@@ -1,7 +1,5 @@
 #!/bin/bash
-# A Python file keeps no reference to its Session. If the program keeps only the file, the session's finalizer
-# disconnects, and the first read fails with ENOTCONN although nothing was closed.
-# expected_failure: strict
+# An open Python file keeps its Session connected.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,9 +1,6 @@
 #!/bin/bash
-# A program reads an exported file sequentially through the mount. Before each read, it overwrites the bytes that it
-# reads next through a second descriptor of the mount. The read returns the replaced bytes from the read-ahead buffer. A
-# read must show a write that has returned (read(2)).
+# A sequential read shows a completed write through another descriptor.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

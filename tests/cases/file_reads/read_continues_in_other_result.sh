@@ -1,10 +1,7 @@
 #!/bin/bash
-# A client reads the start of a result. Its next read at offset 0 is interrupted by a signal. A read at a later offset
-# then succeeds with the bytes of a new result, whose first line the client has never seen. It must continue in the
-# result that the client has, or fail.
+# After an interrupted read at offset 0, a later offset continues in the client's result or fails.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote

@@ -1,9 +1,6 @@
 #!/bin/bash
-# A rank's library has lost its section table, so tgfs read gives the rank's stack with offsets and exit status 3. On
-# the mount, one read(2) and the close return the same unlabeled text with success. The read must fail, or the text must
-# be labeled partial.
+# After a failed symbol lookup, one read and the close of a rank's stack on the mount do not both succeed.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c libsolver.so -shared -fPIC -O0 << 'END'

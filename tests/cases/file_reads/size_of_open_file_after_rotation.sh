@@ -1,9 +1,6 @@
 #!/bin/bash
-# A log is rotated while it is open on the mount. The descriptor still reads the old file, but fstat and SEEK_END give
-# the size of the new one. So `tail` prints lines from the middle, and sendfile stops early without an error. Expected:
-# an open pins each file across a rename.
+# fstat and SEEK_END on the mount give the size of the open file, also after its rotation.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

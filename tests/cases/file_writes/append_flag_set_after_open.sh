@@ -1,8 +1,6 @@
 #!/bin/bash
-# The mount ignores an O_APPEND that is set after the open, as fdopen(descriptor, "a") does. The write succeeds and
-# overwrites the start of every node's file.
+# The mount honors an O_APPEND that is set after the open, as by fdopen.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..1}

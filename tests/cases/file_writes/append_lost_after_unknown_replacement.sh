@@ -1,9 +1,5 @@
 #!/bin/bash
-# A node server is paused for 0.6 s, so a replacement with timeout=300ms returns `unknown`. A later `tgfs write
-# --append` is `complete`, but its line is in no file: its open pins the old inode while the replacement runs on a
-# worker, and its write then goes to that unlinked inode. A timeout that is shorter than the fsync has the same effect.
-# Expected: a write that has returned never takes effect after a later one; `ok` members applied the write.
-# expected_failure: strict
+# A complete append after an `unknown` replacement is in the file that has the name.
 . "$CASE_COMMON"
 trigger=1
 

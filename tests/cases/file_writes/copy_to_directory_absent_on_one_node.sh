@@ -1,8 +1,5 @@
 #!/bin/bash
-# DESTINATION of `tgfs cp` has no trailing slash, and is a directory on three nodes and absent on the fourth. The three
-# nodes fail with EISDIR and get no copy. The fourth is reported as the only success, and has a regular file with the
-# directory's name. Breaks docs/tools.md, cp ("DESTINATION is a file or an existing directory").
-# expected_failure: strict
+# `tgfs cp` takes DESTINATION for a directory if any node has that directory.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}/inputs

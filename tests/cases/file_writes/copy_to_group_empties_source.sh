@@ -1,9 +1,6 @@
 #!/bin/bash
-# `cp` distributes one node's file to all nodes through the mount. The two paths have different inode numbers, so `cp`
-# does not see that the destination includes the source. O_TRUNC empties the source before the first read, every node
-# ends with an empty file, and the exit status is 0. On a local file system, `cp` refuses. Loses data.
+# `cp` from one node's file to a group that includes it keeps the source.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

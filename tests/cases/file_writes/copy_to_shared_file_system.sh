@@ -1,10 +1,7 @@
 #!/bin/bash
-# All nodes export one directory of a shared file system, for which bindfs stands. When one node's rename replaces the
-# destination, another node's listxattr of the old file fails. `tgfs cp` then names healthy nodes with ENOENT and exits
-# with status 3, although the file is correct on each of them.
+# `tgfs cp` to a shared file system, for which bindfs stands, is complete.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage/sim{0..15} shared

@@ -1,9 +1,6 @@
 #!/bin/bash
-# One of four node servers is down, and cp replaces a group file on the mount. The open truncates the live nodes' files,
-# the first write fails with EIO and cp exits, so they keep a prefix of the new content. Each live node must have the
-# old or the whole new content (docs/files.md: "so that the others get their new content").
+# With a node down, `cp` to a group on the mount leaves each live node the old or the whole new content.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

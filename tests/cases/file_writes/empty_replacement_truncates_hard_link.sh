@@ -1,7 +1,5 @@
 #!/bin/bash
-# `tgfs write` with an empty input truncates the file in place instead of replacing it, so a backup that is a hard link
-# loses its content too. Expected: other hard links keep the old content (docs/files.md, Writes).
-# expected_failure: strict
+# An empty replacement leaves the old content to other hard links.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

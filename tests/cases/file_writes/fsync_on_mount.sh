@@ -1,10 +1,7 @@
 #!/bin/bash
-# A program overwrites files of an ext4 export through the mount, with fsync, fdatasync and O_SYNC. All calls succeed
-# but sync nothing. A copy of the file system image stands for the disk after a power loss. Each file must have the
-# synced content there, unless its call failed (fsync(2)).
+# fsync, fdatasync and O_SYNC on the mount reach the node's disk, for which a copy of the ext4 image stands.
 # user: root
 # packages: e2fsprogs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,7 +1,5 @@
 #!/bin/bash
-# Ctrl-C reaches a Python program in Session.write, between its open with O_TRUNC and its write. The `with` block closes
-# the descriptor, and that empties the file on every node. Expected: the old file or the whole new one.
-# expected_failure: strict
+# Ctrl-C during Session.write leaves the old file or the whole new one.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p /dev/shm/export

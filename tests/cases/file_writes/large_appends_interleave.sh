@@ -1,8 +1,6 @@
 #!/bin/bash
-# Two processes each append 20 records of 768 KiB to one exported file through the mount, with one write for each. The
-# front end splits each write at 512 KiB, so the records interleave. An append must be contiguous (write(2)).
+# Concurrent appends of 768 KiB through the mount are each contiguous.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,8 +1,6 @@
 #!/bin/bash
-# One write of 900 KiB to a group on the mount, after one node has died. The report names the healthy nodes as `ok`, but
-# they have only the first 512 KiB: the second part is never sent.
+# The `ok` members of a large write on the mount have all of it, also if a node has died.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A shell's `stop` on the mount fails with EIO, and it reads results/last, as docs/namespace.md shows. Another client
-# has written in between, so the shell gets that client's `complete` report. It must get its own report or an error.
+# results/last is the reader's own latest report, also after another client's write.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_mounted_session --simulate 4 --ranks-per-node 2

@@ -1,9 +1,6 @@
 #!/bin/bash
-# Each lookup of a file on the mount creates a new kernel inode, and the kernel keeps locks by inode. So an exclusive
-# flock or fcntl lock on one path is granted to any number of processes of one host, and updates under it are lost. A
-# lock must exclude, or be refused.
+# An exclusive lock on the mount excludes other processes, or is refused.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

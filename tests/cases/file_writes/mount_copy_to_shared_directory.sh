@@ -1,9 +1,6 @@
 #!/bin/bash
-# All nodes export one directory, as on a shared file system. `cp` creates a new file through the mount with O_EXCL. One
-# node creates it and the others then get EEXIST, so `cp` reports "File exists" for a file that did not exist, and an
-# empty file remains. Expected: the open of a group succeeds even if some members fail.
+# `cp` on the mount creates a file in a directory that all nodes share.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

@@ -1,9 +1,6 @@
 #!/bin/bash
-# A client writes to a group on the mount, reads the report, and writes at a later offset. If that offset equals the end
-# of the first write plus the report's length, the mount takes it for a sequential write and moves it to the end of the
-# first write. It returns the full count, and overwrites other bytes on each node. Expected: a write goes to its offset.
+# A pwrite goes to its offset, also where a pread of the report ended.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}

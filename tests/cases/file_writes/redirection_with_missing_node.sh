@@ -1,9 +1,6 @@
 #!/bin/bash
-# One of four node servers is down, and a shell writes three lines to a group file on the mount. The open truncates the
-# live nodes' files, and every write after the first is refused. Each live node must have the old or the whole new
-# content (docs/files.md: "so that the others get their new content").
+# With a node down, `>` to a group on the mount leaves each live node the old or the whole new content.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

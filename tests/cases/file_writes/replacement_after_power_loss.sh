@@ -1,10 +1,7 @@
 #!/bin/bash
-# tgfs cp and tgfs write confirm a replacement and a new file on an ext4 export. A copy of the file system image then
-# stands for the disk after a power loss. The node server does not sync the directory after the rename, so the copy has
-# the old file and lacks the new one. A confirmed write must persist.
+# A confirmed replacement or new file survives a power loss, for which a copy of the ext4 image stands.
 # user: root
 # packages: e2fsprogs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

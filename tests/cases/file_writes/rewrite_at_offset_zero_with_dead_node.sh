@@ -1,8 +1,5 @@
 #!/bin/bash
-# A library client opens a group with O_TRUNC, writes a body, and then fills in the header at offset 0. If one node has
-# died since the open, the second write replaces the files of the healthy nodes again, which lose the body that they had
-# confirmed. Expected: only the first write replaces a file (docs/files.md, Writes).
-# expected_failure: strict
+# Only the first write of an O_TRUNC descriptor replaces a file, also if another node has died.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

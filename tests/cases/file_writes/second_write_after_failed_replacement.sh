@@ -1,9 +1,6 @@
 #!/bin/bash
-# A library client writes a group in two parts with O_TRUNC. The first write fails on a node with a full disk, which
-# keeps its old file. The second write then truncates that file in place and is `complete`, so the node has a hole and
-# the second part: neither the old file nor the new one.
+# A member whose replacement failed keeps its old file through later writes.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..1}

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A shell writes lines to a group on the mount and reads each report. After one node has died, every report still names
-# the healthy nodes as `ok`, but the offset no longer advances, so each line overwrites the last one.
+# A member that is `ok` for sequential writes has all of them, also if another node has died.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..2}

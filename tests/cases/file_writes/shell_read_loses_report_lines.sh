@@ -1,8 +1,6 @@
 #!/bin/bash
-# A shell's `read` takes a block and seeks back to the end of the line. A report ignores offsets, so a `while read` loop
-# gets only its first line and then the end of the file: the failed members are never named.
+# A shell's `while read` loop gets every line of a report.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_mounted_session --simulate 2

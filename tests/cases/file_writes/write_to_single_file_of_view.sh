@@ -1,7 +1,5 @@
 #!/bin/bash
-# Only sim2 has a file of a writable view, and it can be read. `tgfs write` and `>` fail with EISDIR and the false
-# message that every node has the file. Expected: only a file of several nodes is a directory.
-# expected_failure: strict
+# A view's file that only one node has can be replaced.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..3}

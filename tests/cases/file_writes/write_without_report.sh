@@ -1,7 +1,5 @@
 #!/bin/bash
-# The front end crashes while a `stop` waits for rank 1, after rank 0 has applied it. tgfs write prints only a
-# connection error. It must report each member's outcome or say that it is unknown.
-# expected_failure: strict
+# If the front end crashes during a write, `tgfs write` says that the outcome is unknown.
 . "$CASE_COMMON"
 trigger=1
 cat > workload.json << 'END'

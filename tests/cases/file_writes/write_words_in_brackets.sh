@@ -1,7 +1,5 @@
 #!/bin/bash
-# `tgfs write PATH WORD...` parses a word in square brackets as a list: it drops the brackets and the commas, writes the
-# altered text to every node and reports `complete`.
-# expected_failure: strict
+# `tgfs write` writes a word in square brackets unchanged.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..1}

@@ -1,7 +1,5 @@
 #!/bin/bash
-# One node's follow/ file is opened with O_CREAT before the log exists. The front end takes it for a real file and reads
-# it by ranges, so each offset returns the whole batch again, and tgfs_read_all never returns.
-# expected_failure: strict
+# One node's follow/ file that was opened before the log existed returns its batch once.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

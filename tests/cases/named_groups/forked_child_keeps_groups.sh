@@ -1,7 +1,5 @@
 #!/bin/bash
-# A Python tool starts a `multiprocessing` worker, which inherits the session's socket and never uses it.
-# Session.close() only closes the parent's descriptor, so the temporary group stays until the worker exits.
-# expected_failure: strict
+# Session.close releases temporary groups, also while a forked child has the socket.
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 2

@@ -18,6 +18,11 @@ using testing::IsEmpty;
 constexpr uint64_t kBudgetBytes = 1 << 20;
 constexpr std::string_view kExportedGroup = "nodes/@all/files/data/file";
 
+MATCHER_P4(IsWrite, data, mode, offset, should_truncate, "") {
+  return testing::Value(std::tie(arg.data, arg.mode, arg.offset, arg.should_truncate),
+                        FieldsAre(data, mode, offset, should_truncate));
+}
+
 class FakeGroupService final : public GroupService {
  public:
   const std::shared_ptr<MemoryBudget>& get_budget() override { return budget; }
@@ -41,7 +46,9 @@ class FakeGroupService final : public GroupService {
   }
   void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
     writes.push_back(std::move(request));
-    on_done(Report{writes.size(), member_error, Chunks{report}, undecided});
+    run_or_defer([this, on_done] {
+      on_done(Report{writes.size(), member_error, Chunks{report}, undecided});
+    });
   }
 
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the test", kBudgetBytes);
@@ -99,15 +106,25 @@ TEST_F(FileSystemTest, TruncationJoinsTheFirstWrite) {
   write_file(file, "ab");
   write_file(file, "c", 2);
   file->finish([](const Status&) {});
-  EXPECT_THAT(service_.writes,
-              ElementsAre(FieldsAre("ab", WriteMode::kReplace, 0, kDefaultPermissions, true),
-                          FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions, false)));
+  EXPECT_THAT(service_.writes, ElementsAre(IsWrite("ab", WriteMode::kReplace, 0U, true),
+                                           IsWrite("c", WriteMode::kAtOffset, 2U, false)));
 }
 
-TEST_F(FileSystemTest, TruncationPrecedesAWriteAtALaterOffset) {
+TEST_F(FileSystemTest, FirstWriteAtALaterOffsetReplacesTheFile) {
   write_file(open_file(kExportedGroup, O_WRONLY | O_TRUNC), "c", 2);
-  EXPECT_THAT(service_.writes,
-              ElementsAre(FieldsAre("c", WriteMode::kAtOffset, 2, kDefaultPermissions, true)));
+  EXPECT_THAT(service_.writes, ElementsAre(IsWrite("c", WriteMode::kReplace, 2U, true)));
+}
+
+TEST_F(FileSystemTest, CanceledWriteSendsNoFurtherPart) {
+  const OpenFilePointer file = open_file("nodes/sim0/files/data/file", O_WRONLY);
+  service_.should_defer = true;
+  Status outcome;
+  file->write(0, std::string(kMaxWriteBytes + 1, 'x'), [&](const Status& status) { outcome = status; });
+  file->cancel_writes();
+  std::exchange(service_.deferred_completion, {})();
+  EXPECT_EQ(service_.writes.size(), 1);
+  ASSERT_FALSE(outcome);
+  EXPECT_EQ(outcome.error().code, ECANCELED);
 }
 
 TEST_F(FileSystemTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {

@@ -1,0 +1,15 @@
+// Identifies a real file across hosts.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "base/common/file_types.h"
+
+namespace tgfs {
+
+FileVersion make_file_version(const struct stat& status);
+
+// A shared file system has another `device_id` on each host, so there the state must be equal too.
+bool is_same_file(const FileVersion& first, FileVersion second);
+
+}  // namespace tgfs
