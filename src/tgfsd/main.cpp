@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "base/common/event_log.h"
 #include "provider/process/provider.h"
 #include "provider/process/stop_record.h"
 #include "tgfsd/anchored_start.h"
@@ -30,6 +31,18 @@ void open_standard_streams() {
   }
 }
 
+void acquire_node_names(const DaemonSettings& settings) {
+  const DaemonConfig& config = settings.config;
+  // The front end has one key and one port at all of its addresses.
+  const std::string port = config.join_address.substr(config.join_address.rfind(':') + 1);
+  Status status = acquire_node_name(
+      fmt::format("{} {} {}", fmt::join(settings.tls_context->get_key(), ","), port, config.identity.name));
+  // A session that has lost its directory has another key and port than its predecessor, but the same tag.
+  if (const char* session_tag = std::getenv(process::kSessionTagVariable); status && session_tag != nullptr)
+    status = acquire_node_name(fmt::format("{} {}", session_tag, config.identity.name));
+  if (!status) log_event("{}", status.error().message);
+}
+
 Status run_daemon(const DaemonOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond `ulimit -f` then fails with EFBIG.
@@ -52,13 +65,12 @@ Status run_daemon(const DaemonOptions& options) {
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);
   // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.
-  FileDescriptor name_lock;
   const DaemonConfig& config = settings->config;
   const auto provider = create_real_process_provider(config.identity.name, options.slurm_job);
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
     if (address) {
       const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);
-      name_lock = acquire_node_name(server_id);
+      acquire_node_names(*settings);
       // A launched server's record outlives the front end's address, and `tgfs down` finds it.
       const char* session_tag = std::getenv(process::kSessionTagVariable);
       provider->attach_stop_record(session_tag != nullptr ? session_tag : server_id);

@@ -1,14 +1,13 @@
 // Keeps two node servers of one name from controlling the same processes.
 #pragma once
 
-#include "base/common/file_descriptor.h"
+#include "base/common/error.h"
 
 namespace tgfs {
 
-// Ends this user's earlier node server with this `server_id` (front end and name) on this host, and waits for
-// its exit. If it was paused, it would otherwise apply the writes in its socket buffers after later ones. The
-// result identifies this process to the next server while it stays open. It is empty if the name stays in
-// use, such as by another user, which must not prevent a start.
-FileDescriptor acquire_node_name(std::string_view server_id);
+// Ends this user's earlier node servers with this `server_id` on this host, and waits for their exit. One
+// that was paused would otherwise apply the writes in its socket buffers after later ones. This process then
+// has the ID until it exits. Other users see only a digest of `server_id`, and cannot reserve it.
+Status acquire_node_name(std::string_view server_id);
 
 }  // namespace tgfs

@@ -416,6 +416,9 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   if (const Status status = check_write(open_handle->path, request); !status)
     return on_done(forward_error(status));
+  if (classify_path(open_handle->path) == PathKind::kControlFile)
+    request.offset =
+        queues_.update_lease_owner(open_handle->queue, parse_control_command(request.data)->kind);
   // The encoded request, and a copy for each link.
   uint64_t transit_bytes =
       request.data.size() *

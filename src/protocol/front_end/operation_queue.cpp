@@ -16,6 +16,16 @@ void OperationQueues::release_queue(QueueId id) {
   coordinator_.remove_group(group);
 }
 
+LeaseOwner OperationQueues::update_lease_owner(QueueId id, ControlCommand::Kind command) {
+  LeaseOwner& owner = queues_.at(id).lease_owner;
+  // Leases outlive a front end, so the numbers come from the clock.
+  if (owner == kNoLeaseOwner && command == ControlCommand::Kind::kStopFor) {
+    owner = last_lease_owner_ =
+        std::max<LeaseOwner>(last_lease_owner_ + 1, coordinator_.get_time().time_since_epoch().count());
+  }
+  return owner == kNoLeaseOwner ? owner : kMinLeaseOwner + owner;
+}
+
 void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter start,
                                         std::optional<SharedCall> shared_call) {
   Queue& queue = queues_.at(id);

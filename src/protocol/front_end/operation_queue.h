@@ -6,6 +6,8 @@
 #include <list>
 #include <map>
 
+#include "base/common/control_command.h"
+#include "base/common/lease_set.h"
 #include "protocol/front_end/shared_trips.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -25,6 +27,9 @@ class OperationQueues {
   QueueId create_queue(uint64_t group);
   void retain_queue(QueueId id) { ++queues_.at(id).reference_count; }
   void release_queue(QueueId id);
+  // Returns the owner for a command to `ctl`. A queue has one from its first `stop_for` on, even if that
+  // fails.
+  LeaseOwner update_lease_owner(QueueId id, ControlCommand::Kind command);
 
   // An operation that still waits at `deadline` starts then, out of order; past its deadline, it sends
   // nothing. Consecutive operations whose `shared_call` values can share a trip start together.
@@ -44,6 +49,7 @@ class OperationQueues {
     size_t running_count = 0;
     std::optional<SharedCall> running_call;  // Of the first running operation.
     std::list<WaitingOperation> waiting;
+    LeaseOwner lease_owner = kNoLeaseOwner;
   };
 
   bool can_start(const Queue& queue, const std::optional<SharedCall>& call) const;
@@ -55,6 +61,7 @@ class OperationQueues {
   std::map<QueueId, Queue> queues_;
   std::map<uint64_t, size_t> queue_counts_;  // By group.
   QueueId next_id_ = 1;
+  LeaseOwner last_lease_owner_ = kNoLeaseOwner;
 };
 
 }  // namespace tgfs

@@ -1,5 +1,6 @@
 #include "provider/arch/system_calls.h"
 
+#include <linux/futex.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -23,6 +24,23 @@ bool is_exactly_resumable(uint64_t system_call, const Registers& registers) {
   if (system_call == SYS_ppoll)
     return registers[kArgumentRegisters[2]] == 0 && registers[kArgumentRegisters[3]] == 0;
   return std::ranges::count(kResumableSystemCalls, system_call) > 0;
+}
+
+uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
+  constexpr uint64_t kMinAddress = 65536;
+  if (arguments[0] < kMinAddress && arguments[2] >= kMinAddress) return SYS_clock_nanosleep;
+  const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
+  if ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 ? command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET
+                                               : arguments[1] == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
+    return SYS_futex;
+  }
+  // Only the bit set distinguishes a shared futex with a monotonic deadline from a poll of 9 descriptors.
+  if (arguments[1] == FUTEX_WAIT_BITSET && static_cast<uint32_t>(arguments[5]) == FUTEX_BITSET_MATCH_ANY)
+    return SYS_futex;
+#ifdef SYS_poll
+  if (arguments[0] == 0 || (arguments[1] > 0 && arguments[1] < kMinAddress)) return SYS_poll;
+#endif
+  return SYS_nanosleep;
 }
 
 std::vector<size_t> get_descriptor_arguments(uint64_t system_call) {

@@ -7,8 +7,13 @@
 
 namespace tgfs::arch {
 
-// Whether the kernel continues the call after a stop, with the same result and at the same deadline.
+// Whether the kernel continues the call after a stop, with the same result and at the same deadline,
+// provided that its descriptors and its futex word are unchanged.
 bool is_exactly_resumable(uint64_t system_call, const Registers& registers);
+
+// After a stop, a timed wait continues as restart_syscall with the arguments of the original call. Only
+// futex, poll and the sleeps do so, and their arguments differ in shape.
+uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments);
 
 // Returns the indexes of the arguments that are descriptors which the call reads or writes.
 std::vector<size_t> get_descriptor_arguments(uint64_t system_call);

@@ -13,6 +13,9 @@ namespace {
 
 // Below the default deadline, so that the report names the cause and a following `resume` is not refused.
 constexpr auto kStopTimeout = std::chrono::seconds(2);
+// A stopped thread uses less CPU time than this, and than the second for each wake-up by a tracer.
+constexpr Duration kMaxStoppedCpuTime = std::chrono::milliseconds(20);
+constexpr Duration kMaxWakeupCpuTime = std::chrono::microseconds(200);
 
 Result<int> get_signal_number(const ControlCommand& command) {
   switch (command.kind) {
@@ -47,7 +50,8 @@ Status send_and_log_signal(const Process& process, int signal_number, std::strin
 
 }  // namespace
 
-Status ProcessController::apply_command(const ProcessPointer& process, std::string_view text) {
+Status ProcessController::apply_command(const ProcessPointer& process, std::string_view text,
+                                        LeaseOwner owner) {
   const auto command = parse_control_command(text);
   const auto signal_number = command.and_then(get_signal_number);
   if (!signal_number) return forward_error(signal_number);
@@ -59,53 +63,75 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   }
   if (!is_stop_signal(*signal_number)) return send_other_signal(*process, *signal_number);
 
+  if (owner < kMinLeaseOwner) owner = kNoLeaseOwner;
   const TimePoint expiry = Clock::now() + command->lease_duration;
-  if (command->kind == ControlCommand::Kind::kRenew) return change_lease(*process, expiry);
-  if (command->kind == ControlCommand::Kind::kRelease) return change_lease(*process, std::nullopt);
-  return stop_process(process, *signal_number,
+  if (command->kind == ControlCommand::Kind::kRenew) return change_lease(*process, owner, expiry);
+  if (command->kind == ControlCommand::Kind::kRelease) return change_lease(*process, owner, std::nullopt);
+  return stop_process(process, *signal_number, owner,
                       command->kind == ControlCommand::Kind::kStopFor ? expiry : kNever);
 }
 
-Status ProcessController::change_lease(const Process& process, std::optional<TimePoint> expiry) {
+Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
+                                       std::optional<TimePoint> expiry) {
   const auto check_stopped = [&] {
     return read_stop_state(process).and_then(
         [](StopState state) { return state == StopState::kRunning ? make_no_lease_error() : Status(); });
   };
-  const Status status = check_stopped();
+  Status status = check_stopped();
   // A release does not depend on a readable state.
-  const bool has_stop =
-      expiry ? status && extend_stop(process, *expiry, /*is_new_holder=*/false) : release_lease(process);
-  // The second check detects a lease that expired after the first.
-  return has_stop ? Status() : status.and_then(check_stopped);
+  if (!status && expiry) return status;
+  std::unique_lock lock(mutex_);
+  const auto stop = find_stop(process);
+  if (stop == stops_.end()) {
+    lock.unlock();
+    return status.and_then(check_stopped);  // Detects a lease that expired after the first check.
+  }
+  if (stop->second.is_permanent) return {};
+  LeaseSet& leases = stop->second.leases;
+  if (expiry && !leases.renew_lease(owner, *expiry)) return make_expired_lease_error();
+  if (!expiry) leases.release_lease(owner);
+  if (leases.get_expiry() > Clock::now()) {
+    update_expiry(stop->second);
+  } else {
+    resume_process(stop, "at the release of its lease");
+  }
+  return {};
 }
 
-Status ProcessController::stop_process(const ProcessPointer& process, int signal_number,
+Status ProcessController::stop_process(const ProcessPointer& process, int signal_number, LeaseOwner owner,
                                        TimePoint lease_expiry) {
   // A debugger's stop serves a snapshot, but a `stop` must outlast it.
   const auto needs_signal = [&](StopState state) {
     return state == StopState::kRunning || (state == StopState::kDebugged && lease_expiry == kNever);
   };
-  // A process that another program stopped is not recorded, so it stays stopped after the session. The second
-  // check detects a lease that expired after the first.
+  FileDescriptor state_lock = lock_stop_state(*process);
+  // A process that another program stopped is not recorded, so it stays stopped after the session.
   Result<StopState> state = read_stop_state(*process);
-  if (state && !needs_signal(*state) && !extend_stop(*process, lease_expiry, /*is_new_holder=*/true))
-    state = read_stop_state(*process);
+  if (state && !needs_signal(*state)) {
+    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry);
+    if (!is_extended) return forward_error(is_extended);
+    if (*is_extended && *state == StopState::kStopped)
+      return wait_until_stopped(*process, std::move(state_lock));
+    if (!*is_extended) state = read_stop_state(*process);  // A lease may have expired after the first check.
+  }
   if (!state) return forward_error(state);
-  if (*state == StopState::kStopping) return wait_until_stopped(*process);
+  if (*state == StopState::kStopping) return wait_until_stopped(*process, std::move(state_lock));
   if (!needs_signal(*state)) return {};
-  if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, lease_expiry);
+  const auto origin =
+      *state == StopState::kRunning ? StopHold::Origin::kNewStop : StopHold::Origin::kRepeatedStop;
+  if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, origin, owner, lease_expiry);
   for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
     if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));
         !status) {
       return status;
     }
   }
-  return send_stop_signal(process, SIGSTOP, lease_expiry).and_then([&] {
-    return wait_until_stopped(*process);
+  return send_stop_signal(process, SIGSTOP, origin, owner, lease_expiry).and_then([&] {
+    return wait_until_stopped(*process, std::move(state_lock));
   });
 }
 
-Status ProcessController::wait_until_stopped(const Process& process) {
+Status ProcessController::wait_until_stopped(const Process& process, FileDescriptor state_lock) {
   Result<StopState> state;
   const bool is_decided = wait_until(kStopTimeout, [&] {
     state = read_stop_state(process);
@@ -119,34 +145,100 @@ Status ProcessController::wait_until_stopped(const Process& process) {
         kStopTimeout.count());
   }
   if (!state) return forward_error(state);
+  const Confirmation confirmation = read_confirmation(process);
+  state_lock.reset();
   const std::lock_guard lock(mutex_);
-  if (const auto stop = stops_.find(process.get_key()); stop != stops_.end())
-    stop->second.confirmation_time = Clock::now();
+  if (const auto stop = stops_.find(process.get_key()); stop != stops_.end()) {
+    stop->second.confirmation = confirmation;
+    stop->second.hold->confirm_stop();
+  }
   return {};
 }
 
+ProcessController::Confirmation ProcessController::read_confirmation(const Process& process) {
+  const pid_t pid = process.get_pid();
+  return {Clock::now(), read_thread_cpu_time(process, pid),
+          read_thread_status(process, pid).value_or(ThreadStatus()).sleep_count,
+          read_blocked_context(process, pid)};
+}
+
+bool ProcessController::was_resumed(const Stop& stop) {
+  if (stop.hold->is_obsolete()) return true;
+  if (!stop.confirmation) return false;
+  const Process& process = stop.hold->get_process();
+  const Confirmation& first = *stop.confirmation;
+  if (was_resumed_since(process, first.time)) return true;
+  const Confirmation last = read_confirmation(process);
+  // A debugger runs a thread without ending the stop. A counter is 0 if it was unreadable.
+  const auto status = read_thread_status(process, process.get_pid());
+  if (!status || status->has_exited() || (status->tracer_id != 0 && is_debugger(status->tracer_id)) ||
+      first.sleep_count == 0 || first.cpu_time == Duration() || last.sleep_count < first.sleep_count)
+    return false;
+  const auto wakeup_count = static_cast<int64_t>(last.sleep_count - first.sleep_count);
+  return (first.context && last.context && first.context != last.context) ||
+         last.cpu_time - first.cpu_time > kMaxStoppedCpuTime + wakeup_count * kMaxWakeupCpuTime;
+}
+
 Status ProcessController::send_stop_signal(const ProcessPointer& process, int signal_number,
+                                           StopHold::Origin origin, LeaseOwner owner,
                                            TimePoint lease_expiry) {
-  const auto lease = lease_expiry == kNever ? StopLease() : create_stop_lease(*process);
-  if (!lease) return forward_error(lease);
   const std::lock_guard lock(mutex_);
-  if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
-  if (*lease && !lease_thread_.joinable()) {
-    try {
-      lease_thread_ = std::jthread([this](const std::stop_token& stop_token) { expire_leases(stop_token); });
-    } catch (const std::system_error& error) {
-      return make_error(EAGAIN, "cannot start the thread that ends stop leases: {}", error.what());
-    }
+  if (const auto previous = stops_.find(process->get_key()); previous != stops_.end()) {
+    if (!previous->second.confirmation) origin = StopHold::Origin::kRepeatedStop;
+    remove_stop(previous);
   }
-  // Before the signal, so that a crash leaves no stop unrecorded. A lease ends with this process.
-  if (const auto previous = stops_.find(process->get_key()); previous != stops_.end()) remove_stop(previous);
-  const auto stop = stops_.emplace(process->get_key(), Stop{process, *lease, lease_expiry}).first;
-  if (stop_record_ && !*lease) stop_record_->save_key(stop->first, /*is_stopped=*/true);
-  if (lease_expiry < std::exchange(next_expiry_, std::min(next_expiry_, lease_expiry)))
-    lease_added_.notify_one();
-  Status status = send_and_log_signal(*process, signal_number, *lease ? "with a lease" : "on request");
+  // Before the signal, so that a crash leaves no stop unrecorded.
+  if (Status added = add_stop(process, origin, owner, lease_expiry); !added) return added;
+  Status status =
+      send_and_log_signal(*process, signal_number, lease_expiry != kNever ? "with a lease" : "on request");
+  const auto stop = stops_.find(process->get_key());
+  // The watchdog has ended the lease if this process was paused before the signal.
+  if (stop->second.lease && stop->second.hold->has_ended()) process->try_send_signal(SIGCONT);
   if (!status) remove_stop(stop);
   return status;
+}
+
+Status ProcessController::add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner,
+                                   TimePoint expiry) {
+  if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
+  const auto hold = StopHold::create(process, origin, expiry);
+  if (!hold) return forward_error(hold);
+  Stop stop{*hold};
+  return add_holder(stop, owner, expiry).map([&] { stops_.emplace(process->get_key(), std::move(stop)); });
+}
+
+Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry) {
+  if (stop.is_permanent) return {};
+  if (expiry == kNever) {
+    const Status saved = stop_record_
+                             ? stop_record_->save_key(stop.hold->get_process().get_key(), /*is_stopped=*/true)
+                             : Status();
+    return saved.map([&] {
+      stop.is_permanent = true;
+      stop.hold->set_expiry(kNever);
+      stop.lease.reset();
+    });
+  }
+  try {
+    if (!lease_thread_.joinable())
+      lease_thread_ = std::jthread([this](const std::stop_token& stop_token) { expire_leases(stop_token); });
+    const auto lease = stop.lease ? stop.lease : watchdog_.create_stop_lease(stop.hold);
+    if (!lease) return forward_error(lease);
+    stop.lease = *lease;
+  } catch (const std::system_error& error) {
+    return make_error(EAGAIN, "cannot start the thread that ends stop leases: {}", error.what());
+  }
+  stop.leases.add_lease(owner, expiry);
+  update_expiry(stop);
+  return {};
+}
+
+void ProcessController::update_expiry(Stop& stop) {
+  const TimePoint expiry = stop.leases.get_expiry();
+  stop.hold->set_expiry(expiry);
+  if (expiry >= next_expiry_) return;
+  next_expiry_ = expiry;
+  lease_added_.notify_one();
 }
 
 Status ProcessController::send_other_signal(const Process& process, int signal_number) {
@@ -157,43 +249,33 @@ Status ProcessController::send_other_signal(const Process& process, int signal_n
   return {};
 }
 
-bool ProcessController::extend_stop(const Process& process, TimePoint expiry, bool is_new_holder) {
+Result<bool> ProcessController::extend_stop(const ProcessPointer& process, LeaseOwner owner,
+                                            TimePoint expiry) {
   const std::lock_guard lock(mutex_);
-  const auto position = find_stop(process);
-  if (position == stops_.end()) return false;
-  auto& [key, stop] = *position;
-  stop.expiry = std::max(stop.expiry, expiry);
-  if (is_new_holder) ++stop.holder_count;
-  if (expiry != kNever || !stop.lease) return true;
-  if (stop_record_) stop_record_->save_key(key, /*is_stopped=*/true);
-  stop.lease.reset();
-  return true;
-}
-
-bool ProcessController::release_lease(const Process& process) {
-  const std::lock_guard lock(mutex_);
-  const auto stop = find_stop(process);
-  if (stop == stops_.end()) return false;
-  if (stop->second.lease && --stop->second.holder_count == 0)
-    resume_process(stop, "at the release of its lease");
-  return true;
+  const auto stop = find_stop(*process);
+  if (stop == stops_.end() && !StopHold::has_holder(*process)) return false;
+  const Status status = stop == stops_.end()
+                            ? add_stop(process, StopHold::Origin::kExistingStop, owner, expiry)
+                            : add_holder(stop->second, owner, expiry);
+  return status.map([] { return true; });
 }
 
 ProcessController::Stops::iterator ProcessController::find_stop(const Process& process) {
   const auto stop = stops_.find(process.get_key());
-  if (stop == stops_.end() || !was_resumed_since(process, stop->second.confirmation_time)) return stop;
+  if (stop == stops_.end() || !was_resumed(stop->second)) return stop;
   remove_stop(stop);
   return stops_.end();
 }
 
 void ProcessController::resume_process(Stops::iterator stop, std::string_view cause) {
-  if (!was_resumed_since(*stop->second.process, stop->second.confirmation_time))
-    std::ignore = send_and_log_signal(*stop->second.process, SIGCONT, cause);
+  if (!was_resumed(stop->second) && stop->second.hold->end_hold())
+    log_event("resumed PID {} {}", extract_pid(stop->first), cause);
   remove_stop(stop);
 }
 
 void ProcessController::remove_stop(Stops::iterator stop) {
-  if (stop_record_ && !stop->second.lease) stop_record_->save_key(stop->first, /*is_stopped=*/false);
+  if (stop_record_ && stop->second.is_permanent)
+    std::ignore = stop_record_->save_key(stop->first, /*is_stopped=*/false);
   stops_.erase(stop);
   if (stop_record_ && stops_.empty()) stop_record_->discard(/*should_resume=*/false);
 }
@@ -203,10 +285,10 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     TimePoint expiry = kNever;
     for (auto stop = stops_.begin(); stop != stops_.end();) {
-      if (stop->second.expiry <= Clock::now()) {
+      if (stop->second.hold->get_expiry() <= Clock::now()) {
         resume_process(stop++, "at the end of its lease");
       } else {
-        expiry = std::min(expiry, stop++->second.expiry);
+        expiry = std::min(expiry, stop++->second.hold->get_expiry());
       }
     }
     next_expiry_ = expiry;
@@ -217,7 +299,7 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
 void ProcessController::remove_exited_processes() {
   const std::lock_guard lock(mutex_);
   for (auto next = stops_.begin(); next != stops_.end();) {
-    if (const auto stop = next++; stop->second.process->has_exited()) remove_stop(stop);
+    if (const auto stop = next++; stop->second.hold->get_process().has_exited()) remove_stop(stop);
   }
 }
 
@@ -230,7 +312,8 @@ void ProcessController::resume_stopped_processes() {
 void ProcessController::attach_stop_record(StopRecord record) {
   const std::lock_guard lock(mutex_);
   for (const uint64_t key : record.load_keys()) {
-    if (const auto process = Process::reopen(key)) stops_.emplace(key, Stop{*process});
+    if (const auto process = Process::reopen(key))
+      std::ignore = add_stop(*process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever);
   }
   if (stops_.empty()) record.discard(/*should_resume=*/false);
   stop_record_ = std::move(record);
@@ -238,7 +321,13 @@ void ProcessController::attach_stop_record(StopRecord record) {
 
 void ProcessController::leave_processes_stopped() {
   const std::lock_guard lock(mutex_);
-  while (!stops_.empty()) remove_stop(stops_.begin());
+  while (!stops_.empty()) {
+    const Stop& stop = stops_.begin()->second;
+    // The other session takes the pending signal for another program's, and so does not resume the process.
+    if (stop.is_permanent && stop.hold->has_other_holder() && !was_resumed(stop))
+      stop.hold->get_process().try_send_signal(SIGSTOP);
+    stop.is_permanent ? remove_stop(stops_.begin()) : resume_process(stops_.begin(), "at shutdown");
+  }
   stop_record_.reset();
 }
 

@@ -6,6 +6,8 @@
 #include <mutex>
 #include <thread>
 
+#include "base/common/lease_set.h"
+#include "provider/process/capture/thread_state.h"
 #include "provider/process/stop_lease.h"
 #include "provider/process/stop_record.h"
 
@@ -16,41 +18,57 @@ class ProcessController {
  public:
   // Returns EINPROGRESS if SIGSTOP was sent but the process has not stopped yet. Any other error means that
   // the command had no effect.
-  Status apply_command(const ProcessPointer& process, std::string_view text);
+  Status apply_command(const ProcessPointer& process, std::string_view text,
+                       LeaseOwner owner = kNoLeaseOwner);
   // Releases the descriptors of the processes that were killed while stopped.
   void remove_exited_processes();
   // Later stops fail: a worker thread may still be applying one, and nothing would resume it.
   void resume_stopped_processes();
   // Adopts the processes in `record`, and saves later changes to it.
   void attach_stop_record(StopRecord record);
-  // Makes every stop permanent: nothing resumes those processes when this process exits.
+  // Ends all leases. Nothing resumes the processes of a `stop` when this process exits.
   void leave_processes_stopped();
 
  private:
+  // The main thread when every thread had stopped.
+  struct Confirmation {
+    TimePoint time;
+    Duration cpu_time;
+    uint64_t sleep_count;
+    std::optional<BlockedContext> context;
+  };
   struct Stop {
-    ProcessPointer process;
-    StopLease lease;  // Null if `expiry` is kNever.
-    TimePoint expiry = kNever;
-    // Each `stop_for` is a holder, so that one tool's `release` does not end another's snapshot.
-    uint64_t holder_count = 1;
-    TimePoint confirmation_time = kNever;  // When every thread had stopped.
+    std::shared_ptr<StopHold> hold;
+    LeaseSet leases;
+    StopLease lease;  // Null after a `stop`.
+    bool is_permanent = false;
+    std::optional<Confirmation> confirmation;
   };
   using Stops = std::map<uint64_t, Stop>;  // By process key.
 
+  static Confirmation read_confirmation(const Process& process);
+  // Whether another program or session has resumed the process, even if it is stopped again.
+  static bool was_resumed(const Stop& stop);
+
   // `lease_expiry` is kNever for a stop without a lease.
-  Status stop_process(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
-  Status send_stop_signal(const ProcessPointer& process, int signal_number, TimePoint lease_expiry);
+  Status stop_process(const ProcessPointer& process, int signal_number, LeaseOwner owner,
+                      TimePoint lease_expiry);
+  Status send_stop_signal(const ProcessPointer& process, int signal_number, StopHold::Origin origin,
+                          LeaseOwner owner, TimePoint lease_expiry);
   Status send_other_signal(const Process& process, int signal_number);
-  Status wait_until_stopped(const Process& process);
+  // Releases `state_lock`, of lock_stop_state, after the wait.
+  Status wait_until_stopped(const Process& process, FileDescriptor state_lock);
   // `renew` if `expiry` is set, else `release`.
-  Status change_lease(const Process& process, std::optional<TimePoint> expiry);
-  // Makes an existing stop last at least until `expiry`. Returns whether this controller holds one.
-  bool extend_stop(const Process& process, TimePoint expiry, bool is_new_holder);
-  // Returns whether this controller held a stop of `process`.
-  bool release_lease(const Process& process);
+  Status change_lease(const Process& process, LeaseOwner owner, std::optional<TimePoint> expiry);
+  // Adds a holder to the stop of any session. Returns whether there is such a stop.
+  Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry);
   void expire_leases(const std::stop_token& stop_token);
 
   // These require `mutex_`.
+  Status add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner, TimePoint expiry);
+  Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
+  // Applies a change of the stop's leases.
+  void update_expiry(Stop& stop);
   // Forgets a stop that another program has ended, since a later stop is that program's.
   Stops::iterator find_stop(const Process& process);
   void resume_process(Stops::iterator stop, std::string_view cause);
@@ -58,6 +76,7 @@ class ProcessController {
 
   std::mutex mutex_;
   bool is_shut_down_ = false;
+  LeaseWatchdog watchdog_;
   Stops stops_;
   std::optional<StopRecord> stop_record_;
   TimePoint next_expiry_ = kNever;

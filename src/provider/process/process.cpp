@@ -15,15 +15,27 @@ Error translate_error(const Error& error) {
   return error.code == ENOENT || error.code == ESRCH ? make_exited_error().value() : error;
 }
 
-// A wake-up mark is a lock on /proc/PID, which needs no file and ends with a crash. Each pair of a thread and
-// a node server has one byte.
+// Unlike /proc/PID, this is the same inode in every mount of /proc.
+FileDescriptor open_mark_file() { return FileDescriptor(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC)); }
+
+// A wake-up mark is a lock on the PID namespace, which needs no file and ends with a crash. Each pair of a
+// thread and a node server has one byte.
 struct flock make_mark_range(int type, pid_t thread_id, pid_t first_server_pid, pid_t end_server_pid) {
   return {.l_type = static_cast<int16_t>(type),
           .l_start = (off_t{thread_id} << 32U) + first_server_pid,
           .l_len = end_server_pid - first_server_pid};
 }
 
+bool is_helper_command(std::string_view command) {
+  return command == kTracerThreadName || command == kLeaseWatchdogName;
+}
+
 }  // namespace
+
+bool is_presented_process(pid_t pid) {
+  return is_owned_by_current_user(pid) &&
+         !is_helper_command(trim_text(read_file(fmt::format("/proc/{}/comm", pid)).value_or("")));
+}
 
 Result<std::shared_ptr<Process>> Process::open_directory(pid_t pid) {
   auto process = std::make_shared<Process>();
@@ -109,12 +121,27 @@ bool Process::has_thread(pid_t thread_id) const {
   return faccessat(directory_.get(), fmt::format("task/{}", thread_id).c_str(), F_OK, 0) == 0;
 }
 
+bool Process::set_as_signal_owner(int descriptor, int signal_number) const {
+  if (fcntl(descriptor, F_SETSIG, signal_number) != 0 || fcntl(descriptor, F_SETOWN, pid_) != 0) return false;
+  // F_SETOWN pins the process that had the PID then, which is this one if it still exists.
+  if (!has_exited()) return kill(pid_, 0) == 0 && fcntl(descriptor, F_SETFL, O_ASYNC) == 0;
+  errno = ESRCH;
+  return false;
+}
+
+bool Process::try_send_signal(int signal_number) const {
+  if (syscall(SYS_pidfd_send_signal, directory_.get(), signal_number, nullptr, 0) == 0) return true;
+  // Before Linux 5.1, closing a pipe sends the signal, because `kill` could reach a later process with the
+  // PID.
+  std::array<int, 2> ends{};
+  if (errno != ENOSYS || pipe2(ends.data(), O_CLOEXEC) != 0) return false;
+  const FileDescriptor read_end(ends[0]);
+  const FileDescriptor write_end(ends[1]);
+  return set_as_signal_owner(read_end.get(), signal_number);
+}
+
 Status Process::send_signal(int signal_number) const {
-  if (syscall(SYS_pidfd_send_signal, directory_.get(), signal_number, nullptr, 0) == 0) return {};
-  if (errno == ENOSYS) {  // Before Linux 5.1. The PID could be reused only between the next two calls.
-    if (!has_thread(pid_)) return make_exited_error();
-    if (kill(pid_, signal_number) == 0) return {};
-  }
+  if (try_send_signal(signal_number)) return {};
   return tl::unexpected(translate_error(make_system_error("cannot send the signal").value()));
 }
 
@@ -126,23 +153,24 @@ bool Process::is_in_other_pid_namespace() const {
 }
 
 void Process::set_wakeup_mark(pid_t thread_id, bool is_marked) const {
-  const pid_t own_pid = getpid();
-  auto mark = make_mark_range(is_marked ? F_RDLCK : F_UNLCK, thread_id, own_pid, own_pid + 1);
-  fcntl(directory_.get(), F_OFD_SETLK, &mark);
+  auto mark = make_mark_range(is_marked ? F_RDLCK : F_UNLCK, thread_id, server_pid_, server_pid_ + 1);
+  std::call_once(mark_file_flag_, [this] { mark_file_ = open_mark_file(); });
+  fcntl(mark_file_.get(), F_OFD_SETLK, &mark);
 }
 
 bool Process::has_wakeup_mark(pid_t thread_id) const {
+  const FileDescriptor mark_file = open_mark_file();
   const auto has_mark = [&](pid_t first_server_pid, pid_t end_server_pid) {
     auto range = make_mark_range(F_WRLCK, thread_id, first_server_pid, end_server_pid);
-    return fcntl(directory_.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+    return fcntl(mark_file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
   };
-  const pid_t own_pid = getpid();
-  return has_mark(0, own_pid) || has_mark(own_pid + 1, INT32_MAX);
+  return has_mark(0, server_pid_) || has_mark(server_pid_ + 1, INT32_MAX);
 }
 
 bool Process::is_tgfs_daemon() const {
   const std::string command = read_file("comm").value_or("");
   if (pid_ == getpid() || command == fmt::format("{}\n", kDaemonCommand)) return true;
+  if (is_helper_command(trim_text(command))) return true;
   if (!command.starts_with("tgfs")) return false;
   // These subcommands are the parents of daemons.
   const std::string command_line = read_file("cmdline").value_or("");

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "provider/entry/basic_entries.h"
 #include "provider/process/polled_file.h"
@@ -28,9 +29,12 @@ class Process : public std::enable_shared_from_this<Process> {
   // Returns ESRCH unless the PID still belongs to the process with `key`. While /proc/PID has the number
   // `inode`, reads no file of the process, and so cannot block.
   static Result<ProcessPointer> reopen(uint64_t key, uint64_t inode = 0);
+  // Cannot block. The result has no key.
+  static Result<std::shared_ptr<Process>> open_directory(pid_t pid);
 
   pid_t get_pid() const { return pid_; }
   uint64_t get_key() const { return key_; }
+  int get_directory() const { return directory_.get(); }
   // Returns a path that resolves to the file `name` of this process.
   std::string get_pinned_path(std::string_view name) const;
 
@@ -51,6 +55,10 @@ class Process : public std::enable_shared_from_this<Process> {
   // False for a zombie.
   bool has_exited() const { return !has_thread(pid_); }
   Status send_signal(int signal_number) const;
+  // These two allocate no memory, and set errno if they return false.
+  bool try_send_signal(int signal_number) const;
+  // Makes the kernel send `signal_number` to the process at each event of `descriptor`.
+  bool set_as_signal_owner(int descriptor, int signal_number) const;
   // Whether this is the calling process, or a tgfs daemon of any session.
   bool is_tgfs_daemon() const;
   // Whether the process may see other thread IDs than the calling process does.
@@ -61,11 +69,12 @@ class Process : public std::enable_shared_from_this<Process> {
   bool has_wakeup_mark(pid_t thread_id) const;
 
  private:
-  static Result<std::shared_ptr<Process>> open_directory(pid_t pid);
-
+  const pid_t server_pid_ = getpid();  // A tracer has another PID.
   pid_t pid_ = 0;
   uint64_t key_ = 0;
   FileDescriptor directory_;
+  mutable std::once_flag mark_file_flag_;
+  mutable FileDescriptor mark_file_;  // Holds the wake-up marks.
   mutable PolledFile stat_file_;
   mutable std::array<PolledFile, 3> main_thread_files_;        // By ThreadFile.
   mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.
@@ -76,6 +85,12 @@ class Process : public std::enable_shared_from_this<Process> {
 Result<Bytes> retry_after_exec(const Process& process, absl::FunctionRef<Result<Bytes>()> read);
 
 inline constexpr std::string_view kDaemonCommand = "tgfsd";
+// The names of a node server's helper processes. The stops of a tracer end within moments.
+inline constexpr const char* kTracerThreadName = "tgfs-tracer";
+inline constexpr const char* kLeaseWatchdogName = "tgfs-leases";
+
+// Whether a node server shows `pid`: it belongs to the user, and is no helper process.
+bool is_presented_process(pid_t pid);
 
 inline constexpr unsigned kPidBitCount = 22;
 

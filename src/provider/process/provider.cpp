@@ -24,7 +24,7 @@ class ProcessListDirectory : public Directory {
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     const auto pid = static_cast<pid_t>(parse_numeric_name(name).value_or(0));
-    if (!is_owned_by_current_user(pid)) return make_not_found_error(name);
+    if (!is_presented_process(pid)) return make_not_found_error(name);
     const auto process = state_->scanner.open_process(pid);
     if (!process) return process.error().code == ESRCH ? make_not_found_error(name) : forward_error(process);
     return make_process_directory(state_, *process, nullptr);

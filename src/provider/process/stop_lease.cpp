@@ -1,26 +1,101 @@
 #include "provider/process/stop_lease.h"
 
+#include <sys/prctl.h>
+
 #include <csignal>
 
-namespace tgfs::process {
+#include "provider/process/helper_process.h"
 
-Result<StopLease> create_stop_lease(const Process& process) {
+namespace tgfs::process {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
+// After an expiry, the node server has this long to end the lease itself, and to log that.
+constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
+// Sent at the exit of the helper's parent thread, so also if another thread hangs.
+constexpr int kParentDeathSignal = SIGPWR;
+
+}  // namespace
+
+struct LeaseWatchdog::Lease {
+  void disarm_pipe() const {
+    for (const int descriptor : {pipe.first.get(), pipe.second.get()}) fcntl(descriptor, F_SETOWN, 0);
+  }
+
+  std::shared_ptr<StopHold> hold;
+  DescriptorPair pipe;
+};
+
+struct LeaseWatchdog::Slot {
+  Slot* next = nullptr;
+  std::atomic<const Lease*> lease = nullptr;
+};
+
+LeaseWatchdog::~LeaseWatchdog() {
+  thread_.request_stop();
+  changes_.add_event();
+  thread_ = {};
+  for (Slot* slot = first_slot_; slot != nullptr;) delete std::exchange(slot, slot->next);
+}
+
+Result<StopLease> LeaseWatchdog::create_stop_lease(std::shared_ptr<StopHold> hold) {
   auto pipe = create_pipe();
   if (!pipe) return forward_error(pipe);
-  const StopLease lease(new DescriptorPair(std::move(*pipe)), [](const DescriptorPair* ends) {
-    for (const int descriptor : {ends->first.get(), ends->second.get()}) fcntl(descriptor, F_SETOWN, 0);
-    delete ends;
-  });
+  if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&LeaseWatchdog::run_helpers, this));
+  Slot* slot = first_slot_;
+  while (slot != nullptr && slot->lease != nullptr) slot = slot->next;
+  if (slot == nullptr) first_slot_ = slot = new Slot{first_slot_};
+  const std::shared_ptr<const Lease> lease(new Lease{std::move(hold), std::move(*pipe)},
+                                           [this, slot](const Lease* ended) {
+                                             slot->lease = nullptr;
+                                             while (examined_slot_ == slot)
+                                               std::this_thread::sleep_for(std::chrono::milliseconds(1));
+                                             ended->disarm_pipe();
+                                             delete ended;
+                                             if (--lease_count_ == 0) changes_.add_event();
+                                           });
+  slot->lease = lease.get();
+  if (lease_count_++ == 0) changes_.add_event();
   // Closing one end of a pipe signals the owner of the other, and the kernel may close either end first.
-  for (const int descriptor : {lease->first.get(), lease->second.get()}) {
-    if (fcntl(descriptor, F_SETSIG, SIGCONT) != 0 || fcntl(descriptor, F_SETOWN, process.get_pid()) != 0 ||
-        fcntl(descriptor, F_SETFL, O_ASYNC) != 0) {
+  const Process& process = lease->hold->get_process();
+  for (const int descriptor : {lease->pipe.first.get(), lease->pipe.second.get()}) {
+    if (!process.set_as_signal_owner(descriptor, SIGCONT))
       return errno == ESRCH ? make_exited_error() : make_system_error("cannot create a stop lease");
-    }
   }
-  // F_SETOWN pins the process that had the PID then, which is `process` if that still exists.
-  if (const Status status = process.send_signal(0); !status) return forward_error(status);
   return lease;
+}
+
+void LeaseWatchdog::run_helpers(const std::stop_token& stop_token) {
+  prctl(PR_SET_NAME, kLeaseWatchdogName);
+  const pid_t server_pid = getpid();
+  for (;;) {
+    const uint32_t change_count = changes_.get_count();
+    if (stop_token.stop_requested()) return;
+    if (lease_count_ > 0) run_in_helper_process([&] { end_overdue_leases(server_pid); }, kParentDeathSignal);
+    examined_slot_ = nullptr;
+    // With leases left, the helper has failed to start or was killed.
+    changes_.wait_for_event(change_count, lease_count_ > 0 ? Clock::now() + kExpiryDelay : kNever);
+  }
+}
+
+void LeaseWatchdog::end_overdue_leases(pid_t server_pid) {
+  for (bool is_server_alive = true; is_server_alive && lease_count_ > 0;) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, kParentDeathSignal);
+    siginfo_t signal{};
+    const timespec timeout{0, std::chrono::nanoseconds(kCheckInterval).count()};
+    is_server_alive = sigtimedwait(&signals, &signal, &timeout) < 0 || signal.si_pid != server_pid;
+    for (Slot* slot = first_slot_; slot != nullptr; slot = slot->next) {
+      examined_slot_ = slot;
+      const Lease* lease = slot->lease;
+      if (lease == nullptr || (is_server_alive && lease->hold->get_expiry() > Clock::now() - kExpiryDelay))
+        continue;
+      lease->hold->end_hold();
+      lease->disarm_pipe();
+    }
+    examined_slot_ = nullptr;
+  }
 }
 
 }  // namespace tgfs::process

@@ -1,14 +1,41 @@
-// A stop that ends with the node server.
+// Ends the leases that the node server fails to end.
 #pragma once
 
-#include "provider/process/process.h"
+#include <thread>
+
+#include "base/common/event_count.h"
+#include "provider/process/stop_hold.h"
 
 namespace tgfs::process {
 
-// While a lease exists, the kernel sends SIGCONT to its process if this process dies, even by SIGKILL.
+// While it exists, its hold ends shortly after its expiry, or once this process dies, even by SIGKILL.
 // Destruction sends nothing.
-using StopLease = std::shared_ptr<const DescriptorPair>;
+using StopLease = std::shared_ptr<const void>;
 
-Result<StopLease> create_stop_lease(const Process& process);
+// Runs a helper process while there are leases, because this process may be paused, or may hang in its exit.
+// If both are killed, the kernel sends SIGCONT. Not thread-safe. Must outlive its leases.
+class LeaseWatchdog {
+ public:
+  LeaseWatchdog() = default;
+  LeaseWatchdog(const LeaseWatchdog&) = delete;
+  ~LeaseWatchdog();
+
+  // Throws std::system_error if it cannot start its thread.
+  Result<StopLease> create_stop_lease(std::shared_ptr<StopHold> hold);
+
+ private:
+  struct Lease;
+  struct Slot;
+
+  void run_helpers(const std::stop_token& stop_token);
+  // Runs in the helper, which must not wait for a mutex of this process, nor allocate memory.
+  void end_overdue_leases(pid_t server_pid);
+
+  std::atomic<Slot*> first_slot_ = nullptr;     // Of a list that only grows.
+  std::atomic<Slot*> examined_slot_ = nullptr;  // The helper's hazard pointer.
+  std::atomic<size_t> lease_count_ = 0;
+  EventCount changes_;  // Of whether there are leases.
+  std::jthread thread_;
+};
 
 }  // namespace tgfs::process

@@ -2,9 +2,8 @@
 
 #include <sys/stat.h>
 
-#include <csignal>
-
 #include "base/common/digest.h"
+#include "provider/process/stop_hold.h"
 
 namespace tgfs::process {
 
@@ -20,9 +19,10 @@ StopRecord::StopRecord(std::string_view server_id) {
 FileDescriptor StopRecord::open_file(int flags) const {
   FileDescriptor file(::open(path_.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, S_IRUSR | S_IWUSR));
   struct stat status {};
-  const bool is_private = fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+  const bool is_private = file && fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
                           status.st_uid == geteuid() && status.st_nlink == 1 &&
                           (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+  if (file && !is_private) errno = EACCES;
   return is_private ? std::move(file) : FileDescriptor();
 }
 
@@ -36,14 +36,19 @@ std::set<uint64_t> StopRecord::load_keys() const {
   return keys;
 }
 
-void StopRecord::save_key(uint64_t key, bool is_stopped) const {
+Status StopRecord::save_key(uint64_t key, bool is_stopped) const {
   const uint64_t entry = is_stopped ? key : key | kResumedFlag;
-  std::ignore = ::write(open_file(O_WRONLY | O_CREAT | O_APPEND).get(), &entry, sizeof entry);
+  const FileDescriptor file = open_file(O_WRONLY | O_CREAT | O_APPEND);
+  if (file && ::write(file.get(), &entry, sizeof entry) == sizeof entry) return {};
+  return make_system_error("'stop' needs a record, unlike 'stop_for': cannot write " + path_);
 }
 
 void StopRecord::discard(bool should_resume) const {
   for (const uint64_t key : should_resume ? load_keys() : std::set<uint64_t>()) {
-    if (const auto process = Process::reopen(key)) std::ignore = (*process)->send_signal(SIGCONT);
+    const auto hold = Process::reopen(key).and_then([](const ProcessPointer& process) {
+      return StopHold::create(process, StopHold::Origin::kExistingStop, kNever);
+    });
+    if (hold) (*hold)->end_hold();
   }
   if (open_file(O_RDONLY)) unlink(path_.c_str());
 }

@@ -21,9 +21,8 @@ class StopRecord {
 
   const std::string& get_path() const { return path_; }
   std::set<uint64_t> load_keys() const;
-  // Ignores errors: a full or read-only /tmp must not prevent a stop.
-  void save_key(uint64_t key, bool is_stopped) const;
-  // Removes the file, after resuming its processes if `should_resume`.
+  Status save_key(uint64_t key, bool is_stopped) const;
+  // Removes the file, after resuming its processes that no one else holds if `should_resume`.
   void discard(bool should_resume) const;
 
  private:

@@ -25,6 +25,11 @@ Status send_command(client::Session& session, const std::string& control_path, s
   return make_error(EIO, "'{}' was not confirmed for these ranks", command);
 }
 
+bool is_parent_stopped() {
+  const std::string status = read_file(fmt::format("/proc/{}/status", getppid())).value_or("");
+  return status.find("\nState:\tT") != std::string::npos || status.find("\nState:\tt") != std::string::npos;
+}
+
 }  // namespace
 
 Result<bool> run_with_job_stopped(client::Session& session, const std::string& session_directory,
@@ -48,6 +53,8 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
   };
   Status renewed;
   const auto renew_lease = [&] {
+    // The leases of a suspended tool expire, which the next `renew` or the `release` reports.
+    if (is_parent_stopped()) return;
     const Status status = send_from_child(kRenewalTimeout, fmt::format("renew {}", kLeaseDuration));
     if (renewed) renewed = status;
   };

@@ -1,7 +1,6 @@
 #!/bin/bash
 # tgfs stops a rank. Another program resumes it, and a second later stops it again, as a scheduler's suspend does.
 # `down` leaves that program's stop in place.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c spin <<< 'int main(void) { for (;;); }'

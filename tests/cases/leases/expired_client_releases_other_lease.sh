@@ -1,8 +1,6 @@
 #!/bin/bash
-# Client A's lease expires, and the rank runs. Client B then stops the rank for an hour. A's late `release`, on the
-# descriptor of its own lease, ends B's lease and resumes the rank. Expected: `release` resumes no process that another
-# lease holds.
-# expected_failure: strict
+# Client A's lease expires, and client B then stops the rank for an hour. A's late `release`, on the descriptor of its
+# own lease, does not end B's lease.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,9 +1,7 @@
 #!/bin/bash
-# A paused node server has a `stop` in its socket buffer. Its successor runs in another network namespace. The successor
-# confirms a `resume`. The old server then continues and applies the `stop`. After an `ok` `resume`, no earlier `stop`
-# must arrive.
+# A paused node server has a `stop` in its socket buffer. Its successor runs in another network namespace, and
+# confirms a `resume`. The `stop` never takes effect.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import secrets; print(secrets.token_hex(32))' > key)

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A paused node server has a `stop` in its socket buffer. Its abstract socket name is in use, so it has no lock. The
-# successor confirms a `resume`. The old server then continues and applies the `stop`. After an `ok` `resume`, no
-# earlier `stop` must arrive.
-# expected_failure: strict
+# A paused node server has a `stop` in its socket buffer, and another program has taken any abstract socket name that
+# node servers use. The successor confirms a `resume`. The `stop` never takes effect.
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import secrets; print(secrets.token_hex(32))' > key)

@@ -1,7 +1,5 @@
 #!/bin/bash
-# `tgfs down --leave-stopped` turns a lease into a permanent stop: the rank of a `stop_for 2s`, or of a concurrent `tgfs
-# stacks --stop`, never resumes.
-# expected_failure: strict
+# `tgfs down --leave-stopped` does not turn a lease into a permanent stop.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

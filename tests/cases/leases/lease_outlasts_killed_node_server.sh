@@ -1,10 +1,8 @@
 #!/bin/bash
-# An upload's FUSE file server hangs, the ranks get `stop_for 5s`, and the node server is killed. Its exit waits for the
-# file server, so the kernel does not release the leases' pipes and sends no SIGCONT, and its lease thread has ended.
-# The ranks stay stopped. Expected: the process resumes after TIME, also if the node server dies.
+# An upload's FUSE file server hangs, the ranks get `stop_for 5s`, and the node server is killed. The ranks resume
+# although its exit waits for the file server.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_file_server

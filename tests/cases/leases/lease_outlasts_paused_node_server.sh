@@ -1,7 +1,5 @@
 #!/bin/bash
-# A node server hangs after `stop_for 2s`. Only a thread of that server, or its death, ends the lease, so the rank stays
-# stopped without a bound. Expected: the process resumes after TIME.
-# expected_failure: race
+# A lease ends while its node server is paused.
 . "$CASE_COMMON"
 trigger=1
 

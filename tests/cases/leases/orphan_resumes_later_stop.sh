@@ -1,8 +1,6 @@
 #!/bin/bash
-# The front end's host reboots and loses the session directory while a rank is stopped. `tgfs up` with the same hosts
-# starts a second node server beside the old one, which takes over the record of the stop. At --orphan-timeout the old
-# server resumes the rank, although the running session has confirmed a `stop` of its own.
-# expected_failure: strict
+# The front end's host loses the session directory while a rank is stopped, and `tgfs up` starts a session on the same
+# hosts. The old node server does not resume the rank after the new session has confirmed a `stop`.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

@@ -1,8 +1,6 @@
 #!/bin/bash
-# `tgfs stacks --stop` is suspended, as by Ctrl-Z, while it samples. Its cleanup process has a session of its own and
-# renews the lease of 10 s without a bound, so the job stays stopped although nothing reads it. Expected: the ranks
-# resume within 10 s even if the tool does not release them.
-# expected_failure: strict
+# `tgfs stacks --stop` is suspended, as by Ctrl-Z, while it samples. The ranks resume when their leases of 10 s
+# expire.
 . "$CASE_COMMON"
 trigger=1
 start_job 2 sleep 600

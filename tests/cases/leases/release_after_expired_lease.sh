@@ -1,8 +1,5 @@
 #!/bin/bash
-# A node server keeps one expiry and one holder count for all leases of a process. A `stop_for 1s` that overlaps a
-# longer lease therefore never expires: the `release` of the longer lease is `ok`, no lease is left, and the rank stays
-# stopped for the whole hour.
-# expected_failure: strict
+# A `stop_for 1s` overlaps a lease of an hour. After its expiry, the `release` of the longer lease resumes the rank.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

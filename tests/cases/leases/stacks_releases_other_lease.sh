@@ -1,8 +1,6 @@
 #!/bin/bash
 # A client holds a rank with `stop_for 1h`. The node server is paused while `tgfs stacks --stop` sends its own
-# `stop_for`, which therefore has `failed`, and it has recovered when the tool sends `release` to all members. That ends
-# the other client's lease, and the rank runs.
-# expected_failure: strict
+# `stop_for`, which fails, and has recovered when the tool sends `release`. The other client's lease continues.
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,7 +1,6 @@
 #!/bin/bash
-# `stop` is `ok` while `tgfs stacks --stop` of a temporary session holds the rank. The node server takes that lease for
-# another program's stop and records nothing, so the tool's `release` resumes the rank.
-# expected_failure: strict
+# `stop` is `ok` while `tgfs stacks --stop` of a temporary session holds the rank. The rank stays stopped after the
+# tool's `release`, until `down`.
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

@@ -1,11 +1,9 @@
 #!/bin/bash
-# Slurm suspends a job while `tgfs stacks --stop` samples it. The node servers are not suspended, as with --launcher ssh
-# or proctrack/pgid. Slurm's SIGSTOP stays pending in each rank (ShdPnd), and the tool's `release` discards it with
-# SIGCONT. The ranks then run on nodes that Slurm has given away, while the job is SUSPENDED, and the tool exits with
-# status 0. Expected: ranks that others stopped stay stopped. The control suspends the job before the tool starts.
+# Slurm suspends a job while `tgfs stacks --stop` samples it. The node servers are not suspended, as with --launcher
+# ssh or proctrack/pgid. The ranks stay stopped after the tool's `release`. With trigger=0 the job is suspended before
+# the tool starts.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 eval "$(declare -f start_slurm | sed s/linuxproc/pgid/)"

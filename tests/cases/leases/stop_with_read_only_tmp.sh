@@ -2,7 +2,6 @@
 # /tmp is read-only, so the node server cannot save its stop record. A rank is stopped, both daemons are killed, and
 # `up` starts new ones. Either `stop` is refused, or `down` resumes the rank, or `down` exits with status 3.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

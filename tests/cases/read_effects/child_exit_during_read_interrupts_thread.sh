@@ -3,7 +3,6 @@
 # `write` to a slow pipe, and a third in `epoll_wait`. The rank has no signal handler, so neither call ever returns
 # early. That also holds while tgfs reads the main thread, with perf events allowed. With trigger=0 the main thread
 # sleeps instead of forking, and the reads are the same.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DFORKS_HELPERS=$trigger << 'END'

@@ -2,7 +2,6 @@
 # The main thread of a Python rank computes and forks short workers, with SIGCHLD at its default action. Another thread
 # is in a blocking `write` to a slow pipe. `tgfs diagnose` does not make that call return a short count, with perf
 # events allowed. With trigger=0 the same job runs for as long without a diagnosis.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > program.py << 'END'

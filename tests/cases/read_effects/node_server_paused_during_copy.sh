@@ -1,7 +1,6 @@
 #!/bin/bash
 # The node server gets SIGSTOP while a client reads `registers` of a spinning rank. The rank does not stay in a ptrace
 # stop for as long as the node server is paused.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c spin <<< 'int main(void) { for (;;); }'

@@ -3,7 +3,6 @@
 # unless a tracer has stopped it. A read does not divert it to a thread of the MPI library, after which the sleep would
 # go on, and a `pause` would never end. With trigger=0 the reads are of `status`.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then file_name=variables; else file_name=status; fi

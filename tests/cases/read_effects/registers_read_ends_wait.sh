@@ -1,9 +1,7 @@
 #!/bin/bash
 # Two hangs by a missing wake-up: rank 0 is in poll on a descriptor that another thread has closed, and rank 1 in a
-# futex wait (as in std::atomic::wait) whose word another thread has changed without a notification. A read of
-# `registers` stops them, and the restarted calls check their arguments again, so they return POLLNVAL and EAGAIN and
-# the hang under study disappears. Expected: no read makes a system call return early.
-# expected_failure: strict
+# futex wait whose word another thread has changed. A restart of either call would return. A read of `registers` ends
+# neither.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'

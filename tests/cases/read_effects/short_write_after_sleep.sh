@@ -1,7 +1,6 @@
 #!/bin/bash
 # perf_event_open is allowed. Four ranks alternate a sleep of 0.3 ms with a blocking write of 1 MiB. No read of
 # `registers` makes a write return a short count, also if the rank wakes at the instant of the read.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'

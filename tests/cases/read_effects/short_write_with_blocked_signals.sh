@@ -2,7 +2,6 @@
 # perf_event_open is allowed. Both ranks block all signals and have a 128 KiB stack frame. Rank 0 alternates 5 ms of
 # computation with a blocking write of 1 MiB, and rank 1 only spins. No read of `stack` makes a write return a short
 # count, and rank 1 still has its stack.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DBLOCKS_SIGNALS=$trigger << 'END'

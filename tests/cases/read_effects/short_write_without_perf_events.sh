@@ -2,7 +2,6 @@
 # A seccomp filter refuses perf_event_open for the daemons, as Docker's default profile does. Rank 0 alternates 5 ms of
 # computation with a blocking write of 1 MiB, and rank 1 only spins. No read of `stack` makes a write return a short
 # count, and rank 1 still has its stack.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'

@@ -1,12 +1,9 @@
 #!/bin/bash
-# The node server keeps a perf ring buffer of 68 KiB for itself and for each thread that it has sampled, up to 512.
-# Linux charges them to the user's locked memory (user->locked_vm), and compares that counter with RLIMIT_MEMLOCK in
-# io_uring and MSG_ZEROCOPY. So these calls of the job fail with ENOMEM and ENOBUFS for the rest of the session. The
-# case uses 64 KiB, the default limit before Linux 5.16. Expected: a read does not affect the job's system calls. The
-# calls fail on Linux 6.1, but not on 7.3. So the case also counts the buffers, each of which exceeds that limit.
+# Linux charges perf ring buffers to the user's locked memory, which io_uring and MSG_ZEROCOPY compare with
+# RLIMIT_MEMLOCK. Both work after a stack read with 64 KiB, the default limit before Linux 5.16. Not every kernel
+# makes that comparison, so the case also checks that no buffer is left.
 # user: root
 # timeout: 180
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 # The counter belongs to a UID on the whole machine, so the case uses one that has no other process.

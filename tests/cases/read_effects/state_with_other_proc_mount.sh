@@ -3,7 +3,6 @@
 # of /proc reads the rank's `registers`. No new session shows `state: running` for it.
 # user: root
 # timeout: 180
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

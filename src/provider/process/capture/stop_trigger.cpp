@@ -1,6 +1,8 @@
 #include "provider/process/capture/stop_trigger.h"
 
+#include <algorithm>
 #include <bit>
+#include <climits>
 #include <csignal>
 
 namespace tgfs::process {
@@ -16,6 +18,20 @@ constexpr Duration kMaxCpuTimeDuringRetries = 100ms;
 constexpr double kMinUserModeShare = 0.02;
 // The kernel reports that time in steps of 10 ms, which is that share of this interval.
 constexpr Duration kUserModeInterval = 500ms;
+// A thread that has made a transfer within this time is expected to make another.
+constexpr Duration kTransferInterval = 1s;
+
+// /proc/PID/io counts `write`, but neither `send` nor `recv`.
+bool has_blocking_socket(const Process& process) {
+  const auto descriptors = list_ids(process.get_pinned_path("fd").c_str());
+  return !descriptors || std::ranges::any_of(*descriptors, [&](int descriptor) {
+    if (descriptor <= STDERR_FILENO ||
+        !process.read_link(fmt::format("fd/{}", descriptor)).starts_with("socket:"))
+      return false;
+    const std::string info = process.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
+    return (parse_leading_number(find_field(info, "flags").value_or(""), 8) & O_NONBLOCK) == 0;
+  });
+}
 
 }  // namespace
 
@@ -29,6 +45,25 @@ int choose_ignored_signal(const ThreadStatus& status) {
       ~status.blocked_signals;
   if ((signals & get_signal_bit(SIGURG)) != 0) return SIGURG;
   return static_cast<int>(std::bit_width(signals));
+}
+
+TimePoint TransferHistory::update_interrupt_time(const Process& process, pid_t thread_id,
+                                                 const ThreadStatus& status) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint previous_time = std::exchange(observation_time_, Clock::now());
+  // A signal shortens a transfer only where that would sleep.
+  if (std::exchange(sleep_count_, status.sleep_count) >= status.sleep_count) return interrupt_time_;
+  const std::string counters = process.read_thread_file(thread_id, "io").value_or("");
+  const uint64_t byte_count = parse_leading_number(find_field(counters, "wchar").value_or(""));
+  if (byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF || has_blocking_socket(process))
+    interrupt_time_ = std::max(observation_time_ + kObservationTime, previous_time + kTransferInterval);
+  return interrupt_time_;
+}
+
+void TransferHistory::record_stop(bool was_sleeping) {
+  const std::lock_guard lock(mutex_);
+  sleep_count_ += was_sleeping ? 2 : 1;
+  observation_time_ = Clock::now();
 }
 
 bool InterruptPolicy::allows_interrupt(const Process& process, pid_t thread_id, const ThreadStatus& status,

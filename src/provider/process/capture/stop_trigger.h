@@ -11,6 +11,26 @@ namespace tgfs::process {
 // such a signal only while the thread has a tracer, so it has no effect even if the tracer dies.
 int choose_ignored_signal(const ThreadStatus& status);
 
+// Tracks whether a thread makes transfers that a PTRACE_INTERRUPT would shorten. /proc does not show whether
+// a running thread is in one, and a sleeping thread can wake and start one at any time. Thread-safe.
+class TransferHistory {
+ public:
+  // The time for which a thread must be observed without a transfer, if the time of its last one is unknown.
+  static constexpr Duration kObservationTime = std::chrono::milliseconds(100);
+
+  // Returns the time from which the thread may be interrupted, unless it makes another transfer.
+  TimePoint update_interrupt_time(const Process& process, pid_t thread_id, const ThreadStatus& status);
+  // The kernel counts a stop as a sleep, and also the return to an interrupted sleep.
+  void record_stop(bool was_sleeping);
+
+ private:
+  std::mutex mutex_;
+  uint64_t sleep_count_ = 0;
+  uint64_t written_byte_count_ = 0;
+  TimePoint observation_time_;
+  TimePoint interrupt_time_;
+};
+
 // Decides when a running thread that cannot have such a timer gets a PTRACE_INTERRUPT. Thread-safe.
 class InterruptPolicy {
  public:

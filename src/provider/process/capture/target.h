@@ -28,6 +28,10 @@ struct ThreadRecord {
   std::atomic<bool> uses_signal_wait = false;
   TimerSlot timer;
   InterruptPolicy interrupts;
+  TransferHistory transfers;
+  // A thread that blocks the timer's signal could accept it through `sigwait` or a signalfd.
+  std::atomic<uint64_t> ever_blocked_signals = 0;
+  std::atomic<uint64_t> mask_observation_count = 0;
 
   std::mutex mutex;                  // Guards `python_ranges`.
   std::vector<Range> python_ranges;  // Those that held its Python frames in the last snapshot.

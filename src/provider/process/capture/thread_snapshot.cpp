@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "provider/arch/system_calls.h"
+#include "provider/process/capture/stop_hazards.h"
 #include "provider/process/capture/trace_refusal.h"
 #include "provider/process/stop_state.h"
 
@@ -32,6 +33,8 @@ constexpr Duration kMaxPause = 500ms;
 // A thread that gets the caller's CPU gives its sample within this time, unless the caller preempts it.
 constexpr Duration kSampleDelay = 150us;
 constexpr Duration kSamplePollInterval = 60us;
+// How often a running thread's signal mask is read before the timer first sends it a signal.
+constexpr uint64_t kMinMaskObservationCount = 16;
 
 }  // namespace
 
@@ -71,6 +74,13 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       co_return tl::unexpected(explain_trace_error(process_, thread_id_, is_complete.error()));
     if (now >= options.deadline) {
       stop_.reset();
+      if (may_be_in_transfer_) {
+        co_return make_error(
+            ETIMEDOUT, "the thread may be in a transfer, which an interrupt would shorten, and {}",
+            record->timer.is_refused()
+                ? "perf events are refused: set kernel.perf_event_paranoid to 2, or stop the process first"
+                : "it blocks the timer's signals: stop the process first");
+      }
       co_return make_error(
           ETIMEDOUT,
           "the thread stayed in the kernel or had no CPU until the deadline, and a stop could "
@@ -141,7 +151,8 @@ Result<bool> SnapshotTaker::start_attempt() {
       return forward_error(checked);
     // A caller without a stack needs the thread to stay paused, and this sleep may be too short.
     options.needs_all_registers |= stack_ == nullptr && has_slept;
-    if (!options.needs_all_registers || !can_get_all_registers()) return copy_sleeping_thread(polling_time);
+    const std::optional<bool> should_stop = should_stop_sleeping_thread(has_slept);
+    if (should_stop != true) return should_stop.has_value() && copy_sleeping_thread(polling_time);
   } else if (thread.state != 'R') {
     return process_.read_thread_file(thread_id_, "syscall").map([](auto&& /*text*/) { return false; });
   }
@@ -153,14 +164,27 @@ Result<bool> SnapshotTaker::start_attempt() {
   return thread.state == 'T' ? start_stop(0) : request_stop(has_slept);
 }
 
+std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
+  if (!options.needs_all_registers || !can_get_all_registers()) return false;
+  if (thread.state == 'T' || options.forbids_stop) return true;
+  if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) return false;
+  const TimePoint interrupt_time = record->transfers.update_interrupt_time(process_, thread_id_, thread);
+  const TimePoint now = Clock::now();
+  if (interrupt_time <= now) return true;
+  if (has_slept || interrupt_time > std::min(start_time_ + 2 * TransferHistory::kObservationTime,
+                                             now + (options.deadline - now) / 2))
+    return false;
+  retry_time_ = now + 1ms;
+  return std::nullopt;
+}
+
 // Returns false if the thread needs a stop.
 bool SnapshotTaker::request_sample() {
   if (options.needs_stop || options.needs_all_registers || options.keeps_registers ||
       (hook_ != nullptr && *hook_))
     return false;
   timer_ = record->timer.take_timer(process_, thread_id_).value_or(nullptr);
-  if (timer_ && !timer_->can_sample()) record->timer.keep_timer(std::move(timer_));
-  if (timer_ && !timer_->arm(0)) timer_.reset();
+  if (timer_ && !(timer_->can_sample() && timer_->arm(0))) timer_.reset();
   return timer_ != nullptr;
 }
 
@@ -170,7 +194,6 @@ bool SnapshotTaker::copy_sample() {
   snapshot.registers = sample->registers;
   record->sampled_cpu = sample->cpu;
   stack_->copy_sample(std::move(*sample));
-  record->timer.keep_timer(std::move(timer_));
   return true;
 }
 
@@ -187,13 +210,23 @@ bool SnapshotTaker::copy_sleeping_thread(Duration polling_time) {
 }
 
 Result<bool> SnapshotTaker::request_stop(bool has_slept) {
+  // Only glibc blocks signal 32, such as during pthread_create, and it accepts no signal meanwhile.
+  if ((thread.blocked_signals & get_signal_bit(32)) == 0)
+    record->ever_blocked_signals |= thread.blocked_signals;
+  thread.blocked_signals |= record->ever_blocked_signals;
   const int signal_number = record->uses_signal_wait ? 0 : choose_ignored_signal(thread);
+  if (signal_number != 0 && !snapshot.blocked_context && !options.forbids_stop &&
+      !record->timer.is_refused() && ++record->mask_observation_count < kMinMaskObservationCount) {
+    retry_time_ = Clock::now() + kSamplePollInterval;
+    return false;
+  }
   auto timer = signal_number != 0 ? record->timer.take_timer(process_, thread_id_) : nullptr;
   if (!timer) return forward_error(timer);
   timer_ = std::move(*timer);
-  if (timer_ || snapshot.blocked_context ||
-      record->interrupts.allows_interrupt(process_, thread_id_, thread, std::exchange(was_running_, true)) ||
-      options.forbids_stop)
+  if (timer_ || snapshot.blocked_context || options.forbids_stop) return start_stop(signal_number);
+  may_be_in_transfer_ = record->transfers.update_interrupt_time(process_, thread_id_, thread) > Clock::now();
+  if (record->interrupts.allows_interrupt(process_, thread_id_, thread, std::exchange(was_running_, true)) &&
+      !may_be_in_transfer_)
     return start_stop(signal_number);
   // Unless the thread sleeps, only a scheduler tick changes the decision.
   if (!has_slept) retry_time_ = Clock::now() + 1ms;
@@ -204,7 +237,8 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
   auto timer = std::move(timer_);
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
   stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
-                            snapshot.blocked_context, options.keeps_registers,
+                            snapshot.blocked_context, thread.state != 'T' && thread.thread_count != 1,
+                            options.keeps_registers,
                             std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause)});
   return false;
 }
@@ -222,8 +256,8 @@ Result<bool> SnapshotTaker::copy_stopped_thread() {
   if (result.was_in_user_mode) snapshot.blocked_context.reset();
   snapshot = {thread_id_, arch::convert_registers(result.registers), result.registers.thread_pointer,
               snapshot.blocked_context, std::move(result.vector_registers)};
-  if (!result.timer && !snapshot.blocked_context) record->interrupts.record_stop();
-  if (result.timer) record->timer.keep_timer(std::move(result.timer));
+  if (!result.was_in_user_mode && !snapshot.blocked_context) record->interrupts.record_stop();
+  record->transfers.record_stop(snapshot.blocked_context.has_value());
   copy_thread_memory();
   return is_still_paused();
 }

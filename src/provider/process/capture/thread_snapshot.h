@@ -78,6 +78,8 @@ class SnapshotTaker {
   Result<bool> copy_stopped_thread();
   bool copy_sample();
 
+  // Returns nothing if the sleeping thread must be observed for longer.
+  std::optional<bool> should_stop_sleeping_thread(bool has_slept);
   bool request_sample();
   void copy_thread_memory();
 
@@ -89,6 +91,7 @@ class SnapshotTaker {
   TimePoint start_time_;  // Of the first attempt at this snapshot.
   TimePoint retry_time_;
   bool was_running_ = false;
+  bool may_be_in_transfer_ = false;  // That has prevented an interrupt.
   std::unique_ptr<UserModeTimer> timer_;
   std::optional<ThreadStop> stop_;
 };

@@ -40,6 +40,7 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
   if (state.empty()) return make_exited_error();
   status.state = state[0];
   status.tracer_id = static_cast<pid_t>(parse_leading_number(take_field("\nTracerPid:\t")));
+  status.thread_count = parse_leading_number(take_field("\nThreads:\t"));
   status.pending_signals = parse_leading_number(take_field("\nSigPnd:\t"), 16);
   status.blocked_signals = parse_leading_number(take_field("\nSigBlk:\t"), 16);
   status.ignored_signals = parse_leading_number(take_field("\nSigIgn:\t"), 16);

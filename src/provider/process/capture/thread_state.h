@@ -11,6 +11,7 @@ constexpr uint64_t get_signal_bit(int number) { return uint64_t{1} << (number - 
 struct ThreadStatus {
   char state = 0;
   pid_t tracer_id = 0;
+  uint64_t thread_count = 0;  // Of the process.
   uint64_t sleep_count = 0;
   uint64_t preemption_count = 0;
   uint64_t pending_signals = 0;

@@ -14,6 +14,8 @@
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
 #include "base/common/thread_pool.h"
+#include "provider/process/capture/stop_hazards.h"
+#include "provider/process/helper_process.h"
 #include "provider/process/stop_state.h"
 
 // glibc's other name of sigaction. ThreadSanitizer intercepts the usual one, and delays the handler.
@@ -51,7 +53,10 @@ bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
   };
   sigevent event{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un = {._tid = thread_id}};
   const itimerspec period{{0, kPollInterval.count()}, {0, kPollInterval.count()}};
+  sigset_t signals{};
+  sigaddset(&signals, SIGURG);
   return set_immediate_handler(SIGURG, &action, nullptr) == 0 &&
+         pthread_sigmask(SIG_UNBLOCK, &signals, nullptr) == 0 &&
          timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 && timer_settime(timer, 0, &period, nullptr) == 0;
 }
 
@@ -67,6 +72,17 @@ class Tracee : private StopRequest {
     if (previous.process == process && previous.result.error_code == EINTR) return fail(EINTR);
     if (is_released) return fail(0);
     if (const int error_code = seize_thread(thread_id, expected_context.has_value())) fail(error_code);
+  }
+
+  // Traces the thread without a stop, so that its parent learns of its exit only when the tracer has exited.
+  void defer_exit_signal() {
+    state = seize_thread(thread_id, /*is_sleeping=*/false) == 0 ? State::kEnding : State::kEnded;
+  }
+
+  // Adds the PID if SIGCHLD would wake another thread. Linux queues even an ignored signal for a traced
+  // thread.
+  void add_threaded_pid(std::vector<pid_t>& pids) const {
+    if (has_other_threads && state != State::kEnded) pids.push_back(process->get_pid());
   }
 
   void fail(int error_code) {
@@ -116,9 +132,8 @@ class Tracee : private StopRequest {
     const bool is_group_stop = event == PTRACE_EVENT_STOP && info.si_status % 256 != SIGTRAP;
     intercepted_signal_ = event == 0 ? info.si_status : 0;
     if (timer && !is_group_stop && intercepted_signal_ != signal_number) {
-      if (timer->cancel()) {
-        result.timer = std::move(timer);
-      } else if (event == 0 || timer->can_sample()) {  // A detach would leave the timer's signal pending.
+      // A detach would leave the timer's signal pending.
+      if (!timer->cancel() && (event == 0 || timer->can_sample())) {
         ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{intercepted_signal_});
         return cancel_stop();
       }
@@ -128,7 +143,6 @@ class Tracee : private StopRequest {
       intercepted_signal_ = 0;
       waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
       result.was_in_user_mode = true;
-      result.timer = std::move(timer);
     }
     timer.reset();
     record_trace_stop(*process, thread_id, is_group_stop);
@@ -209,8 +223,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     });
   }
 
-  bool has_tracer_exited() const { return is_tracer_exiting && tgkill(getpid(), tracer_id_, 0) != 0; }
-
+  std::atomic<bool> has_tracer_exited = false;
   std::atomic<bool> is_tracer_exiting = false;
   EventCount releases;
 
@@ -219,11 +232,31 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     return std::ranges::count_if(tracees_, [state](const Tracee& tracee) { return tracee.state == state; });
   }
 
+  // Requires the seizure timer. Children come first, because the exit of the tracer detaches in reverse
+  // order.
+  void seize_descendants() {
+    std::vector<pid_t> pids;
+    for (const Tracee& tracee : tracees_) tracee.add_threaded_pid(pids);
+    for (auto processes = list_untraced_descendants(std::move(pids)); !processes.empty();
+         processes.pop_back())
+      descendants_.emplace_back(StopRequest{processes.back(), processes.back()->get_pid()})
+          .defer_exit_signal();
+  }
+
   void run_tracer() {
     [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
+    if (const int error_code = run_in_helper_process([this] { trace_threads(); }, SIGKILL)) {
+      for (Tracee& tracee : tracees_) tracee.fail(error_code);
+    }
+    has_tracer_exited = true;
+    end_polling_rounds();
+  }
+
+  void trace_threads() {
     tracer_id_ = gettid();
     // No thread is stopped yet while a seizure waits.
     if (timer_t timer{}; start_seizure_timer(tracer_id_, timer)) {
+      seize_descendants();
       for (const Tracee* previous = &tracees_.front(); Tracee & tracee : tracees_)
         tracee.seize(*std::exchange(previous, &tracee));
       timer_delete(timer);
@@ -232,21 +265,27 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     }
     for (Tracee& tracee : tracees_) tracee.request_stop();
     serve_tracees();
-    is_tracer_exiting = count_tracees(State::kEnding) > 0;
-    if (is_tracer_exiting) ThreadPool::retire_current_thread();
-    end_polling_rounds();
+    is_tracer_exiting = true;
   }
 
   void serve_tracees() {
     const TimePoint start_time = Clock::now();
     TimePoint check_time = start_time + kFirstCheckDelay;
-    for (size_t reported_count = tracees_.size();;) {
+    for (size_t reported_count = tracees_.size(), stopped_count = 0;;) {
       const uint32_t release_count = releases.get_count();
       const TimePoint now = Clock::now();
       const Duration interval = (now - start_time) / 2;
       const bool is_check_due = now >= check_time;
       if (is_check_due) check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 1ms);
       for (Tracee& tracee : tracees_) tracee.advance(now, is_check_due);
+      for (Tracee& descendant : descendants_) descendant.advance(now, is_check_due);
+      // A thread may have forked just before its stop.
+      if (const size_t count = count_tracees(State::kStopped); count > std::exchange(stopped_count, count)) {
+        if (timer_t timer{}; start_seizure_timer(tracer_id_, timer)) {
+          seize_descendants();
+          timer_delete(timer);
+        }
+      }
       // An abandoned thread stays seized until the tracer exits, and a signal that it ignores would wake it.
       if (is_check_due && count_tracees(State::kEnding) > 0)
         std::ranges::for_each(tracees_, &Tracee::cancel_unless_pending);
@@ -263,6 +302,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 
   std::mutex mutex_;  // Guards `start_time_`, and `tracees_` until then.
   std::deque<Tracee> tracees_;
+  std::deque<Tracee> descendants_;  // Only for the tracer.
   TimePoint start_time_ = kNever;
   std::atomic<pid_t> tracer_id_ = 0;
 };
@@ -276,7 +316,7 @@ ThreadStop::~ThreadStop() {
 
 State ThreadStop::poll_state() {
   round_->start_tracer();
-  return round_->has_tracer_exited() ? State::kEnded : tracee_.state.load();
+  return round_->has_tracer_exited ? State::kEnded : tracee_.state.load();
 }
 
 TimePoint ThreadStop::get_next_poll_time() const {

@@ -9,9 +9,6 @@
 
 namespace tgfs::process {
 
-// The name of the threads that trace. Their stops end within moments.
-inline constexpr const char* kTracerThreadName = "tgfs-tracer";
-
 struct StopRequest {
   ProcessPointer process;
   pid_t thread_id = 0;
@@ -20,6 +17,7 @@ struct StopRequest {
   std::unique_ptr<UserModeTimer> timer;
   int signal_number = 0;
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
+  bool has_other_threads = false;
   bool needs_vector_registers = false;
   Duration max_pause{};
 };
@@ -28,14 +26,14 @@ struct StopResult {
   int error_code = 0;  // Of PTRACE_SEIZE. EINTR if it has waited too long for an execve of the process.
   arch::UserRegisters registers{};
   std::vector<uint64_t> vector_registers;
-  std::unique_ptr<UserModeTimer> timer;  // That of the request, if it can be armed again.
-  bool was_in_user_mode = false;         // The timer has stopped the thread.
+  bool was_in_user_mode = false;  // The timer has stopped the thread.
 };
 
 class Tracee;
 class TraceRound;
 
-// No call waits. Another thread is the tracer, so no thread stays stopped if its inspection blocks. The
+// No call waits. A helper process is the tracer, so no thread stays stopped if its inspection blocks or this
+// process is paused. The
 // kernel resumes it if this process is killed.
 //
 // The stops that one thread creates share a tracer, which starts at the first `poll_state` of any of them.

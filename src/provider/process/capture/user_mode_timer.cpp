@@ -16,16 +16,11 @@ namespace {
 // Each period that ends in the kernel costs the thread an interrupt.
 constexpr uint64_t kPeriodNanoseconds = 30'000;
 constexpr uint32_t kStackBytes = 60 << 10;
-constexpr size_t kRingBytes = 64 << 10;     // Holds one sample.
-constexpr size_t kMaxKeptTimerCount = 512;  // Each holds a descriptor and 68 KiB.
-
-std::atomic<size_t> timer_count = 0;
+constexpr size_t kRingBytes = 64 << 10;  // Holds one sample.
 
 size_t get_mapping_size() { return getpagesize() + kRingBytes; }
 
-}  // namespace
-
-Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
+FileDescriptor open_timer_event(pid_t thread_id) {
   perf_event_attr attributes{};
   attributes.size = PERF_ATTR_SIZE_VER3;
   attributes.type = PERF_TYPE_SOFTWARE;
@@ -37,8 +32,14 @@ Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
   attributes.disabled = 1;
   attributes.exclude_kernel = 1;
   attributes.exclude_hv = 1;
-  FileDescriptor event(
+  return FileDescriptor(
       static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id, -1, -1, PERF_FLAG_FD_CLOEXEC)));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
+  FileDescriptor event = open_timer_event(thread_id);
   const f_owner_ex owner{F_OWNER_TID, thread_id};
   if (event && fcntl(event.get(), F_SETOWN_EX, &owner) == 0)
     return std::make_unique<UserModeTimer>(std::move(event));
@@ -50,29 +51,22 @@ Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
 UserModeTimer::UserModeTimer(FileDescriptor event) : event_(std::move(event)) {
   void* mapping = mmap(nullptr, get_mapping_size(), PROT_READ | PROT_WRITE, MAP_SHARED, event_.get(), 0);
   if (mapping != MAP_FAILED) ring_ = static_cast<perf_event_mmap_page*>(mapping);
-  ++timer_count;
 }
 
 UserModeTimer::~UserModeTimer() {
   if (ring_ != nullptr) munmap(ring_, get_mapping_size());
-  --timer_count;
 }
 
 bool UserModeTimer::arm(int signal_number) {
-  // Without F_SETSIG the signal would be SIGIO, which ends a process. So the last one stays set.
-  if (std::exchange(signal_number_, signal_number) != signal_number &&
-      ((signal_number != 0 && fcntl(event_.get(), F_SETSIG, signal_number) != 0) ||
-       fcntl(event_.get(), F_SETFL, signal_number != 0 ? O_ASYNC : 0) != 0)) {
+  if (signal_number != 0 &&
+      (fcntl(event_.get(), F_SETSIG, signal_number) != 0 || fcntl(event_.get(), F_SETFL, O_ASYNC) != 0))
     return false;
-  }
-  if (ring_ != nullptr) std::atomic_ref(ring_->data_tail) = std::atomic_ref(ring_->data_head).load();
-  if (std::exchange(was_canceled_, false)) return ioctl(event_.get(), PERF_EVENT_IOC_ENABLE, 0) == 0;
   return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, 1) == 0;
 }
 
 bool UserModeTimer::cancel() {
   ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0);
-  return was_canceled_ = can_sample() && !find_sample();
+  return can_sample() && !find_sample();
 }
 
 std::optional<StackSample> UserModeTimer::find_sample() const {
@@ -106,7 +100,7 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
 }
 
 Result<std::unique_ptr<UserModeTimer>> TimerSlot::take_timer(const Process& process, pid_t thread_id) {
-  if (const std::lock_guard lock(mutex_); timer_ || is_refused_) return std::move(timer_);
+  if (is_refused_) return nullptr;
   auto timer = UserModeTimer::create(thread_id);
   // perf_event_open takes no pidfd.
   if (!process.has_thread(thread_id)) return make_exited_error();
@@ -114,13 +108,9 @@ Result<std::unique_ptr<UserModeTimer>> TimerSlot::take_timer(const Process& proc
   return timer;
 }
 
-void TimerSlot::keep_timer(std::unique_ptr<UserModeTimer> timer) {
-  if (const std::lock_guard lock(mutex_); timer_count <= kMaxKeptTimerCount) timer_.swap(timer);
-}
-
 void prepare_user_mode_timers() {
   // The kernel keeps its scheduler hooks enabled as long as one event exists.
-  [[maybe_unused]] static const auto* const timer = new auto(UserModeTimer::create(getpid()));
+  [[maybe_unused]] static const int descriptor = open_timer_event(getpid()).release();
 }
 
 }  // namespace tgfs::process

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <csignal>
-#include <mutex>
 
 #include "provider/arch/abi.h"
 #include "provider/process/process.h"
@@ -34,8 +33,7 @@ class UserModeTimer {
 
   // False if the user has no lockable memory left for samples.
   bool can_sample() const { return ring_ != nullptr; }
-  // Sends no signal if `signal_number` is 0. The timer must have fired or been canceled since the previous
-  // call.
+  // Sends no signal if `signal_number` is 0. May be called once.
   bool arm(int signal_number);
   // Returns false if the timer may have fired.
   bool cancel();
@@ -49,23 +47,20 @@ class UserModeTimer {
  private:
   FileDescriptor event_;
   perf_event_mmap_page* ring_ = nullptr;
-  int signal_number_ = 0;
-  bool was_canceled_ = false;  // Its one shot is then left, and a refresh would add another.
 };
 
-// Keeps a thread's timer between reads. Thread-safe.
+// Remembers whether the kernel refuses a thread's timers. Thread-safe.
+//
+// No timer outlives its snapshot: its buffer counts as the user's locked memory, which io_uring and
+// MSG_ZEROCOPY compare with the job's RLIMIT_MEMLOCK.
 class TimerSlot {
  public:
   bool is_refused() const { return is_refused_; }
   // As UserModeTimer::create.
   Result<std::unique_ptr<UserModeTimer>> take_timer(const Process& process, pid_t thread_id);
-  // `timer` has fired or been canceled.
-  void keep_timer(std::unique_ptr<UserModeTimer> timer);
 
  private:
   std::atomic<bool> is_refused_ = false;
-  std::mutex mutex_;
-  std::unique_ptr<UserModeTimer> timer_;
 };
 
 // The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance.

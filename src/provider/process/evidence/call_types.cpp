@@ -7,6 +7,8 @@
 #include <cmath>
 #include <map>
 
+#include "provider/arch/system_calls.h"
+
 namespace tgfs::process {
 namespace {
 
@@ -51,26 +53,6 @@ std::map<uint64_t, CallType> make_call_table() {
   return table;
 }
 
-constexpr uint64_t kMinAddress = 65536;
-
-// After a stop, a timed wait continues as restart_syscall with the arguments of the original call. Only
-// futex, poll and the sleeps do so, and their arguments differ in shape.
-uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
-  if (arguments[0] < kMinAddress && arguments[2] >= kMinAddress) return SYS_clock_nanosleep;
-  const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
-  if ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 ? command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET
-                                               : arguments[1] == (FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME)) {
-    return SYS_futex;
-  }
-  // Only the bit set distinguishes a shared futex with a monotonic deadline from a poll of 9 descriptors.
-  if (arguments[1] == FUTEX_WAIT_BITSET && static_cast<uint32_t>(arguments[5]) == FUTEX_BITSET_MATCH_ANY)
-    return SYS_futex;
-#ifdef SYS_poll
-  if (arguments[0] == 0 || (arguments[1] > 0 && arguments[1] < kMinAddress)) return SYS_poll;
-#endif
-  return SYS_nanosleep;
-}
-
 uint64_t round_up_timeout_ms(double milliseconds) {
   return static_cast<uint64_t>(std::ceil(std::clamp(milliseconds, 0.0, 1e12)));
 }
@@ -78,7 +60,7 @@ uint64_t round_up_timeout_ms(double milliseconds) {
 }  // namespace
 
 const CallType* find_call_type(uint64_t number, const std::array<uint64_t, 6>& arguments) {
-  if (number == SYS_restart_syscall) number = find_restarted_call(arguments);
+  if (number == SYS_restart_syscall) number = arch::find_restarted_call(arguments);
   static const auto& table = *new auto(make_call_table());  // Workers can outlive static objects.
   return table.contains(number) ? &table.at(number) : nullptr;
 }

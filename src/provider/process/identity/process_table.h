@@ -8,7 +8,7 @@ namespace tgfs::process {
 // How a table examines a process.
 struct ProcessReader {
   std::function<Status(pid_t, const ProcessInfoPointer&, const InfoPublisher&)> probe;  // As probe_process.
-  std::function<bool(pid_t)> is_own = is_owned_by_current_user;
+  std::function<bool(pid_t)> is_own = is_presented_process;
 };
 
 // The next refresh notices every start, and the exec or exit of a process with claims. Any other change takes

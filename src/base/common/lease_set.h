@@ -1,0 +1,46 @@
+// The leases that `stop_for` has given on one process.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/common/time.h"
+
+namespace tgfs {
+
+// The front end gives one to each descriptor or named group at its first `stop_for`, and sends it as the
+// `offset` of each write to `ctl`.
+using LeaseOwner = uint64_t;
+inline constexpr LeaseOwner kNoLeaseOwner = 0;
+// A lower `offset` is a file position, as in a write through a view.
+inline constexpr LeaseOwner kMinLeaseOwner = uint64_t{1} << 63U;
+
+// An owner changes only its own unexpired leases, and kNoLeaseOwner changes anyone's. Of several, that is the
+// one which expires first, so that no other client's stop gets shorter.
+class LeaseSet {
+ public:
+  void add_lease(LeaseOwner owner, TimePoint expiry);
+  // Returns false if `owner` has no lease.
+  bool renew_lease(LeaseOwner owner, TimePoint expiry);
+  void release_lease(LeaseOwner owner);
+  // Of the last lease. In the past if there is none.
+  TimePoint get_expiry() const;
+
+ private:
+  struct Lease {
+    // A `release` without an owner may have been meant for another lease than it ended. So the owners of the
+    // ended lease share the others.
+    std::vector<LeaseOwner> owners;
+    TimePoint expiry;
+  };
+
+  void remove_expired_leases();
+  std::vector<Lease>::iterator find_lease(LeaseOwner owner);
+
+  std::vector<Lease> leases_;
+};
+
+// The error of `renew` if only other owners have leases.
+tl::unexpected<Error> make_expired_lease_error();
+
+}  // namespace tgfs

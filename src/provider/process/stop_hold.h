@@ -1,0 +1,52 @@
+// How the node servers of one user and host agree on who keeps a process stopped.
+//
+// They use locks on the process's directory in /proc, which need no file and end with a crash.
+#pragma once
+
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+// Excludes other sessions from stopping or resuming the process. Waits only briefly for a paused session.
+// Does not allocate memory.
+FileDescriptor lock_stop_state(const Process& process);
+
+// One session's share in the stop of a process.
+class StopHold {
+ public:
+  enum class Origin : uint8_t {
+    kNewStop,       // The process is running, so all other holds are obsolete.
+    kExistingStop,  // The process is stopped already.
+    kRepeatedStop,  // As kExistingStop, but the caller sends a signal, which may stay pending.
+  };
+
+  // Whether any session has a hold, even an expired one.
+  static bool has_holder(const Process& process);
+  static Result<std::shared_ptr<StopHold>> create(ProcessPointer process, Origin origin, TimePoint expiry);
+
+  const Process& get_process() const { return *process_; }
+  // Every thread has stopped, so a pending stop signal is another program's.
+  void confirm_stop() { is_confirmed_ = true; }
+  bool has_ended() const { return has_ended_; }
+  // Whether the hold has ended, or another session has found the process running.
+  bool is_obsolete() const;
+
+  // These neither allocate memory nor take a mutex.
+  TimePoint get_expiry() const { return expiry_; }
+  void set_expiry(TimePoint expiry);
+  // Whether another session has an unexpired hold on the same stop.
+  bool has_other_holder() const;
+  // Resumes the process, unless another session or program holds it. Returns whether it did.
+  bool end_hold();
+
+ private:
+  ProcessPointer process_;
+  FileDescriptor lock_file_;
+  off_t start_offset_ = 0;
+  bool has_own_pending_signal_ = false;
+  std::atomic<TimePoint> expiry_ = kNever;
+  std::atomic<bool> is_confirmed_ = false;
+  std::atomic<bool> has_ended_ = false;
+};
+
+}  // namespace tgfs::process
