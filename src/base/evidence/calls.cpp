@@ -115,10 +115,10 @@ std::optional<Call> classify_call(std::span<const std::string> frames, size_t in
 
 std::string_view get_function_name(std::string_view frame) { return frame.substr(0, frame.rfind(" at ")); }
 
-std::optional<Call> find_waiting_call(std::span<const std::string> frames) {
+std::optional<Call> find_waiting_call(std::span<const std::string> frames, size_t min_index) {
   // A signal handler is not a part of the call that it interrupted.
   const size_t first_index = frames.rend() - std::find(frames.rbegin(), frames.rend(), "[signal frame]");
-  for (size_t index = first_index; index < frames.size(); ++index) {
+  for (size_t index = std::max(first_index, min_index); index < frames.size(); ++index) {
     const std::string_view frame = frames[index];
     if (frame.starts_with(kGradientReduction)) return Call{index, "the reduction of gradients"};
     const std::string_view name = get_function_name(frame).substr(0, frame.find('('));

@@ -27,8 +27,8 @@ struct Call {
 };
 
 // Returns the outermost call in `frames` that waits for other ranks or for a device. A local call, such as
-// MPI_Pack or MPI_File_write, is none.
-std::optional<Call> find_waiting_call(std::span<const std::string> frames);
+// MPI_Pack or MPI_File_write, is none. The search starts at `min_index`.
+std::optional<Call> find_waiting_call(std::span<const std::string> frames, size_t min_index = 0);
 
 bool is_python_frame(std::string_view frame);
 // Whether `frame` reads a clock. A loop that does so may end at a deadline although its state repeats.

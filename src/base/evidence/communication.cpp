@@ -39,6 +39,8 @@ void append_operation(std::string& text, const Operation& operation) {
     append_field(text, "  member_count", std::to_string(operation.communicator->size));
     append_field(text, "  members", operation.communicator->members);
   }
+  if (operation.awaited_peer.kind != PeerKind::kUnknown)
+    append_field(text, "  awaited_peer", format_peer(operation.awaited_peer));
   if (operation.kind != OperationKind::kCollective) {
     append_field(text, "  peer", format_peer(operation.peer));
     append_field(text, "  tag", operation.tag == kAnyTag ? kAny : format_number(operation.tag, kUnknown));
@@ -66,6 +68,7 @@ bool parse_peer(std::string_view text, MessagePeer& peer) {
 }
 
 bool parse_operation_field(std::string_view name, std::string_view value, Operation& operation) {
+  if (name == "awaited_peer") return parse_peer(value, operation.awaited_peer);
   if (name == "peer") return parse_peer(value, operation.peer);
   if (name == "tag") return parse_number(value == kAny ? "-1" : value, operation.tag);
   if (name == "root") return parse_number(value, operation.root);

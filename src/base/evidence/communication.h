@@ -46,6 +46,7 @@ enum class OperationKind : uint8_t {
 };
 
 inline constexpr int64_t kAnyTag = -1;
+inline constexpr std::string_view kForeignGroupReason = "the communicator joins two groups or two jobs";
 
 // An empty field is unknown, or does not apply to the kind.
 struct Operation {
@@ -59,6 +60,7 @@ struct Operation {
   // The collectives that this rank has started on the communicator, if the library counts them.
   std::optional<int64_t> collective_count;
   std::string unknown_reason;  // Why a field that applies is empty.
+  MessagePeer awaited_peer;    // Of MPI_Reduce, a rank whose contribution has not arrived.
 
   auto operator<=>(const Operation&) const = default;
 };

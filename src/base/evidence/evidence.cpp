@@ -73,6 +73,8 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "library_thread") thread.is_library_thread = value == "true";
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
   if (name == "possible_deadline") thread.may_have_deadline = value == "true";
+  if (name == "handles_signals") thread.handles_signals = value == "true";
+  if (name == "program_frames") thread.program_frame_count = parse_leading_number(value);
   if (name == "library_location") thread.library_location = value;
   if (name == "system_call") thread.wait.system_call = value;
   if (name == "object") thread.wait.object = value;
@@ -111,6 +113,7 @@ void append_frame(std::string& text, std::string_view frame) { append_field(text
 
 std::string format_evidence(const Evidence& evidence) {
   std::string text = fmt::format("traffic: {}\n", kVolumeNames[static_cast<size_t>(evidence.traffic)]);
+  if (evidence.has_unobserved_work) text += "unobserved_work: true\n";
   for (const Thread& thread : evidence.threads) {
     text.append(format_thread_name(thread)).push_back('\n');
     append_field(text, "activity", get_activity_name(thread.activity));
@@ -121,6 +124,9 @@ std::string format_evidence(const Evidence& evidence) {
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
     if (thread.may_have_deadline) append_field(text, "possible_deadline", "true");
+    if (thread.handles_signals) append_field(text, "handles_signals", "true");
+    if (thread.program_frame_count > 0)
+      append_field(text, "program_frames", std::to_string(thread.program_frame_count));
     append_wait(text, thread.wait);
     append_field(text, "location", thread.location);
     append_field(text, "library_location", thread.library_location);
@@ -135,6 +141,8 @@ Result<Evidence> parse_evidence(std::string_view text) {
   for (std::string_view line : split_fields(text, '\n')) {
     if (line.starts_with("thread ") || line.starts_with("child ")) {
       evidence.threads.push_back(parse_thread_name(line));
+    } else if (line == "unobserved_work: true") {
+      evidence.has_unobserved_work = true;
     } else if (consume_prefix(line, "traffic: ")) {
       if (!parse_name(kVolumeNames, line, evidence.traffic))
         return make_error(EBADMSG, "unknown traffic '{}' in the evidence", line);

@@ -87,10 +87,12 @@ struct Thread {
   Activity activity = Activity::kUnknown;
   MemoryChange memory_change = MemoryChange::kUnknown;
   Volume moved_data = Volume::kNone;
-  bool is_busy = false;            // It computed in most samples, in contrast to waiting or polling.
-  bool is_library_thread = false;  // It has only frames of installed libraries.
-  bool has_pending_timer = false;  // The observation has not outlasted its timeout.
-  bool may_have_deadline = false;  // Its loop reads a clock or awaits an alarm, or that is unknown.
+  bool is_busy = false;              // It computed in most samples, in contrast to waiting or polling.
+  bool is_library_thread = false;    // It has only frames of installed libraries.
+  bool has_pending_timer = false;    // The observation has not outlasted its timeout.
+  bool may_have_deadline = false;    // Its loop reads a clock or awaits an alarm, or that is unknown.
+  bool handles_signals = false;      // It waits for a signal, and one from a user would end the wait.
+  uint32_t program_frame_count = 0;  // This many outer frames are no communication call, despite their names.
   Wait wait;
   std::string location;             // The innermost frame of the program, or else of an installed library.
   std::string library_location;     // The innermost frame of an installed library that `location` has called.
@@ -104,6 +106,8 @@ struct Thread {
 struct Evidence {
   Volume traffic = Volume::kNone;  // Through the process's TCP sockets and shared memory.
   std::vector<Thread> threads;     // The main thread comes first.
+  // A thread or child has started or exited, or a child has moved data, so `threads` lacks some of the work.
+  bool has_unobserved_work = false;
 
   auto operator<=>(const Evidence&) const = default;
 };

@@ -48,6 +48,9 @@ std::optional<Instruction> decode_instruction(std::span<const uint8_t> code, uin
 // Returns the sizes of the call instructions that can end at `return_address`, the most probable first.
 std::span<const size_t> list_call_sizes(uint64_t return_address);
 
+// Whether `code` starts with an instruction that reads the processor's cycle counter or timer.
+bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code);
+
 // Whether a perf breakpoint counts each execution of an instruction, and has no other effect on the thread.
 bool has_transparent_breakpoints();
 

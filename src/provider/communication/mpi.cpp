@@ -59,6 +59,9 @@ void add_collective_call(State& state, const MpiCall& call) {
     collective.group = std::ranges::find_if(state.requests, is_part_of_call)->group;
     if (!collective.group) collective.unknown_reason = kForeignGroupReason;
   }
+  if (const auto part = std::ranges::find_if(state.requests, is_part_of_call);
+      part != state.requests.end() && part->group == collective.group)
+    collective.awaited_peer = part->awaited_peer;
   if (collective.group || !collective.unknown_reason.empty()) std::erase_if(state.requests, is_part_of_call);
   const Signature* signature = find_signature(call);
   const bool has_root = signature != nullptr && signature->peer;

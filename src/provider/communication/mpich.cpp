@@ -158,7 +158,9 @@ class MpichReader {
     if ((is_internal && request.kind == OperationKind::kUnmatched) ||
         state_.requests.size() == kMaxRequestCount)
       return;
-    if (is_internal) request = {.is_nonblocking = request.tag >= kFirstNonblockingTag};
+    if (is_internal)
+      request = {.is_nonblocking = request.tag >= kFirstNonblockingTag,
+                 .awaited_peer = request.kind == OperationKind::kReceive ? request.peer : std::nullopt};
     request.group = get_group(context);
     if (!request.group) request.unknown_reason = kForeignGroupReason;
     memory_.require(!request.group || request.peer < request.group->size, "a request");

@@ -182,6 +182,7 @@ class OpenMpiReader {
     Request request = is_internal ? Request{.is_nonblocking = tag <= layout_->first_nonblocking_tag &&
                                                               tag >= kLastNonblockingTag}
                                   : Request{kind, nullptr, peer, tag, byte_count};
+    if (is_internal && kind == OperationKind::kReceive) request.awaited_peer = peer;
     request.group = get_group(communicator);
     if (!request.group) request.unknown_reason = kForeignGroupReason;
     memory_.require(!request.group || peer == kAnySource || request.group->find_world_rank(peer),

@@ -48,6 +48,11 @@ evidence::Operation describe_request(const State& state, const Request& request)
       request.group && request.peer ? request.group->find_world_rank(*request.peer) : std::nullopt;
   if (request.kind == OperationKind::kCollective) {
     operation.root = peer;
+    const auto source = request.group && request.awaited_peer && request.call == "MPI_Reduce"
+                            ? request.group->find_world_rank(*request.awaited_peer)
+                            : std::nullopt;
+    if (source)
+      operation.awaited_peer = evidence::make_message_peer(*source, state.rank, state.world_size, false);
   } else if (peer) {
     operation.peer = evidence::make_message_peer(*peer, state.rank, state.world_size, request.peer == 0);
   } else if (request.peer == kAnySource) {

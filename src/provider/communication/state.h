@@ -31,10 +31,11 @@ struct Request {
   std::string unknown_reason;
   std::string call;
   std::optional<int64_t> collective_count;
-  bool is_nonblocking = false;  // Of a collective.
+  bool is_nonblocking = false;          // Of a collective.
+  std::optional<int64_t> awaited_peer;  // Of a collective, the source of one of its pending receives.
 };
 
-inline constexpr std::string_view kForeignGroupReason = "the communicator joins two groups or two jobs";
+using evidence::kForeignGroupReason;
 
 struct State {
   std::string library;

@@ -32,6 +32,7 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .is_forked = (get_number(9) & kForkedFlag) != 0,
                      .is_exiting = (get_number(9) & kExitingFlag) != 0,
                      .page_fault_count = get_number(10) + get_number(12),
+                     .child_page_fault_count = get_number(11),
                      .cpu_ticks = get_number(14) + get_number(15),
                      .user_ticks = get_number(14),
                      .thread_count = get_number(20),

@@ -23,6 +23,7 @@ struct ProcessStat {
   bool is_forked = false;   // It has not called exec since it was forked.
   bool is_exiting = false;  // Also true of a zombie.
   uint64_t page_fault_count = 0;
+  uint64_t child_page_fault_count = 0;  // Of the children that it has reaped.
   uint64_t cpu_ticks = 0;
   uint64_t user_ticks = 0;  // The part in user mode.
   uint64_t thread_count = 0;

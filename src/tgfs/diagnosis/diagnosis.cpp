@@ -10,7 +10,12 @@ namespace {
 constexpr size_t kMaxSuspectCount = 10;
 
 // Continues the clause about a rank that has neither progress nor a proof of its absence.
-std::string explain_missing_proof(State state, const evidence::Thread& thread) {
+std::string explain_missing_proof(const Finding& finding) {
+  const State state = finding.state;
+  const evidence::Thread& thread = finding.get_last_thread();
+  if (finding.has_unobserved_work)
+    return ", while threads or child processes did work that no sample shows. The job's output would decide "
+           "it.";
   if (state == State::kNeedsSamples)
     return ", and too few samples are comparable. A longer observation would decide it.";
   if (state == State::kAwaitsTimer)
@@ -70,7 +75,7 @@ class VerdictBuilder {
       return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
     if (state <= State::kAwaitsTimer)
       diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
-    diagnosis.summary += explain_missing_proof(state, thread) + describe_stuck_ranks(State::kLoops);
+    diagnosis.summary += explain_missing_proof(group.finding) + describe_stuck_ranks(State::kLoops);
     return diagnosis;
   }
 
@@ -94,8 +99,16 @@ class VerdictBuilder {
     Diagnosis diagnosis{Verdict::kHung, "No rank made progress."};
     const WaitGraph graph(observation_, groups_);
     const std::vector<Culprits> suspects = select_suspects(groups_, graph);
-    if (const RankGroup* pollers =
-            find_unexplained_pollers(groups_, suspects.empty() ? Culprits() : suspects.front())) {
+    const Culprits first_suspect = suspects.empty() ? Culprits() : suspects.front();
+    if (!graph.get_waiting_ranks().empty() && !is_stuck_permanently(groups_, first_suspect) &&
+        (graph.has_foreign_peers() || (observation_.has_related_job && observation_.has_related_job()))) {
+      return {.summary =
+                  "No observed rank made progress, but ranks may be waiting for the processes of another "
+                  "job, as after "
+                  "MPI_Comm_spawn. The evidence of that job would decide it." +
+                  describe_stuck_ranks(State::kAwaitsOwnThreads)};
+    }
+    if (const RankGroup* pollers = find_unexplained_pollers(groups_, first_suspect)) {
       RankGroup group{pollers->bounded_pollers, pollers->finding};
       group.finding.state = State::kChanges;
       return report_active_ranks(group);

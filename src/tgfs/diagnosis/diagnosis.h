@@ -25,6 +25,8 @@ struct Observation {
   std::vector<EvidenceClass> classes;
   // Optional. It is called at most once, to find the suspects of a hung job.
   std::function<std::vector<CommunicationClass>()> read_communications;
+  // Optional. Whether another group of the same MPI_Comm_spawn may exist.
+  std::function<bool()> has_related_job;
   RangeSet exited_ranks;
   RangeSet unanswered_ranks;
   bool is_whole_job = true;  // False if the user selected some ranks, or if unknown ranks may exist.

@@ -112,8 +112,16 @@ std::vector<Mismatch> list_unmatched_pairs(const WaitGraph& graph, ArgumentForma
   return pairs;
 }
 
-// Finds the few ranks whose messages travel another distance than all others, as in a ring.
-std::optional<Culprits> find_peer_mismatch(const WaitGraph& graph) {
+// Returns the ranks of `edge` whose peer is at `offset` from them.
+RangeSet find_ranks_with_offset(const WaitGraph& graph, const Edge& edge, int64_t offset) {
+  const MessagePeer& peer = edge.operation.peer;
+  if (peer.kind == MessagePeer::Kind::kAbsolute)
+    return edge.ranks & graph.shift_ranks(RangeSet::from_value(peer.number), -offset);
+  return peer.kind == MessagePeer::Kind::kRelative && peer.number == offset ? edge.ranks : RangeSet();
+}
+
+// Returns the relative source that the most ranks receive from, and those ranks.
+std::optional<std::pair<int64_t, RangeSet>> find_common_source(const WaitGraph& graph) {
   std::map<int64_t, RangeSet> receivers_by_offset;
   for (const Edge& edge : graph.get_edges()) {
     if (edge.operation.kind == OperationKind::kReceive &&
@@ -121,17 +129,23 @@ std::optional<Culprits> find_peer_mismatch(const WaitGraph& graph) {
       receivers_by_offset[edge.operation.peer.number] |= edge.ranks;
   }
   if (receivers_by_offset.empty()) return std::nullopt;
-  auto [offset, followers] = *std::ranges::max_element(receivers_by_offset, {},
-                                                       [](const auto& entry) { return entry.second.size(); });
+  return *std::ranges::max_element(receivers_by_offset, {}, [](const auto& entry) {
+    return std::pair(entry.second.size(), -std::abs(entry.first));
+  });
+}
+
+// Finds the few ranks whose messages travel another distance than all others, as in a ring.
+std::optional<Culprits> find_peer_mismatch(const WaitGraph& graph) {
+  const auto rule = find_common_source(graph);
+  if (!rule) return std::nullopt;
+  auto [offset, followers] = *rule;
 
   Culprits culprits;
   for (const Edge& edge : graph.get_edges()) {
     const MessagePeer& peer = edge.operation.peer;
     if (peer.kind < MessagePeer::Kind::kRelative) continue;
     const int64_t expected_offset = edge.operation.kind == OperationKind::kSend ? -offset : offset;
-    RangeSet ranks = peer.number == expected_offset ? RangeSet() : edge.ranks;
-    if (peer.kind == MessagePeer::Kind::kAbsolute)
-      ranks = edge.ranks - graph.shift_ranks(RangeSet::from_value(peer.number), -expected_offset);
+    const RangeSet ranks = edge.ranks - find_ranks_with_offset(graph, edge, expected_offset);
     if (edge.operation.kind == OperationKind::kReceive) followers |= edge.ranks - ranks;
     if (ranks.empty()) continue;
     const bool is_unmatched = edge.operation.kind == OperationKind::kUnmatched;
@@ -188,6 +202,32 @@ std::optional<Culprits> find_message_mismatch(const WaitGraph& graph) {
     return culprits;
   }
   return std::nullopt;
+}
+
+std::optional<Culprits> find_source_mismatch(const WaitGraph& graph) {
+  RangeSet receivers;
+  for (const Edge& edge : graph.get_edges()) {
+    if (edge.operation.kind == OperationKind::kReceive && edge.awaits_peer()) receivers |= edge.ranks;
+  }
+  const auto rule = find_common_source(graph);
+  if (!rule) return std::nullopt;
+  const int64_t offset = rule->first;
+  RangeSet followers;
+  RangeSet destinations;  // Of unmatched messages from `offset`.
+  for (const Edge& edge : graph.get_edges()) {
+    if (edge.operation.kind == OperationKind::kReceive)
+      followers |= find_ranks_with_offset(graph, edge, offset);
+    if (edge.operation.kind == OperationKind::kUnmatched)
+      destinations |= find_ranks_with_offset(graph, edge, offset);
+  }
+  const RangeSet ranks = receivers - followers;
+  if (ranks.empty() || ranks.size() > followers.size() || !destinations.includes(ranks)) return std::nullopt;
+  const RangeSet caller = RangeSet::from_value(ranks.front());
+  const RangeSet sources = graph.find_awaited_ranks(caller).value_or(RangeSet());
+  if (sources.empty()) return std::nullopt;
+  return Culprits{ranks, Role::kNone,
+                  Mismatch{caller, fmt::format("source {}", sources.front()), followers,
+                           fmt::format("the source at offset {:+}", offset)}};
 }
 
 std::optional<Culprits> find_cycle_mismatch(const WaitGraph& graph) {

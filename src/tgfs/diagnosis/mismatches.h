@@ -25,6 +25,8 @@ struct Culprits {
 
 // Finds a message whose receiver waits for its sender with another tag or communicator.
 std::optional<Culprits> find_message_mismatch(const WaitGraph& graph);
+// Finds the receivers that have an unmatched message from the offset that all other receivers use as source.
+std::optional<Culprits> find_source_mismatch(const WaitGraph& graph);
 // Finds the few ranks on a cycle whose peer or tag differs from that of the others.
 std::optional<Culprits> find_cycle_mismatch(const WaitGraph& graph);
 // Finds the minority in a collective whose communicator, root, size or count of collectives differs.

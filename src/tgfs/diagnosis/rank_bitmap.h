@@ -12,6 +12,10 @@ namespace tgfs::diagnosis {
 class RankBitmap {
  public:
   void add_ranks(const RangeSet& ranks) {
+    if (!ranks.empty() && ranks.get_ranges().back().end > kMaxBitCount) {
+      sparse_ranks_ |= ranks;
+      return;
+    }
     if (!ranks.empty()) words_.resize(std::max(words_.size(), ranks.get_ranges().back().end / 64 + 1));
     for (const Range& range : ranks.get_ranges()) {
       for (uint64_t rank = range.begin, count = 0; rank < range.end; rank += count) {
@@ -33,10 +37,13 @@ class RankBitmap {
         begin = rank;
       }
     }
-    return ranks;
+    return sparse_ranks_.empty() ? ranks : ranks | sparse_ranks_;
   }
 
  private:
+  static constexpr uint64_t kMaxBitCount = 1 << 26;
+
+  RangeSet sparse_ranks_;        // The sets with a higher value, such as that of a name `NODE/PID`.
   std::vector<uint64_t> words_;  // The last bit is clear.
 };
 

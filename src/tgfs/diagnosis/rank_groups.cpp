@@ -40,10 +40,7 @@ std::vector<RankGroup> group_ranks(const Observation& observation) {
     const evidence::Thread& thread = finding.get_last_thread();
     if (thread.wait.peer.is_rank()) group.peer_waits.emplace_back(ranks, thread.wait);
     const bool counts = thread.memory_change > evidence::MemoryChange::kNone;
-    const bool is_event_loop = thread.may_have_deadline || (counts && thread.is_busy) ||
-                               thread.memory_change == evidence::MemoryChange::kIntegers;
-    group.has_event_loop |= is_event_loop;
-    if (finding.awaits_ranks() && (counts || is_event_loop)) group.bounded_pollers |= ranks;
+    if (finding.awaits_ranks() && (counts || thread.may_have_deadline)) group.bounded_pollers |= ranks;
     const std::optional<evidence::Call> call = group.finding.call;
     const bool has_other_call = call && finding.call && call->kind != finding.call->kind;
     if (group.ranks.empty() || ranks.front() < group.ranks.front()) group.finding = std::move(finding);

@@ -13,7 +13,6 @@ struct RankGroup {
   std::vector<std::pair<RangeSet, evidence::Wait>> peer_waits;
   // Those that poll for a message and may give up, because they count their attempts or read a clock.
   RangeSet bounded_pollers;
-  bool has_event_loop = false;  // One of them does more than count.
 
   bool has_exited() const { return finding.chain.empty(); }
   bool is_in_collective() const {

@@ -32,6 +32,10 @@ std::string make_thread_key(const Thread& thread) {
                      fmt::join(thread.frames, "\n"));
 }
 
+std::optional<evidence::Call> find_call(const Thread& thread) {
+  return evidence::find_waiting_call(thread.frames, thread.program_frame_count);
+}
+
 // For a thread that is proven to make no progress.
 State classify_wait(const Thread& thread, const std::optional<evidence::Call>& call,
                     const JobContext& context) {
@@ -76,6 +80,7 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
       call && call->kind == CallKind::kPoll && (!thread.is_busy || activity != Activity::kAdvances);
   const bool recurs = is_polling ? memory >= MemoryChange::kNone && memory <= MemoryChange::kIntegers
                                  : activity == Activity::kRepeats && memory == MemoryChange::kNone;
+  if (context.has_lock_retries()) traffic = std::min(traffic, Volume::kLittle);
   const Volume data =
       std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);
   const std::initializer_list<std::pair<bool, State>> rows = {
@@ -102,22 +107,44 @@ const Thread* find_owner(const Evidence& evidence, const Thread& waiter) {
   return owner == evidence.threads.end() ? nullptr : &*owner;
 }
 
+// Whether a thread outside `chain` may still unlock a mutex.
+bool has_active_thread(const Evidence& evidence, std::span<const Thread* const> chain,
+                       const JobContext& context) {
+  return evidence.has_unobserved_work || std::ranges::any_of(evidence.threads, [&](const Thread& thread) {
+           return std::ranges::count(chain, &thread) == 0 &&
+                  classify_thread(thread, find_call(thread), evidence.traffic, context) < State::kDeadlocked;
+         });
+}
+
 // Follows the owners of mutexes, of the GIL and of joined threads, as long as the waiter is stuck.
 Finding follow_owners(const Evidence& evidence, const Thread& first_thread, const JobContext& context) {
   Finding finding{.chain = {&first_thread}};
   while (true) {
     const Thread& thread = finding.get_last_thread();
-    finding.call = evidence::find_waiting_call(thread.frames);
+    finding.call = find_call(thread);
     finding.state = classify_thread(thread, finding.call, evidence.traffic, context);
     const Thread* owner = finding.state >= State::kDeadlocked ? find_owner(evidence, thread) : nullptr;
     if (owner == nullptr) return finding;
     if (std::ranges::count(finding.chain, owner) > 0) {
       finding.state = State::kDeadlocked;
-      finding.is_permanent = &first_thread == evidence.threads.data();
+      // glibc lets any thread unlock a default mutex, so one that is locked twice can serve as a semaphore.
+      finding.is_permanent = &first_thread == evidence.threads.data() &&
+                             (owner != &thread || !has_active_thread(evidence, finding.chain, context));
       return finding;
     }
     finding.chain.push_back(owner);
   }
+}
+
+// Whether `thread` may be doing the rank's work, although the main thread waits for another rank or for I/O.
+bool may_work_independently(const Thread& thread, bool is_dispatcher) {
+  if (thread.is_library_thread && !thread.child_index &&
+      !(is_dispatcher && std::ranges::any_of(thread.frames, evidence::is_python_frame)))
+    return false;
+  if (thread.moved_data != Volume::kNone || thread.has_pending_timer) return true;
+  const bool is_heartbeat = !is_dispatcher && thread.activity == Activity::kRepeats &&
+                            thread.memory_change == MemoryChange::kCounters && !thread.may_have_deadline;
+  return thread.activity != Activity::kIdle && !is_heartbeat;
 }
 
 // Returns the state that `other`, the finding of another thread or child, gives a rank whose main thread has
@@ -128,15 +155,17 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
   const Thread& waiter = own.get_last_thread();
   const bool awaits_child = waiter.activity == Activity::kIdle && waiter.wait.peer.kind == Peer::Kind::kChild;
   const bool may_wait_for_it = !own.awaits_ranks() && own.state != State::kBlocked;
+  const bool is_dispatcher = own.call && own.call->kind != CallKind::kCollective;
   if ((thread.is_busy || thread.moved_data == Volume::kBulk) && other.state < State::kDeadlocked) {
     // The work of a thread that the rank does not wait for excludes a proof, but need not help the job.
-    const bool is_dispatcher = own.call && own.call->kind != CallKind::kCollective;
     return may_wait_for_it || is_dispatcher || other.state != State::kAdvances ? other.state
                                                                                : State::kChanges;
   }
-  if (!may_wait_for_it || (awaits_child && !thread.child_index && thread.is_library_thread))
-    return other.state == State::kAdvances && !thread.is_library_thread ? std::optional(State::kChanges)
-                                                                        : std::nullopt;
+  if (!may_wait_for_it || (awaits_child && !thread.child_index && thread.is_library_thread)) {
+    if (other.state >= State::kDeadlocked || !may_work_independently(thread, is_dispatcher))
+      return std::nullopt;
+    return other.state == State::kAdvances ? State::kChanges : other.state;
+  }
   const bool is_background = context.is_background_thread(thread);
   if (other.state == State::kAdvances && (is_background || (thread.is_library_thread && thread.index != 0)))
     return State::kChanges;
@@ -172,6 +201,9 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
 
 void JobContext::add_rank(const Evidence& evidence) {
   const Finding finding = follow_owners(evidence, evidence.threads.front(), JobContext());
+  has_lock_retries_ |=
+      finding.call && finding.get_last_thread().activity != Activity::kAdvances &&
+      (finding.call->name.starts_with("MPI_Win_lock") || finding.call->name.ends_with("_set_lock"));
   if (finding.state != State::kCommunicates) return;
   has_library_calls_ |= finding.call.has_value();
   for (const Thread& thread : evidence.threads) {
@@ -185,6 +217,11 @@ bool JobContext::is_background_thread(const Thread& thread) const {
 
 Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   Finding finding = find_cause(evidence, context);
+  if (evidence.has_unobserved_work && finding.state >= State::kDeadlocked &&
+      finding.state != State::kStopped && !finding.is_permanent) {
+    finding.state = State::kChanges;
+    finding.has_unobserved_work = true;
+  }
   if (finding.state == State::kCommunicates || finding.state == State::kStopped) return finding;
   // If no thread is unusual, the rank may be waiting for one that every rank has.
   const bool has_only_own_wait = finding.state == State::kAwaitsOwnThreads && finding.chain.size() == 1;

@@ -35,6 +35,7 @@ struct Finding {
   std::vector<const evidence::Thread*> chain;  // From the main thread to the thread that has the state.
   std::optional<evidence::Call> call;          // That thread's call.
   bool is_permanent = false;                   // The main thread waits for a cycle of locks.
+  bool has_unobserved_work = false;            // Only that keeps the rank from a state without progress.
   // Further threads that the rank may be waiting for, if the object of its wait has no owner.
   std::vector<const evidence::Thread*> unusual_threads;
 
@@ -49,11 +50,15 @@ class JobContext {
 
   // Whether the job communicates through a library. Its own sockets to other hosts are then I/O.
   bool has_library_calls() const { return has_library_calls_; }
+  // Whether a rank waits for the lock of a window. Its retries are traffic for every rank that has the
+  // window.
+  bool has_lock_retries() const { return has_lock_retries_; }
   // Whether ranks that wait for other ranks have such a thread too, such as a heartbeat or an idle worker.
   bool is_background_thread(const evidence::Thread& thread) const;
 
  private:
   bool has_library_calls_ = false;
+  bool has_lock_retries_ = false;
   std::set<std::string> background_threads_;
 };
 

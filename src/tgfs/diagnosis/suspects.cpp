@@ -17,6 +17,11 @@ constexpr size_t kMaxTrimCount = 4;
 // Rank 0 often runs other code by design, as a manager or the root of a collective.
 bool is_only_rank_zero(const RangeSet& ranks) { return ranks == RangeSet::from_value(0); }
 
+// Whether `call` is a collective from which a rank can return before the root has every contribution.
+bool is_gathering_call(std::string_view call) {
+  return call == "MPI_Reduce" || call == "MPI_Gather" || call == "MPI_Gatherv";
+}
+
 // A monitor polls by design, a manager waits for its threads, and a majority that has exited has finished.
 bool may_be_idle_by_design(const RankGroup& group, uint64_t rank_count) {
   return group.finding.state == State::kPolls ||
@@ -64,7 +69,8 @@ Suspects select_by_arguments(const Groups& groups, const WaitGraph& graph) {
 
   const RangeSet& cycle_ranks = graph.find_cycle_ranks();
   Suspects suspects;
-  for (const auto find_mismatch : {find_message_mismatch, find_cycle_mismatch, find_collective_mismatch}) {
+  for (const auto find_mismatch :
+       {find_message_mismatch, find_cycle_mismatch, find_source_mismatch, find_collective_mismatch}) {
     auto culprits = suspects.empty() ? find_mismatch(graph) : std::nullopt;
     // A cycle is a deadlock by itself, so a mismatch elsewhere is only its consequence.
     if (culprits && graph.get_all_ranks().includes(culprits->ranks) &&
@@ -160,6 +166,21 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
     const Suspects first = select_beside_collective(waiting_ranks - receivers, receivers, graph);
     suspects.insert(suspects.begin(), first.begin(), first.end());
   }
+  if (suspects.empty()) return suspects;
+  // Either the first suspect has entered a gathering call alone, or a rank has skipped it.
+  RangeSet gathering_ranks;
+  for (const RankGroup& group : collectives) {
+    if (is_gathering_call(group.finding.call->name)) gathering_ranks |= group.ranks;
+  }
+  if (!gathering_ranks.includes(suspects.front().ranks)) return suspects;
+  RangeSet contributors;
+  for (const WaitGraph::Edge& edge : graph.get_edges()) {
+    if (edge.operation.awaited_peer.kind == evidence::MessagePeer::Kind::kRelative)
+      contributors |= graph.shift_ranks(edge.ranks, edge.operation.awaited_peer.number);
+  }
+  contributors = (contributors & graph.get_all_ranks()) - gathering_ranks;
+  if (contributors.empty()) return is_only_rank_zero(suspects.front().ranks) ? Suspects() : suspects;
+  suspects.insert(suspects.begin() + 1, {contributors, Role::kAwaitedPeer});
   return suspects;
 }
 
@@ -187,15 +208,23 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
   return suspects;
 }
 
+bool is_stuck_permanently(const Groups& groups, const Culprits& suspect) {
+  if (suspect.role != Role::kSink) return false;
+  const auto group = std::ranges::find_if(
+      groups, [&](const RankGroup& candidate) { return candidate.ranks.contains(suspect.ranks.front()); });
+  const State state = group->finding.state;
+  if (group->has_exited() || state <= State::kStopped || state == State::kLoops) return true;
+  const evidence::Thread& thread = group->finding.get_last_thread();
+  // Any process can open a FIFO, which has a path as its object.
+  return state == State::kAwaitsOwnThreads && !thread.handles_signals && thread.wait.object.empty() &&
+         thread.wait.kind != evidence::WaitKind::kConnection &&
+         thread.wait.kind != evidence::WaitKind::kEvent;
+}
+
 const RankGroup* find_unexplained_pollers(const Groups& groups, const Culprits& first_suspect) {
-  const RangeSet& ranks = first_suspect.ranks;
-  const auto group = std::ranges::find_if(groups, [&](const RankGroup& candidate) {
-    // Workers test for a message from rank 0 by design, which waits for their results meanwhile.
-    return !candidate.bounded_pollers.empty() &&
-           (candidate.has_event_loop || ranks.empty() || is_only_rank_zero(ranks) ||
-            !(ranks & candidate.bounded_pollers).empty());
-  });
-  return first_suspect.role == Role::kSink || group == groups.end() ? nullptr : &*group;
+  const auto group = std::ranges::find_if(
+      groups, [](const RankGroup& candidate) { return !candidate.bounded_pollers.empty(); });
+  return group == groups.end() || is_stuck_permanently(groups, first_suspect) ? nullptr : &*group;
 }
 
 }  // namespace tgfs::diagnosis

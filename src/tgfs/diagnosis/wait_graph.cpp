@@ -76,6 +76,21 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
   ranks_with_unknown_peers_ = unknown_ranks.make_set();
   all_ranks_ = waiting_ranks_ | other_ranks.make_set();
   world_size_ = static_cast<int64_t>(all_ranks_.get_ranges().back().end);
+  // The highest ranks may be outside the selection.
+  for (const CommunicationClass& other : communications)
+    world_size_ = std::max<int64_t>(world_size_, other.communication.world_size);
+  // The peers of locks, pipes and sockets do not wrap.
+  for (const RankGroup& group : groups) {
+    for (const auto& [ranks, wait] : group.peer_waits)
+      world_size_ =
+          std::max(world_size_, static_cast<int64_t>(ranks.get_ranges().back().end) + wait.peer.number);
+  }
+}
+
+bool WaitGraph::has_foreign_peers() const {
+  return std::ranges::any_of(edges_, [](const Edge& edge) {
+    return edge.operation.unknown_reason == evidence::kForeignGroupReason;
+  });
 }
 
 const RangeSet& WaitGraph::find_cycle_ranks() const {

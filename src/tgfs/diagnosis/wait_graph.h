@@ -27,6 +27,8 @@ class WaitGraph {
   const RangeSet& get_waiting_ranks() const { return waiting_ranks_; }
   const RangeSet& get_ranks_with_unknown_peers() const { return ranks_with_unknown_peers_; }
   bool has_unknown_peers() const { return !ranks_with_unknown_peers_.empty(); }
+  // Whether a rank waits on a communicator whose other members may be outside the job.
+  bool has_foreign_peers() const;
 
   // Adds `offset` to each rank, modulo the size of the world.
   RangeSet shift_ranks(const RangeSet& ranks, int64_t offset) const;

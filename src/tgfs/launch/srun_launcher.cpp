@@ -283,18 +283,23 @@ Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout) {
   return read_queue(job, timeout).and_then(std::bind_front(select_queue_rows, job));
 }
 
+Result<std::string> query_job_state(const std::string& job) {
+  return read_queue(job, kStateQueryTimeout).map([&](const std::vector<QueueRow>& rows) {
+    // The ID of an array's last task also lists the other tasks.
+    const auto row = std::ranges::find(rows, job, &QueueRow::id);
+    return (row != rows.end() ? *row : rows.front()).state;
+  });
+}
+
 AllocationState query_allocation_state(const std::string& job) {
   // A requeued job is PENDING.
   static const RE2 kEndedState(
       "BOOT_FAIL|CANCELLED|COMPLETED|COMPLETING|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|"
       "TIMEOUT");
-  const auto rows = read_queue(job, kStateQueryTimeout);
-  if (!rows) return rows.error().code == ENOENT ? AllocationState::kEnded : AllocationState::kActive;
-  // The ID of an array's last task also lists the other tasks.
-  const auto row = std::ranges::find(*rows, job, &QueueRow::id);
-  const std::string& state = (row != rows->end() ? *row : rows->front()).state;
+  const auto state = query_job_state(job);
+  if (!state) return state.error().code == ENOENT ? AllocationState::kEnded : AllocationState::kActive;
   if (state == "SUSPENDED" || state == "STOPPED") return AllocationState::kSuspended;
-  return RE2::FullMatch(state, kEndedState) ? AllocationState::kEnded : AllocationState::kActive;
+  return RE2::FullMatch(*state, kEndedState) ? AllocationState::kEnded : AllocationState::kActive;
 }
 
 Status launch_with_srun(const SessionDirectory& session, const AgentRequest& request,

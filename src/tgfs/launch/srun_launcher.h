@@ -14,6 +14,9 @@ struct SlurmJob {
 // Returns an error unless `job` is running.
 Result<SlurmJob> query_slurm_job(const std::string& job, Duration timeout);
 
+// Returns a state such as `RUNNING`, or ENOENT if Slurm does not know `job`.
+Result<std::string> query_job_state(const std::string& job);
+
 enum class AllocationState : uint8_t { kActive, kSuspended, kEnded };
 
 // Returns kActive also if Slurm does not answer.

@@ -11,7 +11,8 @@ constexpr int kMaxWrapperCount = 8;
 
 // The programs that run PyTorch's elastic agent.
 const re2::LazyRE2 kLauncherCommand{
-    "^\\S*python\\S* (-\\S+ )*(torch\\.distributed\\.(run|launch)|"
+    "^\\S*python\\S* (-\\w*[WX] \\S+ |--check-hash-based-pycs \\S+ |-\\S+ "
+    ")*(-m)?(torch\\.distributed\\.(run|launch)|"
     "(\\S*/)?(torchrun|ft_launcher|accelerate(-launch)?|deepspeed))\\s"};
 
 // A process that has exited or belongs to another user is no launcher.

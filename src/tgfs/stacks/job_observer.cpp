@@ -1,7 +1,10 @@
 #include "tgfs/stacks/job_observer.h"
 
+#include <re2/re2.h>
+
 #include <thread>
 
+#include "base/common/parsing.h"
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "tgfs/stacks/group_selection.h"
@@ -10,6 +13,36 @@ namespace tgfs::stacks {
 
 constexpr size_t kMinProofSampleCount = 50;
 constexpr Duration kProofInterval = std::chrono::milliseconds(300);
+
+namespace {
+
+// Returns the part of a job's name that all groups of one MPI_Comm_spawn share.
+std::string get_job_family(const std::string& job) {
+  // Open MPI 4 numbers the groups in the low 16 bits of the name.
+  if (const auto number = parse_unsigned<uint32_t>(job); number && *number > UINT16_MAX)
+    return fmt::format("/{}", *number >> 16);
+  static const re2::LazyRE2 pattern{R"((mpich-.*-\d+|impi-\w+)\.\d+|(\w*(?:prte|mpirun|mpiexec).*)_\d+)"};
+  std::string hydra_family;
+  std::string prrte_family;
+  return RE2::FullMatch(job, *pattern, &hydra_family, &prrte_family) ? hydra_family + prrte_family : job;
+}
+
+RangeSet list_unseen_members(const tools::GroupReport& report) {
+  RankNames names;
+  RangeSet ranks = names.parse_set(report.document.value("missing_members", ""));
+  for (const nlohmann::json& error : report.document.at("errors"))
+    ranks -= names.parse_set(error.value("members", ""));
+  return ranks;
+}
+
+bool may_have_related_job(client::Session& session, const std::string& job) {
+  const auto listing = session.list_directory("jobs");
+  return !listing || std::ranges::any_of(listing->entries, [&](const DirectoryEntry& entry) {
+    return entry.name != job && get_job_family(entry.name) == get_job_family(job);
+  });
+}
+
+}  // namespace
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
   if (const Status status = check_member_names(session, options); !status) return forward_error(status);
@@ -32,6 +65,29 @@ bool JobObserver::has_live_rank() const {
          });
 }
 
+RangeSet JobObserver::list_unseen_ranks() const { return list_unseen_members(last_result_); }
+
+Result<client::File> open_rank_list(client::Session& session, const Options& options) {
+  return session.open_file(options.format_selection(options.ranks) +
+                           ":filter=grep:pattern=^job%3A:format=json/status");
+}
+
+bool JobObserver::may_have_successor(const RangeSet& exited_ranks) const {
+  auto file = open_rank_list(*session_, options_);
+  const auto report = file.and_then(tools::read_report);
+  RankNames names;
+  return !report ||
+         !(list_exited_members(*report, names) | list_unseen_members(*report)).includes(exited_ranks);
+}
+
+RangeSet list_exited_members(const tools::GroupReport& report, RankNames& rank_names) {
+  RangeSet ranks;
+  for (const nlohmann::json& error : report.document.at("errors")) {
+    if (error.at("error") == "ESRCH") ranks |= rank_names.parse_set(error.value("members", ""));
+  }
+  return ranks;
+}
+
 diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) const {
   const nlohmann::json& document = last_result_.document;
   const bool has_all_nodes = document.value("missing_nodes", "").empty();
@@ -52,10 +108,7 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
     observation.unanswered_ranks |= rank_names.parse_set(last_result_.get_members(outcome));
   // A rank that no node has seen may run on a host outside the session.
   observation.unanswered_ranks |= rank_names.parse_set(document.value("missing_members", ""));
-  for (const nlohmann::json& error : document.at("errors")) {
-    if (error.at("error") == "ESRCH")
-      observation.exited_ranks |= rank_names.parse_set(error.value("members", ""));
-  }
+  observation.exited_ranks = exited_ranks_ | list_exited_members(last_result_, rank_names);
   observation.unanswered_ranks -= observation.exited_ranks;
   return observation;
 }
@@ -73,9 +126,14 @@ std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(Rank
   return classes;
 }
 
-JobDiagnosis JobObserver::diagnose(RankNames& rank_names) const {
+JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   diagnosis::Observation observation = parse_observation(rank_names);
+  if (!options_.group && !has_successor_ && !observation.exited_ranks.empty())
+    has_successor_ = may_have_successor(observation.exited_ranks);
+  observation.is_whole_job &= !has_successor_;
   observation.read_communications = [&] { return read_communications(rank_names); };
+  if (!options_.group)
+    observation.has_related_job = [&] { return may_have_related_job(*session_, options_.job); };
   const auto format_set = [&](const RangeSet& ranks) {
     return abbreviate_counted_ranks(rank_names.format_set(select_abbreviated_ranges(ranks)), ranks.size());
   };

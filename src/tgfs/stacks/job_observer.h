@@ -16,8 +16,13 @@ class JobObserver {
   Status take_sample();
   // Whether some rank of the last sample may still exist.
   bool has_live_rank() const;
+  bool has_answer() const { return !last_result_.get_members("ok").empty(); }
+  // Returns the ranks of which no node knew at the open, not even a cause of their absence.
+  RangeSet list_unseen_ranks() const;
+  void set_exited_ranks(RangeSet ranks) { exited_ranks_ = std::move(ranks); }
+  TimePoint get_last_sample_time() const { return last_sample_time_; }
   // `rank_names` gets the names of the suspects.
-  JobDiagnosis diagnose(RankNames& rank_names) const;
+  JobDiagnosis diagnose(RankNames& rank_names);
 
  private:
   JobObserver(client::Session& session, Options options, client::File file)
@@ -26,15 +31,24 @@ class JobObserver {
   diagnosis::Observation parse_observation(RankNames& rank_names) const;
   // Returns no class if the file cannot be read: the suspects then rest on the stacks alone.
   std::vector<diagnosis::CommunicationClass> read_communications(RankNames& rank_names) const;
+  // Whether one of `exited_ranks` may have another process by now, as when a script runs programs in turn.
+  bool may_have_successor(const RangeSet& exited_ranks) const;
 
   client::Session* session_;
   Options options_;
   client::File file_;
   tools::GroupReport last_result_;
+  RangeSet exited_ranks_;  // Before the open.
+  bool has_successor_ = false;
   uint32_t sample_count_ = 0;
   TimePoint first_sample_time_;
   TimePoint last_sample_time_;
 };
+
+// Opens a group file with little content, whose reads show which ranks exist.
+Result<client::File> open_rank_list(client::Session& session, const Options& options);
+// Returns the members that have failed with ESRCH.
+RangeSet list_exited_members(const tools::GroupReport& report, RankNames& rank_names);
 
 // Takes further samples for up to `options.max_extension`, as long as they can decide the verdict. A proof
 // gets a minimum number of samples, however long they take.

@@ -1,11 +1,14 @@
 // `tgfs watch`, which waits beside a job until it hangs.
+#include <re2/re2.h>
+
 #include <filesystem>
 #include <thread>
 
 #include "runtime/session/private_file.h"
+#include "tgfs/launch/srun_launcher.h"
 #include "tgfs/stacks/elastic_launcher.h"
 #include "tgfs/stacks/group_selection.h"
-#include "tgfs/stacks/job_observer.h"
+#include "tgfs/stacks/hang_monitor.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/sampling.h"
@@ -15,34 +18,43 @@
 namespace tgfs::stacks {
 namespace {
 
-constexpr Duration kMaxInterval = std::chrono::seconds(30);
-constexpr int kIntervalsPerWindow = 5;
+constexpr Duration kMinNodeTimeout = std::chrono::seconds(20);
 
 struct WatchOptions : Options {
   Duration hang_timeout = std::chrono::minutes(10);
   std::string output_path = "tgfs-report.json";
 };
 
-Duration get_interval(const WatchOptions& options) {
-  return std::min(kMaxInterval, options.hang_timeout / kIntervalsPerWindow);
+// Returns the Slurm job whose end also ends the watched job, or an empty string.
+std::string find_slurm_job(const WatchOptions& options) {
+  static const re2::LazyRE2 step_name{R"((\d+)\.\d+)"};
+  const std::vector<std::string>& arguments = options.launch_arguments;
+  if (const auto option = std::ranges::find(arguments, "--slurm-job"); option != arguments.end())
+    return *std::next(option);
+  if (std::string id; RE2::FullMatch(options.job, *step_name, &id)) return id;
+  const char* id = std::getenv("SLURM_JOB_ID");
+  return id != nullptr ? id : "";
 }
 
-// Observes the job until it advances or ends, or for the whole timeout.
-Result<JobDiagnosis> observe_window(client::Session& session, const WatchOptions& options,
-                                    RankNames& rank_names) {
-  auto observer = JobObserver::open(session, options);
-  if (!observer) return forward_error(observer);
-  while (true) {
-    if (const Status status = observer->take_sample(); !status) return forward_error(status);
-    if (!observer->has_live_rank()) return make_error(ENOENT, "the job has ended");
-    JobDiagnosis diagnosis = observer->diagnose(rank_names);
-    // A proof can need a few more samples.
-    const bool is_due = diagnosis.duration >= options.hang_timeout;
-    const bool is_decidable = diagnosis.decision_delay && diagnosis.duration + *diagnosis.decision_delay <
-                                                              options.hang_timeout + kMaxInterval;
-    if (diagnosis.verdict == diagnosis::Verdict::kProgressing || (is_due && !is_decidable)) return diagnosis;
-    std::this_thread::sleep_for(is_due ? options.interval : get_interval(options));
-  }
+// Node servers end with their Slurm job, and so cannot report its end. Returns ESHUTDOWN if it has ended, and
+// EIO if it runs again without them. No node has answered since `answer_time`.
+Status check_slurm_job(const WatchOptions& options, TimePoint answer_time) {
+  static const re2::LazyRE2 final_state{
+      "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"};
+  const std::string job = find_slurm_job(options);
+  if (job.empty()) return {};
+  const auto state = query_job_state(job);
+  if (state ? RE2::FullMatch(*state, *final_state) : state.error().code == ENOENT)
+    return make_error(ESHUTDOWN, "Slurm job {} has ended", job);
+  if (state && (*state == "PENDING" || *state == "SPECIAL_EXIT" || state->starts_with("REQUEUE")))
+    return make_error(
+        EIO, "Slurm job {} was requeued, which ended its node servers: watch its next run again", job);
+  const Duration timeout = std::max(options.hang_timeout, kMinNodeTimeout);
+  if (state == "RUNNING" && Clock::now() > answer_time + timeout)
+    return make_error(EIO,
+                      "Slurm job {} is running, but no node server has answered for {}, as after a requeue",
+                      job, format_duration(timeout));
+  return {};
 }
 
 Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& options,
@@ -64,11 +76,12 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
   if (options.selects_group()) {
     if (const Status status = select_group(session, options); !status) return forward_error(status);
   }
-  const std::string requested_job = options.job;
+  std::string requested_job = options.job;
   // A batch script can run further steps, and its end also ends this command.
   const bool awaits_later_jobs = requested_job.empty() && std::getenv("SLURM_JOB_ID") != nullptr;
   bool has_seen_job = false;
-  TimePoint next_window_time;
+  const Duration interval = get_sample_interval(options.hang_timeout);
+  std::optional<HangMonitor> monitor;
   std::string last_summary;
   std::optional<ElasticLauncher> launcher;
   Status launcher_status;
@@ -97,35 +110,58 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
     return make_error(EIO, "the job has ended or is restarting, and its launcher could not be read: {}",
                       launcher_status.error().message);
   };
+  std::optional<TimePoint> silence_start_time;
+  const auto check_job = [&](bool has_answer) -> Status {
+    if (has_answer) {
+      silence_start_time.reset();
+      return {};
+    }
+    auto file =
+        session.open_file(fmt::format("nodes/@all:timeout={}:format=json/system/version", options.timeout));
+    const auto nodes = file.and_then(tools::read_report);
+    if (!silence_start_time || (nodes && !nodes->get_members("ok").empty()))
+      silence_start_time = Clock::now();
+    return check_slurm_job(options, *silence_start_time);
+  };
+  const auto log_summary = [&](const std::string& prefix, const std::string& summary) {
+    if (std::exchange(last_summary, summary) != summary) print_diagnostic(prefix + ": " + summary);
+  };
   while (true) {
     RankNames rank_names = options.make_rank_names();
     const auto job = find_job();
-    if (job && Clock::now() < next_window_time) {
-      std::this_thread::sleep_for(get_interval(options));
+    if (job && monitor && Clock::now() < monitor->get_next_window_time()) {
+      std::this_thread::sleep_until(std::min(Clock::now() + interval, monitor->get_next_window_time()));
       continue;
     }
     auto diagnosis = job.and_then([&](const std::string& name) {
       options.job = name;
       has_seen_job = true;
-      return observe_window(session, options, rank_names);
+      if (requested_job.empty() && !awaits_later_jobs) requested_job = name;
+      if (!monitor || monitor->get_job() != name) monitor.emplace(session, options, options.hang_timeout);
+      return monitor->observe_window(rank_names, check_job);
     });
+    if (!diagnosis && diagnosis.error().code == EHOSTUNREACH) {
+      if (const Status status = check_job(false); !status) diagnosis = forward_error(status);
+    }
     if (!diagnosis) {
       const int code = diagnosis.error().code;
-      if (code != ENOENT && code != EHOSTUNREACH) return forward_error(diagnosis);
+      if (code == ESHUTDOWN) return ExitStatus::kComplete;
+      // Ranks are ambiguous while they run a subcommand.
+      if (code != ENOENT && code != EHOSTUNREACH && code != ENOTUNIQ) return forward_error(diagnosis);
+      if (code == ENOTUNIQ) log_summary("undetermined", diagnosis.error().message);
       // The membership of a group is fixed, so no restart can follow the exit of its members.
-      if (code == ENOENT && (options.group || (!job && has_seen_job && !awaits_later_jobs)))
-        return ExitStatus::kComplete;
-      std::this_thread::sleep_for(get_interval(options));
+      if (code == ENOENT && options.group) {
+        if (session.read_file(options.group->path + "/members")) return ExitStatus::kComplete;
+        return make_error(ENOENT, "{} was removed during the watch", options.group->path);
+      }
+      if (code == ENOENT && !job && has_seen_job && !awaits_later_jobs) return ExitStatus::kComplete;
+      std::this_thread::sleep_for(interval);
       continue;
     }
     if (diagnosis->verdict == diagnosis::Verdict::kHung)
       return report_hang(session, options, std::move(*diagnosis));
-    // Sampling slows a job, so one that advances is left alone for a while.
-    if (diagnosis->verdict == diagnosis::Verdict::kProgressing)
-      next_window_time = Clock::now() + options.hang_timeout / kIntervalsPerWindow;
-    const bool is_undetermined = diagnosis->verdict == diagnosis::Verdict::kUndetermined;
-    if (is_undetermined && std::exchange(last_summary, diagnosis->summary) != diagnosis->summary)
-      print_diagnostic(format_verdict(*diagnosis) + ": " + diagnosis->summary);
+    if (diagnosis->verdict == diagnosis::Verdict::kUndetermined)
+      log_summary(format_verdict(*diagnosis), diagnosis->summary);
   }
 }
 

@@ -1,8 +1,5 @@
 #!/bin/bash
-# Members named NODE/PID get values from 2^32, and the wait graph allocates a bitmap up to the highest value. So the
-# diagnosis of two hung processes takes 512 MiB for each bitmap, and under an address space limit it aborts with
-# std::bad_alloc and prints no verdict (docs/stacks.md, Processes without a job).
-# expected_failure: strict
+# The diagnosis of two members named NODE/PID fits into 512 MiB of address space.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver <<< 'int main(void) { for (;;) pause(); }'

@@ -1,8 +1,5 @@
 #!/bin/bash
-# One rank waits in a process-shared pthread barrier while the other computes. The barrier's counter has reached the
-# waiter's PID, which takes only a few steps in a container. Any shared futex whose value is a thread ID is taken for
-# pthread_join, so the rank "waits for its own end", and the job is `hung`.
-# expected_failure: strict
+# A process-shared barrier whose counter equals the waiter's thread ID is no deadlock.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver -g -O1 -DEXTRA_STEP_COUNT=$((1 - trigger)) << 'END'

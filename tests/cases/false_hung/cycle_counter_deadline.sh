@@ -1,8 +1,6 @@
 #!/bin/bash
-# A rank sleeps in steps of 1 ms until the cycle counter (rdtsc) reaches a deadline, and then exits normally. The loop
-# reads a clock, so the job is not `hung`. Needs x86-64.
+# A loop that sleeps until the cycle counter reaches a deadline is not `hung`. Needs x86-64.
 # timeout: 180
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -DUSES_CYCLE_COUNTER=$trigger << 'END'

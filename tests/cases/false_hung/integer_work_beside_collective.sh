@@ -1,9 +1,7 @@
 #!/bin/bash
-# Ranks 0 and 1 process a finite range of items and call MPI_Test for a cancel message from rank 2 after each. Rank 2
-# has finished its share, and waits in MPI_Barrier. The job is imbalanced, not `hung`.
+# Ranks that work between calls of MPI_Test are not `hung` while another rank waits in MPI_Barrier.
 # packages: libopenmpi-dev openmpi-bin
 # timeout: 180
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DTESTS_REQUEST=$trigger << 'END'

@@ -1,10 +1,7 @@
 #!/bin/bash
-# Ranks 0 and 1 count the multiples of 3 in a finite range, and call MPI_Iprobe for a cancel message after each number.
-# Rank 2 waits by design for the user's cancel command on a FIFO. The workers' counts grow, so the job is not `hung`,
-# and `tgfs watch` does not exit with status 4.
+# Ranks that count between calls of MPI_Iprobe are not `hung` while another rank waits for a command on a FIFO.
 # packages: libopenmpi-dev openmpi-bin
 # timeout: 180
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DPROBES=$trigger << 'END'

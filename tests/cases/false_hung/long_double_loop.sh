@@ -1,9 +1,6 @@
 #!/bin/bash
-# Rank 0 integrates an oscillator in `long double`, while rank 1 waits in MPI_Bcast for the result. The time and the
-# solution change in every iteration, but they are in x87 registers. The verdict is not `hung`, and `tgfs watch` does
-# not exit with status 4. With trigger=0 the type is `double`.
+# An integration whose state is in x87 registers is not `hung`.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then real_type='long double'; else real_type=double; fi

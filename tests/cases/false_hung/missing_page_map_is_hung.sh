@@ -1,10 +1,7 @@
 #!/bin/bash
-# The open of a rank's `pagemap` fails once, and that of `mem` succeeds. A mount injects the failure until the first
-# diagnosis. The node server caches the missing descriptor, and from then on takes the rank's memory for zeros. A finite
-# loop whose counters are global is then "proven" to repeat, and is `hung`.
+# After a failed open of `pagemap`, a loop with global counters is not `hung`.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

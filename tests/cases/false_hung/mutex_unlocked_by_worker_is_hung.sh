@@ -1,8 +1,5 @@
 #!/bin/bash
-# The main thread waits for its worker by locking a default mutex a second time, and the worker unlocks it when it has
-# finished. POSIX leaves that undefined, but it works with glibc. The diagnosis takes the self-edge for a permanent
-# deadlock and says `hung` while the worker computes new values.
-# expected_failure: strict
+# A main thread that locks its mutex again is not `hung` while the worker that will unlock it computes.
 . "$CASE_COMMON"
 trigger=1
 compile_c solver -g -O1 -DUSES_MUTEX=$trigger << 'END'

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A rank without any communication library computes in its own function `opal_opacity`. Its sum and its index change in
-# every iteration, so the verdict is not `hung`, also with a `--cut` that does not match this name. With trigger=0 the
-# function is named `get_opacity`.
-# expected_failure: strict
+# A rank that computes in its own function `opal_opacity` is not `hung`.
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then function_name=opal_opacity; else function_name=get_opacity; fi

@@ -1,9 +1,7 @@
 #!/bin/bash
-# Each rank runs in its own container, so both have the same PID there. Rank 0 computes while it holds a process-shared
-# mutex, and rank 1 waits for it. The owner's ID is looked up among the waiter's own threads, so rank 1 "waits for a
-# mutex that it owns", and the job is `hung`.
+# Two ranks have the same PID in separate containers. A wait for the shared mutex of the one that computes is not
+# `hung`.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c solver -g -O1 -fno-inline << 'END'

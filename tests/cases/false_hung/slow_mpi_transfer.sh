@@ -1,10 +1,8 @@
 #!/bin/bash
-# Under MPICH 5, rank 0 sends one large message to rank 1 through a TCP connection that is paced to 3,000 bytes/s. Bytes
-# arrive throughout the observation, so the job is not `hung` ("nothing changed or moved").
+# An MPI transfer of 3,000 bytes/s over TCP is not `hung`.
 # user: root
 # conda: mpich=5
 # timeout: 180
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A rank waits in `recv` with a timeout of 12 s from SO_RCVTIMEO, and then continues and exits. A timeout of up to an
-# hour that outlasts the observation is `undetermined`, so `tgfs watch` does not exit with status 4. The same applies to
-# the other calls below. With trigger=0 each rank waits in `poll` with that timeout.
-# expected_failure: strict
+# `tgfs watch` outlasts waits that SO_RCVTIMEO, `alarm` or the deadline of mq_timedreceive end.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -lrt << 'END'

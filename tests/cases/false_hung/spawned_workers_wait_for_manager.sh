@@ -1,9 +1,6 @@
 #!/bin/bash
-# A manager starts two workers with MPI_Comm_spawn, and computes their input for 12 s while they wait in MPI_Bcast. The
-# application is imbalanced but healthy, so `tgfs watch` does not exit with status 4. With trigger=0 mpirun starts all
-# three processes.
+# Workers of MPI_Comm_spawn that wait while their manager computes are not `hung`.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DSPAWNS=$trigger -lm << 'END'

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A Python application processes one item after each `Event.wait(0.1)`, and ends after 120 items. It is installed in
-# `site-packages`, as by `pip install`. Its list of results grows in every iteration, so the verdict is not `hung` and
-# `tgfs watch` does not exit with status 4. With trigger=0 the same module is in a directory of another name.
-# expected_failure: strict
+# An application in `site-packages` that processes an item after each `Event.wait(0.1)` is not `hung`.
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then package_directory=venv/site-packages; else package_directory=venv/sources; fi

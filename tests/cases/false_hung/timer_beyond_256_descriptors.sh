@@ -1,7 +1,5 @@
 #!/bin/bash
-# A rank polls 300 idle descriptors and then a timerfd that expires after 20 s. The diagnosis inspects only the first
-# 256 descriptors, misses the timer, and says `hung`. Expected: a timeout of up to an hour is `undetermined`.
-# expected_failure: strict
+# A `poll` whose timerfd follows 300 idle descriptors is not `hung`.
 . "$CASE_COMMON"
 trigger=1
 compile_c server -g -O1 -DIDLE_COUNT=$((trigger ? 300 : 200)) << 'END'

@@ -1,9 +1,7 @@
 #!/bin/bash
-# Each job's rank is in a wait that ends after 20 s: recv with SO_RCVTIMEO, epoll_pwait2, io_getevents, sigwait for an
-# alarm, or pause with a POSIX timer. The diagnosis does not see these timeouts and says `hung` after 3 s. With poll and
-# the same timeout (trigger=0), it does not. Expected: a timeout of up to an hour is `undetermined`.
+# No wait that ends after 20 s is `hung`: recv with SO_RCVTIMEO, epoll_pwait2, io_getevents, sigwait for an alarm, or
+# pause with a POSIX timer.
 # timeout: 180
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'

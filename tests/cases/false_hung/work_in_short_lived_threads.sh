@@ -1,8 +1,5 @@
 #!/bin/bash
-# A POSIX timer with SIGEV_THREAD runs one step every 100 ms, each in a new thread, and the main thread waits for the
-# last of 120 steps. The job is healthy, so `tgfs watch` does not exit with status 4. With trigger=0 one thread sleeps
-# between the steps.
-# expected_failure: strict
+# A job whose steps each run in a new SIGEV_THREAD thread is not `hung`.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -DUSES_TIMER=$trigger -lm -lrt << 'END'

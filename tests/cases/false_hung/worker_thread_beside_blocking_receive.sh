@@ -1,10 +1,6 @@
 #!/bin/bash
-# The main thread of each rank waits in MPI_Recv for the other rank's result. A worker thread of each rank runs one
-# short command after another, logs each result, and then sends that message. The job is healthy and ends by itself, so
-# the verdict is not `hung` and `tgfs watch` does not exit with status 4. With trigger=0 the main thread joins the
-# worker before it receives.
+# A job whose main threads wait in MPI_Recv while worker threads complete commands is not `hung`.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DRECEIVES_FIRST=$trigger << 'END'

@@ -1,10 +1,7 @@
 #!/bin/bash
-# A batch script runs `tgfs watch` beside a step with one rank on each of three nodes. All ranks compute for 4 s. Then
-# rank 2 crashes and the others block for good. The watch and the node have seen rank 2, and it has exited, so the job
-# is hung and the status is 4. With trigger=0 each node has two ranks, and rank 2 also crashes.
+# `tgfs watch` reports a hang that follows the crash of a node's only rank.
 # user: root
 # packages: slurm-client slurmctld slurmd
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -1,8 +1,5 @@
 #!/bin/bash
-# A rank waits forever for a file that nobody creates. Each retry stores the elapsed time in a `double`. A retry loop
-# that reads a clock is `undetermined`. It is not `progressing`, which `tgfs watch` does not even log. With trigger=0
-# the elapsed time is an integer.
-# expected_failure: strict
+# A retry loop that stores its elapsed time in a `double` is not `progressing`.
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then time_type=double; else time_type=long; fi

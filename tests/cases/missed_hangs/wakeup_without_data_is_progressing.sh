@@ -1,8 +1,5 @@
 #!/bin/bash
-# Two ranks are deadlocked: each reads from a FIFO to which the other has not written. A wall-clock sampling profiler
-# sends each 100 SIGPROF a second, and the kernel restarts the read. The diagnosis takes each wake-up for a transfer and
-# says `progressing`. Expected: progress needs new values, a completed call or moved data.
-# expected_failure: strict
+# Two deadlocked reads that a profiler interrupts with SIGPROF are not `progressing`.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DHAS_PROFILER=$trigger << 'END'

@@ -1,7 +1,5 @@
 #!/bin/bash
-# A named group is removed while `tgfs watch --group` observes its running process. The tool takes ENOENT of the group's
-# path for the end of the job, and silently exits with status 0. It must continue or report an error.
-# expected_failure: strict
+# `tgfs watch --group` does not exit with status 0 if its group is removed while the process runs.
 . "$CASE_COMMON"
 trigger=1
 compile_c worker <<< 'int main(void) { for (volatile double value = 0;; value += 0.5) {} }'

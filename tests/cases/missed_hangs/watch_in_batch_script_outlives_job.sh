@@ -1,10 +1,7 @@
 #!/bin/bash
-# The batch script of docs/diagnosis.md, "Watching a job", completes normally. With proctrack/linuxproc, which does not
-# end orphans, `tgfs watch`, its cleanup process and its temporary front end stay on the compute node for ever, with the
-# key. The control's script ends the command itself.
+# With proctrack/linuxproc, no process of a `tgfs watch` in a batch script outlives the job.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

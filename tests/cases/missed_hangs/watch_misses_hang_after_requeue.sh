@@ -1,11 +1,8 @@
 #!/bin/bash
-# Slurm requeues a job while `tgfs watch --slurm-job ID` observes it. The job runs again on the same nodes and hangs.
-# The node servers ended with the first run, and the command neither starts them again nor exits, so it reports nothing.
-# A report of the hang (status 4) and an exit with an error (status 1 or 3) are both accepted.
+# After a requeue, `tgfs watch --slurm-job ID` reports the hang of the next run or exits with an error.
 # user: root
 # timeout: 120
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

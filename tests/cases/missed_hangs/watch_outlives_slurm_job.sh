@@ -1,10 +1,7 @@
 #!/bin/bash
-# `tgfs watch --slurm-job ID` on the login host never returns after the job has completed normally. The node servers end
-# with the job, so none reports the job's end, and the command retries for ever. Its temporary front end stays too. Any
-# exit status but 4 is accepted. The control's batch script outlives the step, so the node servers can report its end.
+# `tgfs watch --slurm-job ID` exits after the job has completed.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm

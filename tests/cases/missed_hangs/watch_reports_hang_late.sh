@@ -1,9 +1,6 @@
 #!/bin/bash
-# A rank computes, and blocks for good 1 s after the start of `tgfs watch --after 10s`. The report can be a fifth of
-# `--after` late, so it comes within 12 s of the hang; this case allows 16 s. With trigger=0 the rank blocks before the
-# watch starts.
+# `tgfs watch --after 10s` reports a hang that starts within its first window at most 16 s later.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -lm << 'END'

@@ -1,8 +1,5 @@
 #!/bin/bash
-# `tgfs watch` runs beside a job. Each rank computes, runs a subcommand for 6 s, and then hangs. During the subcommand
-# the ranks are ambiguous. The watch outlasts that, and reports the hang with status 4. With trigger=0 the ranks skip
-# the subcommand.
-# expected_failure: strict
+# `tgfs watch` outlasts a subcommand that makes all ranks ambiguous, and reports the later hang.
 . "$CASE_COMMON"
 trigger=1
 compile_c mesher << 'END'

@@ -1,9 +1,6 @@
 #!/bin/bash
-# Under Open MPI, rank 2 forgets MPI_Win_unlock and enters a barrier. The other ranks never return from MPI_Win_lock. No
-# rank computes or completes a call, so the verdict is not `progressing`. With trigger=0 the other ranks wait in
-# MPI_Win_fence instead.
+# A deadlock in MPI_Win_lock is not `progressing`.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DUSES_LOCK=$trigger << 'END'

@@ -1,8 +1,6 @@
 #!/bin/bash
-# Rank 2 keeps an `fcntl` lock of the kind F_OFD_SETLKW and enters a barrier. The other ranks wait for that lock. The
-# suspect is its holder, or nobody, but not the ranks that wait for it. With trigger=0 the kind is F_SETLKW.
+# The suspect is the holder of an F_OFD_SETLKW lock, not the ranks that wait for it.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then lock_command=F_OFD_SETLKW; else lock_command=F_SETLKW; fi

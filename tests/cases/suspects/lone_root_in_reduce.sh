@@ -1,9 +1,7 @@
 #!/bin/bash
-# Rank 2 of four skips MPI_Reduce. The root, rank 0, waits for its contribution, and the others wait in the next
-# barrier. Rank 2 is a suspect, or nobody is: the root alone is not.
+# A rank that skips MPI_Reduce is a suspect.
 # packages: libopenmpi-dev openmpi-bin
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DSKIPS_REDUCTION=$trigger << 'END'

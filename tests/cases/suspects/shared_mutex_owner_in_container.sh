@@ -1,9 +1,6 @@
 #!/bin/bash
-# Two ranks run in one container, which has its own PID namespace. Rank 0 holds a process-shared mutex, and rank 1 waits
-# for it. The owner's ID in the mutex is a PID of the container, but it is looked up on the host. So `wait` names an
-# unrelated process or, as here, an exited thread, and the diagnosis blames the waiter for a deadlock.
+# In a container, the waiter for a shared mutex is no suspect, and its owner is no exited thread.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c solver -g -O1 -fno-inline << 'END'

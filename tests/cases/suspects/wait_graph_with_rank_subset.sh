@@ -1,8 +1,6 @@
 #!/bin/bash
-# Rank 0 has a mutex cycle, and each other rank receives from the next. The wait graph takes the highest observed rank
-# for the end of the world, so with `--ranks 0-2` it reports that rank 2 waits for rank 0. Rank 2 waits for rank 3.
+# With `--ranks 0-2`, rank 2 is not shown waiting for another rank than 3.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O1 << 'END'

@@ -1,9 +1,7 @@
 #!/bin/bash
-# In a pipeline of five ranks, each receives from its predecessor, but rank 2 receives from rank 4. Rank 1's message to
-# rank 2 stays unmatched. The first suspect is rank 2, whose peer breaks the rule that the others follow (rule 3).
+# Rank 2 of a pipeline receives from rank 4 instead of rank 1, and is the first suspect.
 # packages: libopenmpi-dev openmpi-bin
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DHAS_WRONG_SOURCE=$trigger << 'END'

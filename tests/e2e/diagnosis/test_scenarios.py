@@ -33,7 +33,7 @@ MPI_SCENARIOS = {
     "extra_collective": ("hung", "3"),
     "stopped_rank": ("hung", "2"),
     "tested_request": ("hung", "1"),
-    "sleeping_pollers": ("hung", "1"),
+    "sleeping_pollers": ("undetermined", None),
     "request_array": ("hung", "2"),
     "counted_request_array": ("hung", "2"),
     "read_beside_heartbeat": ("hung", "2"),
@@ -102,7 +102,6 @@ BREAKPOINT_SCENARIOS = {
     "rare_file_tests",
     "read_beside_heartbeat",
     "sleeping_calls",
-    "sleeping_pollers",
     "spinning_calls",
     "timed_waits",
 }

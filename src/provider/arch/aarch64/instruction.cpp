@@ -160,6 +160,11 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
 
 // Linux single-steps the instruction at a breakpoint. A step over SVC ends with a fatal SIGTRAP, and a ptrace
 // detach during a step leaves the thread's breakpoints disabled: journal/emulated-tests.md.
+bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code) {
+  // MRS of CNTPCT_EL0, CNTVCT_EL0 or their self-synchronized forms.
+  return code[3] == 0xd5 && code[2] == 0x3b && code[1] == 0xe0 && code[0] >= 0x20;
+}
+
 bool has_transparent_breakpoints() { return false; }
 
 }  // namespace tgfs::arch

@@ -8,6 +8,7 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
+#include <string>
 
 namespace tgfs::arch {
 namespace {
@@ -71,6 +72,13 @@ std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
   if (!read_register_set(thread_id, NT_PRFPREG, registers)) return {};
   std::vector<uint64_t> words(sizeof(registers.vregs) / (sizeof(uint64_t)));
   std::memcpy(words.data(), registers.vregs, sizeof(registers.vregs));
+  std::string state(16384, '\0');
+  iovec buffer{state.data(), state.size()};
+  state.resize(ptrace(PTRACE_GETREGSET, thread_id, uintptr_t{NT_ARM_SVE}, &buffer) == 0 ? buffer.iov_len : 0);
+  // Without live SVE state, the register set is a header and a copy of `registers`.
+  constexpr size_t kFlagsOffset = 12;
+  if (state.size() > kFlagsOffset && (state[kFlagsOffset] & 1) == 0) state.clear();
+  words.push_back(std::hash<std::string>()(state));
   return words;
 }
 

@@ -263,6 +263,11 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
   return jump && jump->kind == kJumpSlot ? std::optional<uint64_t>(jump->value) : std::nullopt;
 }
 
+bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code) {
+  // rdtsc, rdpmc and rdtscp.
+  return code[0] == 0x0f && (code[1] == 0x31 || code[1] == 0x33 || (code[1] == 0x01 && code[2] == 0xf9));
+}
+
 bool has_transparent_breakpoints() { return true; }
 
 }  // namespace tgfs::arch

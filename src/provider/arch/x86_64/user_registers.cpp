@@ -9,6 +9,7 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
+#include <string>
 
 namespace tgfs::arch {
 namespace {
@@ -89,6 +90,14 @@ std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
   if (ptrace(PTRACE_GETREGSET, thread_id, NT_PRFPREG, &buffer) != 0) return {};
   std::vector<uint64_t> words(sizeof(registers.xmm_space) / (sizeof(uint64_t)));
   std::memcpy(words.data(), registers.xmm_space, sizeof(registers.xmm_space));
+  // The state of AVX, AVX-512, AMX and APX follows the legacy area and the header of XSAVE.
+  constexpr size_t kExtendedStateOffset = 576;
+  std::string state(16384, '\0');
+  buffer = {state.data(), state.size()};
+  state.resize(ptrace(PTRACE_GETREGSET, thread_id, NT_X86_XSTATE, &buffer) == 0 ? buffer.iov_len : 0);
+  state.replace(0, kExtendedStateOffset, reinterpret_cast<const char*>(registers.st_space),
+                sizeof(registers.st_space));
+  words.push_back(std::hash<std::string>()(state));
   return words;
 }
 

@@ -82,7 +82,7 @@ Result<AddressSpace> open_address_space(const Process& process, ModuleCache& mod
   std::unique_lock lock(target->mutex);
   auto layout = target->layout;
   lock.unlock();
-  if (layout && !layout->memory.is_released() &&
+  if (layout && layout->memory.has_page_map() && !layout->memory.is_released() &&
       (!layout->is_forked || process.read_stat().value_or(ProcessStat()).is_forked))
     return AddressSpace(std::move(target), modules, std::move(layout));
   return open_memory(process).map([&](const RemoteMemory& memory) {

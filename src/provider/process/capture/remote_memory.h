@@ -21,6 +21,8 @@ class RemoteMemory : public unwind::Memory {
 
   pid_t get_thread_id() const { return files_->thread_id; }
   bool is_released() const;
+  // Without it, no page counts as resident or as untouched.
+  bool has_page_map() const { return static_cast<bool>(files_->page_map); }
 
   // Blocks on a page of a file whose file system hangs.
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
@@ -52,7 +54,7 @@ class RemoteMemory : public unwind::Memory {
     uint64_t process_key = 0;
     pid_t thread_id = 0;
     FileDescriptor memory;
-    FileDescriptor page_map;  // Empty if the kernel has none.
+    FileDescriptor page_map;  // Empty if its open has failed.
   };
 
   size_t count_matching_bytes(uint64_t address, size_t size, uint64_t flags, bool has_flag) const;

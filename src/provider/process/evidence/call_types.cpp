@@ -26,12 +26,19 @@ std::map<uint64_t, CallType> make_call_table() {
   add_row(Shape::kDescriptor, {CALL(epoll_wait)}, TimeoutUnit::kMilliseconds, 3);
   add_row(Shape::kSignal, {CALL(pause)});
   add_row(Shape::kChild, {CALL(vfork)});
-  add_row(Shape::kPath, {CALL(open), CALL(creat), CALL(stat), CALL(lstat), CALL(access), CALL(mkdir),
-                         CALL(unlink), CALL(rename)});
+  add_row(Shape::kPath,
+          {CALL(open), CALL(creat), CALL(stat), CALL(lstat), CALL(access), CALL(mkdir), CALL(unlink),
+           CALL(rename), CALL(readlink), CALL(rmdir), CALL(chmod), CALL(chown), CALL(link)});
 #endif
   add_row(Shape::kPoll, {CALL(ppoll)}, TimeoutUnit::kTimespec, 2);
   add_row(Shape::kSelect, {CALL(pselect6)}, TimeoutUnit::kTimespec, 4);
   add_row(Shape::kDescriptor, {CALL(epoll_pwait)}, TimeoutUnit::kMilliseconds, 3);
+  add_row(Shape::kDescriptor, {CALL(epoll_pwait2)}, TimeoutUnit::kTimespec, 3);
+  add_row(Shape::kOther, {CALL(io_getevents)}, TimeoutUnit::kTimespec, 4);
+  add_row(Shape::kOther, {CALL(mq_timedreceive), CALL(mq_timedsend)}, TimeoutUnit::kRealtimeDeadline, 4);
+  add_row(Shape::kOther, {CALL(msgrcv), CALL(msgsnd), CALL(mmap), CALL(munmap), CALL(mprotect), CALL(madvise),
+                          CALL(brk), CALL(exit), CALL(exit_group)});
+  add_row(Shape::kFile, {CALL(close), CALL(msync), CALL(sync), CALL(syncfs)});
   add_row(Shape::kFutex, {CALL(futex)});
   add_row(Shape::kSleep, {CALL(nanosleep)}, TimeoutUnit::kTimespec, 0);
   add_row(Shape::kSleep, {CALL(clock_nanosleep)}, TimeoutUnit::kTimespec, 2);
@@ -42,13 +49,19 @@ std::map<uint64_t, CallType> make_call_table() {
   add_row(Shape::kCondition, {CALL(semtimedop)}, TimeoutUnit::kTimespec, 3);
   add_row(Shape::kFileLock, {CALL(flock), CALL(fcntl)});
   add_row(Shape::kPathAt, {CALL(openat), CALL(newfstatat), CALL(statx), CALL(faccessat), CALL(mkdirat),
-                           CALL(unlinkat), CALL(renameat)});
-  add_row(Shape::kPath, {CALL(execve), CALL(statfs)});
+                           CALL(unlinkat), CALL(renameat), CALL(renameat2), CALL(readlinkat), CALL(linkat),
+                           CALL(fchmodat), CALL(fchownat), CALL(utimensat)});
+  add_row(Shape::kPath,
+          {CALL(execve), CALL(statfs), CALL(chdir), CALL(truncate), CALL(getxattr), CALL(lgetxattr)});
   add_row(Shape::kDescriptor,
-          {CALL(read),     CALL(readv),      CALL(pread64),   CALL(preadv), CALL(write),    CALL(writev),
-           CALL(pwrite64), CALL(pwritev),    CALL(sendfile),  CALL(splice), CALL(fsync),    CALL(fdatasync),
-           CALL(fstat),    CALL(getdents64), CALL(ftruncate), CALL(ioctl),  CALL(recvfrom), CALL(recvmsg),
-           CALL(sendto),   CALL(sendmsg),    CALL(connect),   CALL(accept), CALL(accept4)});
+          {CALL(read),     CALL(readv),      CALL(pread64),         CALL(preadv),
+           CALL(write),    CALL(writev),     CALL(pwrite64),        CALL(pwritev),
+           CALL(sendfile), CALL(splice),     CALL(fsync),           CALL(fdatasync),
+           CALL(fstat),    CALL(getdents64), CALL(ftruncate),       CALL(ioctl),
+           CALL(recvfrom), CALL(recvmsg),    CALL(sendto),          CALL(sendmsg),
+           CALL(connect),  CALL(accept),     CALL(accept4),         CALL(recvmmsg),
+           CALL(sendmmsg), CALL(preadv2),    CALL(pwritev2),        CALL(fallocate),
+           CALL(fstatfs),  CALL(lseek),      CALL(copy_file_range), CALL(sync_file_range)});
 #undef CALL
   return table;
 }
@@ -84,6 +97,8 @@ std::optional<uint64_t> read_call_timeout_ms(unwind::Memory& memory, const CallT
       return round_up_timeout_ms(1e3 * static_cast<double>(time->tv_sec) +
                                  1e-3 * static_cast<double>(time->tv_usec));
   }
+  if (type.timeout_unit == TimeoutUnit::kRealtimeDeadline)
+    return read_timeout_ms(memory, timeout, CLOCK_REALTIME);
   if (type.timeout_unit != TimeoutUnit::kTimespec) return std::nullopt;
   const bool is_deadline = type.number == SYS_clock_nanosleep && (arguments[1] & TIMER_ABSTIME) != 0;
   return read_timeout_ms(memory, timeout,

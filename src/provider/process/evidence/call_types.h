@@ -22,9 +22,11 @@ enum class Shape : uint8_t {
   kSleep,
   kSignal,
   kChild,
-  kCondition
+  kCondition,
+  kFile,  // They do not name the file.
+  kOther
 };
-enum class TimeoutUnit : uint8_t { kNone, kMilliseconds, kTimespec, kTimeval };
+enum class TimeoutUnit : uint8_t { kNone, kMilliseconds, kTimespec, kTimeval, kRealtimeDeadline };
 
 struct CallType {
   uint64_t number;

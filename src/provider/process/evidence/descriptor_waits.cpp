@@ -1,12 +1,16 @@
 #include "provider/process/evidence/descriptor_waits.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/common/text.h"
+#include "provider/process/capture/thread_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -15,7 +19,7 @@ using evidence::Peer;
 using evidence::Wait;
 using evidence::WaitKind;
 
-constexpr size_t kMaxDescriptorCount = 256;
+constexpr size_t kMaxPeerLookupCount = 256;
 constexpr size_t kMaxHolderCount = 64;
 
 // An event loop always waits for its own wake-up pipe, and a server for its next connection.
@@ -27,18 +31,19 @@ int get_relevance(const Wait& wait) {
   return wait.peer.kind == Peer::Kind::kSelf && wait.object.empty() ? 1 : 4;
 }
 
-// Returns the description of the lock for which `waiter_pid` waits. In /proc/locks, the lines of the waiters
-// follow that of the lock, and have `->` after the number.
-std::string find_awaited_lock(pid_t waiter_pid) {
+// Returns the descriptions of the locks for which `waiter_pid` waits, which is -1 for F_OFD_SETLKW. In
+// /proc/locks, the lines of the waiters follow that of the lock, and have `->` after the number.
+std::set<std::string> list_awaited_locks(pid_t waiter_pid) {
+  std::set<std::string> locks;
   const std::string text = read_file("/proc/locks").value_or("");
   std::string_view lock;
   for (const std::string_view line : split_fields(text, '\n')) {
     const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ', absl::SkipEmpty());
     if (words.size() < 6) continue;
     if (words[1] != "->") lock = line.substr(line.find(' '));
-    if (words[1] == "->" && parse_unsigned<pid_t>(words[5]) == waiter_pid) return std::string(lock);
+    if (words[1] == "->" && words[5] == std::to_string(waiter_pid)) locks.emplace(lock);
   }
-  return "";
+  return locks;
 }
 
 // Returns S_IRUSR, S_IWUSR or both.
@@ -112,33 +117,59 @@ MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbe
   uint64_t byte_count = 0;
   bool has_unknown_count = false;
   std::optional<uint64_t> timeout_ms;
+  bool awaits_alarm = false;
+  EvidenceSources part_sources = sources;
   for (size_t index = 0; index < std::min(numbers.size(), kMaxDescriptorCount); ++index) {
-    const MeasuredWait part = describe_descriptor(process, numbers[index], sources);
+    part_sources.finds_holders &= index < kMaxPeerLookupCount;
+    const MeasuredWait part = describe_descriptor(process, numbers[index], part_sources);
     byte_count += part.byte_count;
     has_unknown_count |= part.has_unknown_count;
     if (get_relevance(part) > get_relevance(wait)) wait = part;
     if (part.kind != WaitKind::kEvent) continue;
-    // The targets of an epoll descriptor, or the remaining time of a timerfd.
+    // The targets of an epoll descriptor, the signals of a signalfd, or the remaining time of a timerfd.
     const std::string text = process.read_file(fmt::format("fdinfo/{}", numbers[index])).value_or("");
     for (std::string_view line : split_fields(text, '\n')) {
       if (consume_prefix(line, "tfd:"))
         numbers.push_back(static_cast<int>(parse_leading_number(trim_text(line))));
+      if (consume_prefix(line, "sigmask:\t"))
+        awaits_alarm |= (parse_leading_number(line, 16) & get_signal_bit(SIGALRM)) != 0;
       if (consume_prefix(line, "it_value: (") && line != "0, 0)")
         timeout_ms = std::min(timeout_ms.value_or(UINT64_MAX), 1000 * (parse_leading_number(line) + 1));
     }
   }
   wait.timeout_ms = timeout_ms;
-  return {wait, byte_count, has_unknown_count};
+  return {wait, byte_count, has_unknown_count, awaits_alarm || numbers.size() > kMaxDescriptorCount};
 }
 
-Wait describe_file_lock(const Process& process, int number, const EvidenceSources& sources) {
+Result<std::optional<uint64_t>> read_socket_timeout_ms(const Process& process, int number, int option) {
+  const FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process.get_pid(), 0)));
+  if (process.has_exited()) return make_exited_error();  // `pidfd` may be of a later process.
+  const FileDescriptor socket(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd.get(), number, 0)));
+  timeval timeout{};
+  socklen_t size = sizeof(timeout);
+  if (!socket || getsockopt(socket.get(), SOL_SOCKET, option, &timeout, &size) != 0)
+    return make_system_error("the timeout of a socket");
+  if (timeout.tv_sec == 0 && timeout.tv_usec == 0) return std::nullopt;
+  return 1000 * static_cast<uint64_t>(timeout.tv_sec) + (timeout.tv_usec + 999) / 1000;
+}
+
+Wait describe_file_lock(const Process& process, int number, bool is_ofd_lock,
+                        const EvidenceSources& sources) {
   const std::string target = process.read_link(fmt::format("fd/{}", number));
-  const std::string lock = find_awaited_lock(process.get_pid());
+  const auto locks = list_awaited_locks(is_ofd_lock ? -1 : process.get_pid());
+  std::set<std::string> held_locks;
   // /proc/locks names the process that took the lock. The holders are those that have its descriptor now.
   const Peer peer = find_holder(process.get_pid(), target, sources, [&](const Descriptor& holder) {
-    return !lock.empty() && read_file(holder.get_path("fdinfo")).value_or("").find(lock) != std::string::npos;
+    const std::string text = read_file(holder.get_path("fdinfo")).value_or("");
+    const auto lock =
+        std::ranges::find_if(locks, [&](const auto& line) { return text.find(line) != text.npos; });
+    if (lock != locks.end()) held_locks.insert(*lock);
+    return lock != locks.end();
   });
-  return {.kind = WaitKind::kFileLock, .object = escape_control_characters(target), .peer = peer};
+  // Of several contended ranges of the file, the awaited one is unknown.
+  return {.kind = WaitKind::kFileLock,
+          .object = escape_control_characters(target),
+          .peer = held_locks.size() == 1 ? peer : Peer()};
 }
 
 }  // namespace tgfs::process

@@ -27,13 +27,20 @@ struct EvidenceSources {
 
 struct MeasuredWait : evidence::Wait {
   uint64_t byte_count = 0;  // That the awaited TCP sockets have carried, and that the awaited files hold.
-  bool has_unknown_count = false;  // The kernel does not report on one of those sockets.
+  bool has_unknown_count = false;    // The kernel does not report on one of those sockets.
+  bool has_unknown_timeout = false;  // The wait may have a timeout other than `timeout_ms`.
 };
+
+// A wait for more descriptors has an unknown timeout.
+inline constexpr size_t kMaxDescriptorCount = 16384;
 
 // Describes the descriptor that is most likely to be the reason for the wait. Expands epoll descriptors.
 MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbers,
                                   const EvidenceSources& sources);
+// Returns the socket's `option`, SO_RCVTIMEO or SO_SNDTIMEO, or nothing if it is not set. Needs Linux 5.6.
+Result<std::optional<uint64_t>> read_socket_timeout_ms(const Process& process, int number, int option);
 // For a thread in `flock` or `fcntl`.
-evidence::Wait describe_file_lock(const Process& process, int number, const EvidenceSources& sources);
+evidence::Wait describe_file_lock(const Process& process, int number, bool is_ofd_lock,
+                                  const EvidenceSources& sources);
 
 }  // namespace tgfs::process

@@ -72,13 +72,18 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
       [=, counters = format_counters(process, *stat)](QueryContext& context) {
         baseline->observer.finish_round(context);
         auto activity = evidence::Activity::kUnknown;
+        bool may_have_changed = false;
         if (previous) {
-          for (const evidence::Thread& thread : previous->observer.finish_round(context).threads)
+          for (const evidence::Thread& thread : previous->observer.finish_round(context).threads) {
             activity = std::max(activity, thread.activity);
+            // Two samples compare only the frames, which include the globals only in Python.
+            may_have_changed |=
+                thread.activity == evidence::Activity::kRepeats && !previous->observer.has_interpreter();
+          }
         }
-        const std::string has_changed = activity == evidence::Activity::kUnknown
-                                            ? "unknown"
-                                            : fmt::to_string(activity >= evidence::Activity::kChanges);
+        std::string_view has_changed =
+            activity == evidence::Activity::kUnknown || may_have_changed ? "unknown" : "false";
+        if (activity >= evidence::Activity::kChanges) has_changed = "true";
         return fmt::format("{}state_changed: {}\nactivity: {}\n", counters, has_changed,
                            get_activity_name(activity));
       });
@@ -95,7 +100,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   if (!descendants) return forward_error(descendants);
   auto previous = std::exchange(children_, {});
   for (const ProcessPointer& child : *descendants) {
-    auto observer = std::move(previous[child->get_key()]);
+    auto observer = previous.contains(child->get_key()) ? std::move(previous[child->get_key()]) : nullptr;
     if (!observer) observer = std::make_unique<ProcessObserver>();
     auto& entry = children_[child->get_key()];
     if (children_.size() > kMaxChildCount) break;
@@ -103,6 +108,9 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
     if (status) entry = std::move(observer);
     if (!status && status.error().code == ESRCH) children_.erase(child->get_key());
   }
+  const auto has_same_key = [](const auto& left, const auto& right) { return left.first == right.first; };
+  have_children_changed_ |=
+      std::exchange(has_read_, true) && !std::ranges::equal(children_, previous, has_same_key);
   return format_with_names(range, queries, mutex_, [reader = shared_from_this()](QueryContext& context) {
     return reader->finish_round(context);
   });
@@ -110,11 +118,17 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
 
 std::string EvidenceReader::finish_round(QueryContext& queries) {
   evidence::Evidence evidence = observer_.finish_round(queries);
+  evidence.has_unobserved_work |= have_children_changed_;
   uint32_t index = 0;
   for (auto child = children_.begin(); child != children_.end(); ++child, ++index) {
     // A child that cannot be read may be the one that works.
     std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
-    if (child->second) threads = child->second->finish_round(queries).threads;
+    if (child->second) {
+      evidence::Evidence child_evidence = child->second->finish_round(queries);
+      evidence.has_unobserved_work |=
+          child_evidence.has_unobserved_work || child_evidence.traffic == evidence::Volume::kBulk;
+      threads = std::move(child_evidence.threads);
+    }
     for (evidence::Thread& thread : threads) {
       thread.child_index = index;
       evidence.threads.push_back(std::move(thread));

@@ -36,6 +36,8 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
 
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   ProcessObserver observer_;
+  bool has_read_ = false;
+  bool have_children_changed_ = false;  // Since the first read.
   // By process key, which is the order of their start. Null for one that could not be read.
   std::map<uint64_t, std::unique_ptr<ProcessObserver>> children_;
 };

@@ -13,7 +13,6 @@ namespace tgfs::process {
 namespace {
 
 using Kind = ProbeRequest::Kind;
-using Functions = std::vector<std::pair<std::string_view, uint64_t>>;  // With run-time addresses.
 
 constexpr size_t kMaxFunctionCount = 3;  // x86-64 has four debug registers.
 // A hit costs the thread up to 15 us, so a breakpoint disables itself.
@@ -24,6 +23,14 @@ constexpr std::string_view kClockNames =
 constexpr std::string_view kPollNames =
     "PMPI_Test PMPI_Iprobe PMPI_Testall PMPI_Testany PMPI_Testsome PMPI_Improbe PMPI_Request_get_status "
     "PMPI_Win_test PMPI_Win_sync";
+
+uint64_t read_hit_count(const FileDescriptor& event) {
+  uint64_t count = 0;
+  std::ignore = read(event.get(), &count, sizeof(count));
+  return count;
+}
+
+}  // namespace
 
 Functions find_functions(AddressSpace& address_space, bool (*is_selected_file)(std::string_view),
                          std::string_view names) {
@@ -36,14 +43,6 @@ Functions find_functions(AddressSpace& address_space, bool (*is_selected_file)(s
   }
   return functions;
 }
-
-uint64_t read_hit_count(const FileDescriptor& event) {
-  uint64_t count = 0;
-  std::ignore = read(event.get(), &count, sizeof(count));
-  return count;
-}
-
-}  // namespace
 
 struct LoopProbe::Breakpoints {
   // Replaces the breakpoints by those for the next poll functions, or for the clocks if none is left.

@@ -6,6 +6,12 @@
 
 namespace tgfs::process {
 
+using Functions = std::vector<std::pair<std::string_view, uint64_t>>;  // With run-time addresses.
+
+// `names` has spaces between the names, and outlives the result.
+Functions find_functions(AddressSpace& address_space, bool (*is_selected_file)(std::string_view),
+                         std::string_view names);
+
 struct LoopCounts {
   bool is_refused = false;  // The kernel gives no breakpoints, so the other members say nothing.
   bool is_counting = false;

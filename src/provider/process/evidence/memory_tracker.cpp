@@ -26,7 +26,7 @@ constexpr size_t kMaxVolatileWordCount = 8192;
 constexpr uint32_t kMaxEpochCount = 8;
 
 const re2::LazyRE2 kRuntimePath{
-    "/(lib(mpi|mpich|mpi_\\w+|open-pal|uc[mpst]|fabric)\\.so|mca_|(lib)?python3\\.)[^/]*$"};
+    "/(lib(mpi|mpich|mpi_\\w+|open-pal|uc[mpst]|fabric)\\.so|mca_\\w+_\\w+\\.so|(lib)?python3\\.)[^/]*$"};
 // A read of a device's mapping can have an effect.
 const re2::LazyRE2 kMemoryDevicePath{"^/dev/(shm/|zero|hugepages/)"};
 
@@ -152,6 +152,7 @@ void MemoryVerifier::append_parts(const MemoryBlock& block) {
 
 void MemoryVerifier::continue_pass(RemoteMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
                                    TimePoint deadline) {
+  has_overflowed_ |= !memory.has_page_map();
   if (has_overflowed_) return;
   if (regions != regions_) {
     regions_ = std::move(regions);

@@ -68,7 +68,7 @@ class MemoryVerifier {
                      TimePoint deadline);
   std::vector<StateWord> read_volatile_words(RemoteMemory& memory) const;
 
-  // Whether more memory has changed than can be volatile.
+  // Whether more memory has changed than can be volatile, or the memory is unreadable.
   bool has_overflowed() const { return has_overflowed_; }
   // Returns the first round of the current epoch, or nothing during the first pass.
   std::optional<uint32_t> get_epoch() const { return epoch_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "provider/process/evidence/clock_scan.h"
 #include "provider/process/stop_state.h"
 #include "provider/symbols/queried_rules.h"
 
@@ -28,7 +29,25 @@ constexpr uint64_t kSwitchesPerStop = 2;
 constexpr size_t kMinComputedPageCount = 8;
 constexpr size_t kMinRuntimePageCount = 64;
 
-ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
+constexpr uint64_t kMaxHeartbeatBytesPerSecond = 256;
+
+// Returns the signals whose handlers are the program's own. glibc catches 32 and 33, and MPICH SIGUSR1.
+uint64_t get_user_signals(AddressSpace& address_space) {
+  const auto is_mpich = [](std::string_view path) {
+    return path.find("/libmpich.") != path.npos || path.find("/libmpi.so.12") != path.npos;
+  };
+  return (address_space.list_files(is_mpich).empty() ? get_signal_bit(SIGUSR1) : 0) |
+         get_signal_bit(SIGUSR2) | get_signal_bit(SIGTERM) | ~(get_signal_bit(34) - 1);
+}
+
+// The kernel shows neither whether a POSIX timer is armed, nor when it expires.
+bool may_have_posix_timer(const Process& process) {
+  const auto timers = process.read_file("timers");
+  return !timers || !timers->empty();
+}
+
+ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, bool may_have_timer,
+                                    uint64_t user_signals) {
   const std::string io = process.read_thread_file(thread_id, "io").value_or("");
   const auto get_number = [&](std::string_view name) {
     return parse_leading_number(find_field(io, name).value_or(""));
@@ -40,7 +59,23 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
           get_number("rchar"),
           get_number("wchar"),
           get_number("read_bytes") + get_number("write_bytes"),
-          (status.caught_signals & get_signal_bit(SIGALRM)) != 0};
+          get_number("syscr") + get_number("syscw"),
+          may_have_timer || (status.caught_signals & get_signal_bit(SIGALRM)) != 0,
+          (status.caught_signals & user_signals) != 0,
+          status.state == 'D' &&
+              process.read_thread_file(thread_id, "wchan").value_or("").starts_with("balance_dirty_pages")};
+}
+
+// Returns the next instruction of each native frame outside the system's libraries and a communication call.
+std::vector<uint64_t> list_program_addresses(const ThreadSample& sample) {
+  const auto call = evidence::find_waiting_call(sample.lines);
+  std::vector<uint64_t> addresses;
+  for (const FrameSample& frame :
+       std::span(sample.frames)
+           .first(call ? sample.frame_indexes[call->frame_index] : sample.frames.size())) {
+    if (!frame.is_interpreted && frame.origin < CodeOrigin::kSystem) addresses.push_back(frame.instruction);
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -48,6 +83,7 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
 Status ProcessObserver::start_round(const Process& process, const EvidenceSources& sources,
                                     QueryContext& queries) {
   commit_samples();
+  exited_work_.add_round(process);
   if (is_asleep(process)) {
     for (auto& [thread_id, observed] : threads_) observed.tracker.add_idle_round();
   } else if (Status status = sample_process(process, sources, queries); !status) {
@@ -60,8 +96,11 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
       socket_byte_count += table->at(link).byte_count;
   }
   min_socket_byte_count_ = std::min(min_socket_byte_count_, socket_byte_count);
-  socket_traffic_ =
-      classify_volume(socket_byte_count - min_socket_byte_count_, sources.read_time - first_round_time_);
+  socket_byte_count -= min_socket_byte_count_;
+  const Duration duration = sources.read_time - first_round_time_;
+  socket_traffic_ = classify_volume(socket_byte_count, duration);
+  exceeds_heartbeat_rate_ =
+      socket_byte_count > kMaxHeartbeatBytesPerSecond * (1 + duration / std::chrono::seconds(1));
 
   if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
   size_t byte_count = (pages_ ? pages_->count_bytes() : 0) + (verifier_ ? verifier_->count_bytes() : 0);
@@ -110,10 +149,13 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
       observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
   }
 
+  const uint64_t user_signals = get_user_signals(*address_space);
+  const bool may_have_timer = may_have_posix_timer(process);
   // Before the samples, whose stops the threads take a while to return from.
   for (const pid_t thread_id : sampler.get_thread_ids()) {
+    has_new_thread_ |= round_count_ > 0 && !threads_.contains(thread_id);
     ObservedThread& observed = threads_[thread_id];
-    observed.pending_counters = read_thread_counters(process, thread_id);
+    observed.pending_counters = read_thread_counters(process, thread_id, may_have_timer, user_signals);
     observed.pending_counters.loop =
         observed.probe.update_counts(*address_space, thread_id, observed.tracker.make_probe_request());
   }
@@ -127,7 +169,11 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   const bool has_run = round_count_ > 0 || samples->front().wait.kind == WaitKind::kNone;
   for (ThreadSample& sample : *samples) {
     name_frames(sample, queries);
-    threads_[sample.thread_id].pending_samples.push_back(std::move(sample));
+    ObservedThread& observed = threads_[sample.thread_id];
+    if (!observed.can_reach_clock_read.has_value() && observed.tracker.needs_memory_verification())
+      observed.can_reach_clock_read = can_reach_clock_read(*address_space, list_program_addresses(sample));
+    observed.pending_counters.can_reach_clock_read = observed.can_reach_clock_read.value_or(false);
+    observed.pending_samples.push_back(std::move(sample));
   }
   std::erase_if(threads_, [](const auto& entry) { return entry.second.pending_samples.empty(); });
 
@@ -195,11 +241,9 @@ bool ProcessObserver::is_alone(const ObservedThread& observed) const {
 
 bool ProcessObserver::needs_memory_verification() const {
   const std::vector<evidence::Thread> threads = describe_process().threads;
-  // A rank that advances, or that waits for other ranks, needs no proof of a loop.
+  // A rank that advances needs no proof of a loop.
   if (threads.empty() || threads.front().activity == Activity::kAdvances ||
-      threads.front().moved_data == Volume::kBulk ||
-      (threads.front().activity == Activity::kIdle && evidence::find_waiting_call(threads.front().frames) &&
-       !threads_.at(main_thread_id_).tracker.needs_memory_verification())) {
+      threads.front().moved_data == Volume::kBulk) {
     return false;
   }
   return std::ranges::any_of(threads_, [&](const auto& entry) {
@@ -241,21 +285,28 @@ evidence::Evidence ProcessObserver::describe_process() const {
     const bool was_signaled = thread.wait.kind == WaitKind::kCondition && !thread.wait.system_call.empty() &&
                               !thread.wait.timeout_ms && thread.activity > Activity::kIdle;
     const bool may_do_work = !thread.is_library_thread || was_signaled || thread.is_busy ||
-                             thread.activity == Activity::kAdvances || thread.wait.kind == WaitKind::kSleep ||
+                             thread.activity >= Activity::kChanges || thread.wait.kind == WaitKind::kSleep ||
                              thread.wait.kind == WaitKind::kFile;
-    // Such as a `threading.Timer`, which has only frames of the standard library.
-    const bool is_timer =
-        thread.has_pending_timer && std::ranges::any_of(thread.frames, evidence::is_python_frame);
-    return !awaited_indexes.contains(thread.index) && !is_working && !is_timer &&
+    // Such as a `threading.Timer` or the worker of a pool, which has only frames of the standard library.
+    const bool runs_python = (thread.has_pending_timer || thread.activity > Activity::kIdle) &&
+                             std::ranges::any_of(thread.frames, evidence::is_python_frame);
+    return !awaited_indexes.contains(thread.index) && !is_working && !runs_python &&
            (thread.location.empty() || !may_do_work);
   });
 
-  // A few bytes on a socket are a heartbeat. Another thread's messages are no evidence about the main thread.
+  evidence.has_unobserved_work = has_new_thread_ || exited_work_.has_exited_work();
+
+  // Another thread's messages are no evidence about the main thread.
   const ObservedThread& main_thread = threads_.at(main_thread_id_);
   if (pages_ && pages_->has_shared_change && main_thread.tracker.has_run())
     evidence.traffic =
         pages_->shared_round_count > 1 && is_alone(main_thread) ? Volume::kBulk : Volume::kLittle;
-  if (socket_traffic_ == Volume::kBulk) evidence.traffic = Volume::kBulk;
+  // A few bytes on a socket may be the heartbeat of another thread.
+  const bool has_other_sender = std::ranges::any_of(threads_, [&](const auto& entry) {
+    return entry.first != main_thread_id_ && entry.second.tracker.has_run();
+  });
+  if (exceeds_heartbeat_rate_ || !has_other_sender)
+    evidence.traffic = std::max(evidence.traffic, socket_traffic_);
   return evidence;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/common/memory_budget.h"
+#include "provider/process/evidence/exited_work.h"
 #include "provider/process/evidence/thread_sampler.h"
 
 namespace tgfs::process {
@@ -15,6 +16,7 @@ class ProcessObserver {
   // Returns the facts of all rounds so far, without the idle threads of libraries. The last round counts once
   // its names have arrived or `queries` has expired. Does not block.
   evidence::Evidence finish_round(QueryContext& queries);
+  bool has_interpreter() const { return has_interpreter_; }
 
  private:
   struct ObservedThread {
@@ -22,6 +24,7 @@ class ProcessObserver {
     LoopProbe probe;
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
+    std::optional<bool> can_reach_clock_read;  // Empty until its loop needs a proof.
   };
 
   // Whether samples would equal those of the first round, because no thread has run since.
@@ -49,6 +52,9 @@ class ProcessObserver {
   DescriptorTable sockets_;
   uint64_t min_socket_byte_count_ = UINT64_MAX;
   evidence::Volume socket_traffic_ = evidence::Volume::kNone;
+  bool exceeds_heartbeat_rate_ = false;  // On its sockets.
+  ExitedWorkDetector exited_work_;
+  bool has_new_thread_ = false;
   bool has_interpreter_ = false;
 };
 

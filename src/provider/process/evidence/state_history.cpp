@@ -52,8 +52,23 @@ bool is_current_time(std::span<const StateWord> words, size_t index) {
          std::ranges::any_of(neighbors.first(std::min<size_t>(neighbors.size(), 8)), is_clock_offset);
 }
 
+// Whether two doubles differ by the time between their samples, in seconds or a smaller unit.
+bool is_elapsed_time(uint64_t value, uint64_t earlier_value, const StateSample& later,
+                     const StateSample& earlier) {
+  if (!later.max_age || !earlier.max_age) return false;
+  using Seconds = std::chrono::duration<double>;
+  const double seconds = Seconds(later.time - earlier.time).count();
+  const double tolerance = Seconds(std::max(*later.max_age, *earlier.max_age)).count() + seconds / 10;
+  const double difference = std::abs(std::bit_cast<double>(value) - std::bit_cast<double>(earlier_value));
+  return std::ranges::any_of(std::array{1.0, 1e3, 1e6, 1e9}, [&](double units_per_second) {
+    return difference / units_per_second > seconds / 2 &&
+           std::abs(difference / units_per_second - seconds) <= tolerance;
+  });
+}
+
 // A register that only one of the samples knows is skipped.
-Change compare_samples(const StateSample& earlier, std::span<const StateWord> later_words) {
+Change compare_samples(const StateSample& earlier, const StateSample& later,
+                       std::span<const StateWord> later_words) {
   Change change = Change::kNone;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
   int64_t frame_step = 0;
@@ -71,6 +86,10 @@ Change compare_samples(const StateSample& earlier, std::span<const StateWord> la
       continue;
     }
     const int64_t step = std::abs(subtract_counters(word.value, match->value));
+    if (step == 0 && is_elapsed_time(word.value, match->value, later, earlier)) {
+      change = std::max(change, Change::kCounter);
+      continue;
+    }
     if (counter_step == 0) counter_step = step;
     if (frame_step == 0 && !word.is_global) frame_step = step;
     if (step == 0 || (!word.is_global && step != frame_step)) return Change::kOther;
@@ -108,7 +127,7 @@ void StateHistory::add_sample(uint32_t round, StateSample sample) {
 
   if (const auto entry = references_.find(sample.position); entry != references_.end()) {
     const Reference& reference = entry->second;
-    const Change change = compare_samples(reference.sample, compared_words);
+    const Change change = compare_samples(reference.sample, sample, compared_words);
     record_match(reference.round, change);
     has_other_change_ |= change == Change::kOther;
     if (reference.initial_change == Change::kUnknown) return;

@@ -24,6 +24,8 @@ struct StateSample {
   uint64_t position = 0;  // A digest of the instruction and of its callers.
   std::vector<StateWord> words;
   size_t cyclic_word_count = 0;  // This many leading words are known to recur, so they are not compared.
+  TimePoint time;
+  std::optional<Duration> max_age;  // Of the words, if the thread is in a wait with a timeout.
 };
 
 // The difference between two samples with one position. kClocks includes global flags.

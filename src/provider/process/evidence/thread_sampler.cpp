@@ -1,7 +1,6 @@
 #include "provider/process/evidence/thread_sampler.h"
 
 #include <re2/re2.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -69,10 +68,8 @@ void add_thread_memory(ThreadMemory& memory, const ThreadSample& sample) {
       std::min(sample.stack_words.size() * sizeof(uint64_t), kSampledStackBytes / 2);
   memory.addresses.insert_range(sample.stack_address, sample.stack_address + sampled_bytes);
   memory.stack_pointers.insert(sample.stack_address);
-  uint64_t head = 0;
-  size_t size = 0;
-  if (syscall(SYS_get_robust_list, sample.thread_id, &head, &size) == 0 && head % sizeof(head) == 0 &&
-      head < INT64_MAX)
+  const uint64_t head = find_robust_list(sample.thread_id).value_or(UINT64_MAX);
+  if (head % sizeof(head) == 0 && head < INT64_MAX)
     memory.addresses.insert_range(head, head + kThreadDescriptorBytes);
 }
 

@@ -1,7 +1,11 @@
 #include "provider/process/evidence/thread_tracker.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "base/common/communication_frames.h"
 
 namespace tgfs::process {
 namespace {
@@ -20,6 +24,8 @@ constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template tha
 constexpr uint64_t kMinBulkBytes = 16 << 10;
 constexpr uint64_t kMinBulkBytesPerSecond = 1 << 10;
 constexpr uint64_t kMaxPollingSleepMs = 1000;
+// Of a communication call. PyTorch's defaults, from 5 min on, are guards against a hang.
+constexpr uint64_t kMaxCallTimeoutMs = 240'000;
 constexpr uint64_t kMaxBreakpointSkidBytes = 64;
 constexpr uint64_t kMinPollCount = 8;  // Open MPI reads the clock in one of this many polls.
 // The stops of one round cost a thread less.
@@ -36,9 +42,33 @@ bool is_spinning_in_runtime(const ThreadSample& sample) {
   return false;
 }
 
+// Returns the number of lines up to the last function of the program that only has a library's prefix.
+uint32_t count_program_lines(const ThreadSample& sample) {
+  static const re2::LazyRE2 internal_name{"^(ompix?_|opal_|mca_|oshmem_)"};
+  static const re2::LazyRE2 unreserved_name{"^(shmem|nccl)"};
+  static const re2::LazyRE2 library_name{
+      "^(lib.*(mpi|open-pal|shmem|sma|ccl|torch|mca_).*|mca_\\w+_\\w+)\\.so"};
+  uint32_t count = 0;
+  for (uint32_t index = 0; index < sample.lines.size(); ++index) {
+    const std::string& line = sample.lines[index];
+    if (!is_communication_frame(line)) continue;
+    const auto& file = sample.frames[sample.frame_indexes[index]].frame.file;
+    if (file && RE2::PartialMatch(std::string(file->get_name()), *library_name)) break;
+    // A public function counts in any file, because its library can be linked statically.
+    const auto call = evidence::find_waiting_call(std::span(&line, 1));
+    const bool is_internal =
+        RE2::PartialMatch(line, *internal_name)
+            ? !call || !call->name.starts_with("MPI_")
+            : RE2::PartialMatch(line, *unreserved_name) && call && call->kind == CallKind::kInternal;
+    if (!is_internal) break;
+    count = index + 1;
+  }
+  return count;
+}
+
 // A function of the program that the library calls back, such as a reduction, is no part of the wait.
-std::optional<evidence::Call> find_call(const ThreadSample& sample) {
-  auto call = evidence::find_waiting_call(sample.lines);
+std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t program_line_count) {
+  auto call = evidence::find_waiting_call(sample.lines, program_line_count);
   if (!call) return call;
   const std::span frames = std::span(sample.frames).subspan(sample.frame_indexes[call->frame_index]);
   const auto is_callback = [&](const FrameSample& inner) {
@@ -86,6 +116,8 @@ bool is_in_awaited_condition(const ThreadSample& sample, uint64_t address) {
 // counters and deadlines, and the native frames between interpreted ones hold only temporary objects.
 StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool has_registers) {
   StateSample state;
+  state.time = sample.time;
+  if (sample.wait.timeout_ms) state.max_age = std::chrono::milliseconds(*sample.wait.timeout_ms);
   std::vector<uint64_t> instructions;
   size_t first_native_index = 0;
   for (size_t index = 0; index < frame_count; ++index) {
@@ -154,6 +186,7 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
       timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
   if (!has_polled()) poll_frame_ = counters.loop.poll_function;
   record_transfer(last_sample, counters);
+  has_used_cpu_ |= counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinIterationCpuTime;
   counters_ = counters;
   last_time_ = last_sample.time;
   for (const ThreadSample& sample : samples) add_sample(round, sample);
@@ -196,14 +229,22 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
                                  counters.read_byte_count == counters_.read_byte_count &&
                                  counters.written_byte_count == counters_.written_byte_count &&
                                  (wait.kind != WaitKind::kSocket || wait.byte_count == 0);
-  if (is_transfer && evidence::Wait(wait) == last_wait_ &&
-      (has_woken_in_call || wait.byte_count > last_wait_.byte_count))
-    ++transfer_round_count_;
+  // A signal restarts the call, which only a socket's own calls do not count.
+  const bool may_have_no_data =
+      counters.transfer_call_count != counters_.transfer_call_count ||
+      (counters.may_have_timer && wait.kind == WaitKind::kSocket) ||
+      (counters.is_throttled && counters.storage_byte_count == counters_.storage_byte_count);
+  if (is_transfer && evidence::Wait(wait) == last_wait_) {
+    if ((has_woken_in_call && !may_have_no_data) || wait.byte_count > last_wait_.byte_count)
+      ++transfer_round_count_;
+    has_unexplained_wake_ |= has_woken_in_call && may_have_no_data;
+  }
   last_wait_ = std::move(wait);
 }
 
 void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
-  const auto call = find_call(sample);
+  const uint32_t program_line_count = count_program_lines(sample);
+  const auto call = find_call(sample, program_line_count);
   const bool is_poll = call && call->kind == CallKind::kPoll;
   if (is_poll) poll_frame_ = evidence::get_function_name(sample.lines[call->frame_index]);
   // Without its callers, the sample would seem to be in another call.
@@ -215,7 +256,10 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
       std::max(address, return_address_) - std::min(address, return_address_) <= kMaxBreakpointSkidBytes)
     return;
   const bool is_running = sample.wait.kind == WaitKind::kNone;
-  evidence::Thread thread{.index = sample.thread_index, .wait = sample.wait, .frames = sample.lines};
+  evidence::Thread thread{.index = sample.thread_index,
+                          .program_frame_count = program_line_count,
+                          .wait = sample.wait,
+                          .frames = sample.lines};
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
   const bool is_waking = is_running && !call && !sample.lines.empty() &&
                          sample.frames.back().origin == CodeOrigin::kSystem &&
@@ -243,6 +287,9 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     const WaitKind kind = thread.wait.kind;
     if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock)
       thread.wait = {};
+    if (!is_poll && sample.wait.timeout_ms > kMaxPollingSleepMs &&
+        sample.wait.timeout_ms <= kMaxCallTimeoutMs)
+      thread.wait.timeout_ms = sample.wait.timeout_ms;
   }
 
   const size_t own_frame_count =
@@ -277,7 +324,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   }
 
   const bool is_package_wait = is_interpreting_ && own_frame->origin == CodeOrigin::kInstalled &&
-                               sample.wait.timeout_ms && sample.wait.kind != WaitKind::kSleep &&
+                               sample.wait.timeout_ms &&
+                               sample.wait.peer.kind >= evidence::Peer::Kind::kParent &&
                                std::ranges::none_of(sample.frames, &FrameSample::is_event_loop);
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
@@ -305,7 +353,7 @@ Change ThreadTracker::get_change(const StateHistory& history) const {
 
 bool ThreadTracker::may_have_deadline() const {
   const LoopCounts& loop = counters_.loop;
-  if (has_read_clock_ && is_busy()) return true;
+  if (counters_.can_reach_clock_read || (has_read_clock_ && is_busy())) return true;
   if (loop.is_refused) return has_read_clock_ || mostly_sleeps();
   // These waits read the clock themselves, and so does a polled library in some of its calls.
   const auto is_timed_condition = [](const std::string& frame) {
@@ -320,7 +368,14 @@ bool ThreadTracker::may_have_deadline() const {
 
 Activity ThreadTracker::classify_activity(bool is_alone) const {
   if (round_count_ < 2) return Activity::kUnknown;
-  if (stopped_count_ == sample_count_ || (!has_run() && !has_other_position_)) return Activity::kIdle;
+  if (stopped_count_ == sample_count_) {
+    // It may have been resumed between two samples.
+    const Change change = frame_history_.get_change(false);  // Unknown if it has not run since one sample.
+    const bool has_resumed =
+        has_other_position_ || has_used_cpu_ || (change != Change::kNone && change != Change::kUnknown);
+    return has_resumed ? Activity::kChanges : Activity::kIdle;
+  }
+  if (!has_run() && !has_other_position_) return Activity::kIdle;
   const Change change = get_recent_change(frame_history_);
   if (blocking_call_count_ > 0 && has_other_position_)
     return change <= Change::kClocks ? Activity::kChanges : Activity::kAdvances;
@@ -346,9 +401,11 @@ bool ThreadTracker::needs_memory_verification() const {
   const Activity activity = classify_activity(true);
   // Without a breakpoint, only the memory tells one call from a loop of equal calls.
   const bool may_repeat_call = activity == Activity::kIdle && is_in_call() && counters_.loop.is_refused;
+  const bool renews_wait =
+      activity == Activity::kIdle && is_in_library_wait_ && mostly_sleeps() && has_run() && !is_in_call();
   return !shown_thread_.location.empty() &&
          (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling()) ||
-          may_repeat_call);
+          may_repeat_call || renews_wait);
 }
 
 std::optional<ProbeRequest> ThreadTracker::make_probe_request() const {
@@ -360,7 +417,8 @@ std::optional<ProbeRequest> ThreadTracker::make_probe_request() const {
                         shown_thread_.wait.timeout_ms <= kMaxPollingSleepMs;
   if (may_poll && classify_activity(true) != Activity::kAdvances)
     return ProbeRequest{Kind::kPossiblePoller, wake_address_};
-  if (!needs_memory_verification()) return std::nullopt;
+  // A package that renews its wait reads the clock for each timeout.
+  if (!needs_memory_verification() || classify_activity(true) == Activity::kIdle) return std::nullopt;
   const uint64_t address = wake_address_ != 0 ? wake_address_ : return_address_;
   if (address == 0 || (is_busy() && !has_polled())) return ProbeRequest{Kind::kBusyLoop, sample_address_};
   return ProbeRequest{Kind::kWaitingLoop, address};
@@ -370,6 +428,8 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   evidence::Thread thread = shown_thread_;
   thread.activity = classify_activity(is_alone);
   thread.is_busy = is_busy();
+  thread.handles_signals = thread.wait.kind == WaitKind::kSignal &&
+                           (counters_.catches_user_signal || thread.wait.system_call == "rt_sigtimedwait");
   // A library that waits for data renews its timeout.
   const bool awaits_data = thread.wait.kind == WaitKind::kPipe || thread.wait.kind == WaitKind::kSocket;
   thread.has_pending_timer =
@@ -387,7 +447,8 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
           ? Volume::kBulk
           : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count),
                             last_time_ - first_time_);
-  if (last_wait_.has_unknown_count) thread.moved_data = std::max(thread.moved_data, Volume::kUnknown);
+  if (last_wait_.has_unknown_count || has_unexplained_wake_)
+    thread.moved_data = std::max(thread.moved_data, Volume::kUnknown);
 
   if (has_polled() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
     thread.frames.erase(std::find(thread.frames.rbegin(), thread.frames.rend(), thread.location).base(),
@@ -402,10 +463,14 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
     thread.memory_change = MemoryChange::kPending;
     return thread;
   }
-  // The expiry of `alarm` is not visible.
-  thread.may_have_deadline = counters_.catches_alarm && thread.wait.kind == WaitKind::kSignal;
+  // No signal ends a communication call, a stop, or a wait for a mutex or a thread.
+  const WaitKind kind = thread.wait.kind;
+  const bool is_interruptible = !is_in_call() && kind != WaitKind::kStopped && kind != WaitKind::kMutex &&
+                                kind != WaitKind::kJoin && kind != WaitKind::kGil;
+  thread.may_have_deadline = is_interruptible && (counters_.may_have_timer || last_wait_.has_unknown_timeout);
   if (!needs_memory_verification()) return thread;
-  thread.may_have_deadline = !is_in_call() && (counters_.catches_alarm || may_have_deadline());
+  thread.may_have_deadline |=
+      thread.activity != Activity::kIdle && (counters_.may_have_timer || may_have_deadline());
   // Without breakpoints the deadline can't be excluded, so a pending proof would only extend the observation.
   const bool is_undecidable = thread.may_have_deadline && loop.is_refused && !has_polled();
   // A change since the last verified round counts as well.

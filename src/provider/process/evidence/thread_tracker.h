@@ -51,8 +51,12 @@ struct ThreadCounters {
   int64_t wake_count = 0;  // Its voluntary context switches, without those that tgfs caused.
   uint64_t read_byte_count = 0;
   uint64_t written_byte_count = 0;
-  uint64_t storage_byte_count = 0;  // In whole pages, also of mapped files and asynchronous I/O.
-  bool catches_alarm = false;
+  uint64_t storage_byte_count = 0;    // In whole pages, also of mapped files and asynchronous I/O.
+  uint64_t transfer_call_count = 0;   // The returns of reads and writes, also of interrupted ones.
+  bool may_have_timer = false;        // A timer whose expiry is not visible may signal it.
+  bool catches_user_signal = false;   // SIGUSR1, SIGUSR2, SIGTERM or a real-time signal.
+  bool is_throttled = false;          // It sleeps at the limit of dirty pages, and wakes periodically.
+  bool can_reach_clock_read = false;  // That no breakpoint counts.
   LoopCounts loop;
 };
 
@@ -113,6 +117,7 @@ class ThreadTracker {
 
   uint32_t round_count_ = 0;
   uint32_t transfer_round_count_ = 0;  // In which data moved within one call.
+  bool has_unexplained_wake_ = false;  // Within one call, by data or by a timer.
   TimePoint first_time_;
   TimePoint last_time_;
   TimePoint timer_expiry_ = kNever;  // Of the first wait that was seen.
@@ -149,10 +154,11 @@ class ThreadTracker {
   std::optional<uint64_t> first_position_;
   bool has_other_position_ = false;
   bool is_interpreting_ = false;  // In its last sample.
+  bool has_used_cpu_ = false;     // In one round, more than its stops cost.
   bool has_read_clock_ = false;
   bool has_counter_ = false;  // Beside the index of its inner loop.
   bool has_unknown_registers_ = false;
-  bool is_in_library_wait_ = true;  // In every sample, in a wait that a library renews after each timeout.
+  bool is_in_library_wait_ = true;  // In every sample, a package waits with a timeout for a parent or child.
 };
 
 }  // namespace tgfs::process

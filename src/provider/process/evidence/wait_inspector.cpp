@@ -1,7 +1,9 @@
 #include "provider/process/evidence/wait_inspector.h"
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -10,6 +12,7 @@
 #include <cstring>
 
 #include "base/common/text.h"
+#include "provider/process/evidence/shared_mutex.h"
 #include "provider/process/stop_state.h"
 
 namespace tgfs::process {
@@ -19,6 +22,8 @@ using Arguments = std::array<uint64_t, 6>;
 using evidence::Peer;
 using evidence::Wait;
 using evidence::WaitKind;
+
+constexpr size_t kMaxPollEntryCount = 1 << 20;  // The default of fs.nr_open.
 
 // The start of glibc's pthread_mutex_t, which is the same on all 64-bit architectures.
 struct MutexHeader {
@@ -33,20 +38,38 @@ std::vector<int> read_awaited_descriptors(unwind::Memory& memory, Shape shape, c
   if (shape == Shape::kDescriptor) return {static_cast<int>(arguments[0])};
   std::vector<int> numbers;
   if (shape == Shape::kPoll) {
-    std::vector<pollfd> entries(std::min<uint64_t>(arguments[1], FD_SETSIZE), {.fd = -1});
+    std::vector<pollfd> entries(std::min<uint64_t>(static_cast<uint32_t>(arguments[1]), kMaxPollEntryCount),
+                                {.fd = -1});
     memory.read_bytes(arguments[0], std::as_writable_bytes(std::span(entries)));
     for (const pollfd& entry : entries) {
       if (entry.fd >= 0) numbers.push_back(entry.fd);
     }
     return numbers;
   }
+  const size_t bit_count = std::min<size_t>(static_cast<uint32_t>(arguments[0]), kMaxPollEntryCount);
   for (const uint64_t address : {arguments[1], arguments[2]}) {
-    const fd_set set = memory.read_value<fd_set>(address).value_or(fd_set{});
-    for (int number = 0; number < std::min(static_cast<int>(arguments[0]), FD_SETSIZE); ++number) {
-      if (FD_ISSET(number, &set)) numbers.push_back(number);
+    std::vector<uint64_t> words((bit_count + 63) / 64);
+    memory.read_bytes(address, std::as_writable_bytes(std::span(words)));
+    for (size_t number = 0; number < bit_count; ++number) {
+      if ((words[number / 64] >> number % 64 & 1) != 0) numbers.push_back(static_cast<int>(number));
     }
   }
   return numbers;
+}
+
+// Adds the timeout that the socket `number` imposes on the call of `wait`.
+void add_socket_timeout(const Process& process, int number, MeasuredWait& wait) {
+  const bool is_receive = wait.system_call.starts_with("re") || wait.system_call.starts_with("accept") ||
+                          wait.system_call == "preadv2" || wait.system_call == "splice";
+  const auto timeout_ms = read_socket_timeout_ms(process, number, is_receive ? SO_RCVTIMEO : SO_SNDTIMEO);
+  wait.timeout_ms = timeout_ms.value_or(std::nullopt);
+  wait.has_unknown_timeout = !timeout_ms;
+}
+
+// In glibc's thread descriptor, the thread's ID shortly precedes the head of its robust mutexes.
+bool is_thread_id_address(pid_t thread_id, uint64_t address) {
+  constexpr uint64_t kMaxDistanceBytes = 32;
+  return find_robust_list(thread_id).value_or(0) - address <= kMaxDistanceBytes;
 }
 
 std::string read_path(unwind::Memory& memory, uint64_t address) {
@@ -64,6 +87,12 @@ std::string read_stop_signal(const Process& process) {
 
 }  // namespace
 
+std::optional<uint64_t> find_robust_list(pid_t thread_id) {
+  uint64_t head = 0;
+  size_t size = 0;
+  return syscall(SYS_get_robust_list, thread_id, &head, &size) == 0 ? std::optional(head) : std::nullopt;
+}
+
 MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
                                           const std::optional<BlockedContext>& context) const {
   if (!context) return {};
@@ -71,32 +100,46 @@ MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
   if (state == 'T') return {{.kind = WaitKind::kStopped, .object = read_stop_signal(process_)}};
   if (state == 't') return {{.kind = WaitKind::kStopped, .object = "a debugger"}};
   // Outside a system call, a thread sleeps only in a page fault. It may have woken since `context` was read.
-  if (!context->system_call) return {{.kind = state == 'R' ? WaitKind::kNone : WaitKind::kFile}};
+  if (!context->system_call)
+    return {{.kind = state == 'R' || state == 'Z' ? WaitKind::kNone : WaitKind::kFile}};
 
   Arguments arguments{};
   for (size_t index = 0; index < arguments.size(); ++index)
     arguments[index] = context->registers[arch::kArgumentRegisters[index]].value_or(0);
   const CallType* type = find_call_type(*context->system_call, arguments);
-  if (type == nullptr)
-    return {{.kind = WaitKind::kOther, .system_call = std::to_string(*context->system_call)}};
-  MeasuredWait wait = describe_arguments(type->shape, arguments);
+  if (type == nullptr) {
+    MeasuredWait wait{{.kind = WaitKind::kOther, .system_call = std::to_string(*context->system_call)}};
+    wait.has_unknown_timeout = state != 'D';  // A wait with a timeout is interruptible.
+    return wait;
+  }
+  MeasuredWait wait = describe_arguments(thread_id, type->shape, arguments);
   wait.system_call = type->name;
-  if (const auto timeout_ms = read_call_timeout_ms(memory_, *type, arguments)) wait.timeout_ms = timeout_ms;
+  if ((wait.kind == WaitKind::kSocket || wait.kind == WaitKind::kConnection) &&
+      type->shape == Shape::kDescriptor && !type->name.starts_with("epoll"))
+    add_socket_timeout(process_, static_cast<int>(arguments[0]), wait);
+  if (const auto timeout_ms = read_call_timeout_ms(memory_, *type, arguments))
+    wait.timeout_ms = std::min(*timeout_ms, wait.timeout_ms.value_or(UINT64_MAX));
+  if (type->number == SYS_rt_sigtimedwait) {
+    const uint64_t signals = memory_.read_value<uint64_t>(arguments[0]).value_or(UINT64_MAX);
+    wait.has_unknown_timeout = (signals & get_signal_bit(SIGALRM)) != 0;
+  }
   if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
     wait.kind = WaitKind::kSignal;
   return wait;
 }
 
-MeasuredWait WaitInspector::describe_arguments(Shape shape, const Arguments& arguments) const {
+MeasuredWait WaitInspector::describe_arguments(pid_t thread_id, Shape shape,
+                                               const Arguments& arguments) const {
   switch (shape) {
     case Shape::kPath:
     case Shape::kPathAt:
       return {
           {.kind = WaitKind::kFile, .object = read_path(memory_, arguments[shape == Shape::kPath ? 0 : 1])}};
     case Shape::kFutex:
-      return {describe_futex(arguments)};
+      return {describe_futex(thread_id, arguments)};
     case Shape::kFileLock:
-      return {describe_file_lock(process_, static_cast<int>(arguments[0]), sources_)};
+      return {describe_file_lock(process_, static_cast<int>(arguments[0]),
+                                 static_cast<int>(arguments[1]) == F_OFD_SETLKW, sources_)};
     case Shape::kSleep:
       return {{WaitKind::kSleep}};
     case Shape::kSignal:
@@ -105,12 +148,16 @@ MeasuredWait WaitInspector::describe_arguments(Shape shape, const Arguments& arg
       return {{.kind = WaitKind::kChild, .peer = {Peer::Kind::kChild}}};
     case Shape::kCondition:
       return {{WaitKind::kCondition}};
+    case Shape::kFile:
+      return {{WaitKind::kFile}};
+    case Shape::kOther:
+      return {{WaitKind::kOther}};
     default:
       return describe_descriptors(process_, read_awaited_descriptors(memory_, shape, arguments), sources_);
   }
 }
 
-Wait WaitInspector::describe_futex(const Arguments& arguments) const {
+Wait WaitInspector::describe_futex(pid_t thread_id, const Arguments& arguments) const {
   const uint64_t address = arguments[0];
   const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
   const auto expected_value = static_cast<uint32_t>(arguments[2]);
@@ -138,13 +185,19 @@ Wait WaitInspector::describe_futex(const Arguments& arguments) const {
   if ((has_owner_in_word || is_plain_mutex) && mutex->owner_id > 0 && mutex->owner_id < (1 << kPidBitCount)) {
     wait.kind = WaitKind::kMutex;
     // A wait with a timeout is no part of a deadlock.
-    if (!wait.timeout_ms) wait.peer = find_lock_owner(mutex->owner_id);
-    if (is_shared && wait.peer.kind == Peer::Kind::kExitedThread && kill(mutex->owner_id, 0) == 0)
-      wait.peer = sources_.find_peer(process_.get_pid(), mutex->owner_id);
+    if (wait.timeout_ms) return wait;
+    wait.peer = find_lock_owner(mutex->owner_id);
+    const auto owner =
+        is_shared ? find_shared_mutex_owner(process_, address, mutex->owner_id, sources_) : std::nullopt;
+    // Another process may unlock a mutex that the waiter has locked twice.
+    const bool is_other_thread =
+        wait.peer.kind == Peer::Kind::kThread && thread_ids_[wait.peer.number] != thread_id;
+    if (owner && (owner->kind != Peer::Kind::kSelf || !is_other_thread)) wait.peer = *owner;
   } else if (is_shared && !wait.timeout_ms && expected_value > 2) {
     // pthread_join waits on the word that holds the ID of the thread, which the kernel clears at its exit.
     const Peer joined = find_lock_owner(static_cast<pid_t>(expected_value));
-    if (joined.kind == Peer::Kind::kThread) wait = {.kind = WaitKind::kJoin, .peer = joined};
+    if (joined.kind == Peer::Kind::kThread && is_thread_id_address(thread_ids_[joined.number], address))
+      wait = {.kind = WaitKind::kJoin, .peer = joined};
   }
   return wait;
 }

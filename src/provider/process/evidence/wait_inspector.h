@@ -7,6 +7,9 @@
 
 namespace tgfs::process {
 
+// Returns the address of the head of the thread's robust mutexes.
+std::optional<uint64_t> find_robust_list(pid_t thread_id);
+
 // Serves one read of one process, and stops no thread.
 class WaitInspector {
  public:
@@ -20,8 +23,9 @@ class WaitInspector {
   MeasuredWait describe_wait(pid_t thread_id, const std::optional<BlockedContext>& context) const;
 
  private:
-  MeasuredWait describe_arguments(Shape shape, const std::array<uint64_t, 6>& arguments) const;
-  evidence::Wait describe_futex(const std::array<uint64_t, 6>& arguments) const;
+  MeasuredWait describe_arguments(pid_t thread_id, Shape shape,
+                                  const std::array<uint64_t, 6>& arguments) const;
+  evidence::Wait describe_futex(pid_t thread_id, const std::array<uint64_t, 6>& arguments) const;
   // `namespace_id` is a thread's ID as the process itself sees it.
   evidence::Peer find_lock_owner(pid_t namespace_id) const;
 

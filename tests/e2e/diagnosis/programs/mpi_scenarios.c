@@ -217,7 +217,7 @@ static void run_tested_request(void) {
 static void run_sleeping_pollers(void) {
   MPI_Request request;
   int is_done = 0;
-  if (enter_if_rank(1)) MPI_Barrier(MPI_COMM_WORLD);  // at sleeping_pollers
+  if (enter_if_rank(1)) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Irecv(&is_done, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
   signal_if(1);
   for (long count = 0; !is_done; sink = (double)++count, usleep(5000))

@@ -76,5 +76,20 @@ TEST(ThreadTrackerTest, SleepingLoopWithoutBreakpointsHasNoPendingProof) {
   }
 }
 
+TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
+  ThreadSample sample = make_poll_sample(kFirstCallSite, 0);
+  sample.lines.back() = sample.wait.system_call = "write";
+  sample.frames.back().origin = CodeOrigin::kSystem;
+  sample.wait.kind = evidence::WaitKind::kFile;
+  for (const bool is_throttled : {false, true}) {
+    ThreadTracker tracker;
+    for (uint32_t round = 0; round < 4; ++round)
+      tracker.add_round(round, std::vector{sample}, {.wake_count = round, .is_throttled = is_throttled},
+                        std::nullopt);
+    EXPECT_EQ(tracker.describe_thread(true).moved_data,
+              is_throttled ? evidence::Volume::kUnknown : evidence::Volume::kBulk);
+  }
+}
+
 }  // namespace
 }  // namespace tgfs::process

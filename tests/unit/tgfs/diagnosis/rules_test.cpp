@@ -180,15 +180,38 @@ TEST(Rules, EachRowOfTheDecisionTable) {
   }
 }
 
-TEST(Rules, PollersThatMayGiveUpWaitForABlockedRank) {
+TEST(Rules, PollersThatMayGiveUpWaitOnlyForAPermanentlyStuckRank) {
   const std::string poller =
       make_thread("thread 0", "changes", "f at a.c:1",
                   "  frame: PMPI_Test\n  memory_change: counters\n  possible_deadline: true\n");
   const Diagnosis diagnosis = diagnose_classes(
-      {{"0-2", poller}, {"3", make_thread("thread 0", "idle", "g at a.c:2", "  waits_for: file\n")}});
+      {{"0-2", poller}, {"3", make_thread("thread 0", "idle", "g at a.c:2", "  waits_for: resume\n")}});
   EXPECT_EQ(diagnosis.verdict, Verdict::kHung);
   EXPECT_THAT(list_suspects(diagnosis), ElementsAre("3"));
   EXPECT_EQ(diagnose_classes({{"0-3", poller}}).verdict, Verdict::kUndetermined);
+  for (const char* wait :
+       {"file", "pipe", "socket", "connection", "terminal", "event", "signal\n  handles_signals: true"}) {
+    const std::string waiter =
+        make_thread("thread 0", "idle", "g at a.c:2", fmt::format("  waits_for: {}\n", wait));
+    EXPECT_EQ(diagnose_classes({{"0-2", poller}, {"3", waiter}}).verdict, Verdict::kUndetermined) << wait;
+  }
+}
+
+TEST(Rules, WorkerBesideACommunicationCallExcludesAHang) {
+  const auto get_verdict = [](const char* call, const char* activity, const char* fields) {
+    return diagnose_classes(
+               {{"0-1", make_caller(call) + make_thread("thread 1", activity, "g at a.c:2", fields)}})
+        .verdict;
+  };
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "idle", "  waits_for: condition\n"), Verdict::kHung);
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: counters\n"), Verdict::kHung);
+  EXPECT_EQ(get_verdict("PMPI_Recv", "repeats", "  memory_change: counters\n"), Verdict::kUndetermined);
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: other\n"), Verdict::kUndetermined);
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "changes", ""), Verdict::kUndetermined);
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "idle", "  pending_timer: true\n  timeout_ms: 60000\n"),
+            Verdict::kUndetermined);
+  EXPECT_EQ(diagnose_classes({{"0-1", "unobserved_work: true\n" + make_caller("PMPI_Barrier")}}).verdict,
+            Verdict::kUndetermined);
 }
 
 TEST(Rules, ExitedRankThatNobodyAwaitsComesLast) {

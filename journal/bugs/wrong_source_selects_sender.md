@@ -1,0 +1,11 @@
+# Wrong source selects sender
+
+**Found by** an independent tester (a model), on 5760c04.
+
+**Symptom.** Only rank 0 was the suspect.
+
+**Cause.** The unmatched message was not compared with the sources.
+
+**Fix.** A receiver is the suspect if it has an unmatched message from the offset that all other receivers use.
+
+**Test.** `tests/cases/suspects/wrong_source_selects_sender.sh`.

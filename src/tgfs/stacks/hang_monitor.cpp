@@ -1,0 +1,80 @@
+#include "tgfs/stacks/hang_monitor.h"
+
+#include <thread>
+
+namespace tgfs::stacks {
+
+using diagnosis::Verdict;
+
+constexpr Duration kMaxInterval = std::chrono::seconds(30);
+constexpr int kIntervalsPerWindow = 5;
+
+Duration get_sample_interval(Duration hang_timeout) {
+  return std::min(kMaxInterval, hang_timeout / kIntervalsPerWindow);
+}
+
+Result<JobObserver> HangMonitor::start_observer() {
+  auto ranks = open_rank_list(*session_, options_);
+  auto observer = JobObserver::open(*session_, options_);
+  if (const Status status = observer.and_then(&JobObserver::take_sample); !status)
+    return forward_error(status);
+  const RangeSet unseen_ranks = observer->list_unseen_ranks();
+  if (!unseen_ranks.empty() && pinned_ranks_) {
+    const auto report = tools::read_report(*pinned_ranks_);
+    if (!report) return observer;
+    RankNames names;
+    const RangeSet exited_ranks = list_exited_members(*report, names);
+    // If every earlier process has exited, the job has restarted.
+    if (!report->get_members("ok").empty()) observer->set_exited_ranks(unseen_ranks & exited_ranks);
+  } else if (ranks) {
+    pinned_ranks_ = std::move(*ranks);
+  }
+  return observer;
+}
+
+std::optional<JobDiagnosis> HangMonitor::update_successor(RankNames& rank_names) {
+  if (successor_ && successor_->take_sample()) {
+    JobDiagnosis diagnosis = successor_->diagnose(rank_names);
+    if (diagnosis.verdict == Verdict::kHung) return diagnosis;
+    if (diagnosis.decision_delay) return std::nullopt;
+  }
+  successor_.reset();
+  if (auto observer = start_observer()) successor_ = std::move(*observer);
+  return std::nullopt;
+}
+
+Result<JobDiagnosis> HangMonitor::observe_window(RankNames& rank_names,
+                                                 const std::function<Status(bool)>& check_job) {
+  const Duration interval = get_sample_interval(hang_timeout_);
+  Result<JobObserver> observer = successor_ ? std::move(*successor_) : start_observer();
+  successor_.reset();
+  if (!observer) return forward_error(observer);
+  TimePoint previous_sample_time = observer->get_last_sample_time();
+  while (true) {
+    if (!observer->has_live_rank()) return make_error(ENOENT, "the job has ended");
+    if (const Status status = check_job(observer->has_answer()); !status) return forward_error(status);
+    JobDiagnosis diagnosis = observer->diagnose(rank_names);
+    if (diagnosis.verdict != Verdict::kUndetermined) {
+      successor_.reset();
+    } else if (auto hang = diagnosis.sample_count > 1 ? update_successor(rank_names) : std::nullopt) {
+      observer = *std::exchange(successor_, std::nullopt);
+      diagnosis = std::move(*hang);
+    }
+    if (diagnosis.verdict == Verdict::kProgressing) {
+      // The progress may have ended right after the previous sample.
+      next_window_time_ = previous_sample_time + hang_timeout_ / kIntervalsPerWindow;
+      return diagnosis;
+    }
+    // A proof can need a few more samples.
+    const bool is_due = diagnosis.duration >= hang_timeout_;
+    const bool is_decidable = diagnosis.decision_delay &&
+                              diagnosis.duration + *diagnosis.decision_delay < hang_timeout_ + kMaxInterval;
+    if (is_due && !is_decidable) return diagnosis;
+    previous_sample_time = observer->get_last_sample_time();
+    std::this_thread::sleep_for(is_due ? options_.interval
+                                       : std::min(interval, hang_timeout_ - diagnosis.duration));
+    if (const Status status = observer->take_sample(); !status) return forward_error(status);
+  }
+}
+
+}  // namespace tgfs::stacks
