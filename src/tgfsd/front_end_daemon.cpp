@@ -18,7 +18,7 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
   if (!epoch) return forward_error(epoch);
   auto roster = settings.session->load_state(SavedState::kRoster);
   if (!roster) return forward_error(roster);
-  const auto save_roster = [&session = *settings.session](const RosterUpdate& update) {
+  const auto save_roster = [session = *settings.session](const RosterUpdate& update) {
     if (session.is_deleted()) return Status();  // Another session may have its path now.
     return update.is_snapshot ? session.save_state(SavedState::kRoster, update.bytes)
                               : session.append_state(SavedState::kRoster, update.bytes);
@@ -33,23 +33,26 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
 
 // Returns null unless a successor could take this front end's daemons without its session directory.
 Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions& options,
-                                                             const SessionDirectory& session,
+                                                             const DaemonSettings& settings,
                                                              DaemonRuntime& runtime, FrontEndConfig& config) {
+  const SessionDirectory& session = *settings.session;
   if (std::error_code error; std::filesystem::is_regular_file(options.key_file, error)) {
     const Status saved =
         session.save_state(SavedState::kKeyFile, std::filesystem::absolute(options.key_file).string());
     if (!saved) return forward_error(saved);
   }
   const std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
-  if (key_file.empty()) return nullptr;
-  auto record = std::make_unique<SessionRecord>(
-      runtime.get_loop(), key_file, runtime.get_config().identity.address, options.orphan_timeout);
-  config.saved_summary = record->load_summary();
-  config.save_roster = [&record = *record,
-                        save_roster = std::move(config.save_roster)](const RosterUpdate& update) {
-    record.save_summary(update.summary);
-    return save_roster(update);
-  };
+  if (key_file.empty() && options.key_file.empty()) return nullptr;
+  auto record = std::make_unique<SessionRecord>(runtime.get_loop(), key_file, settings.tls_context->get_key(),
+                                                runtime.get_config().identity.address);
+  if (auto saved_record = record->load_record()) {
+    config.saved_record = std::move(*saved_record);
+  } else if (config.saved_roster.empty()) {
+    log_event("{}", saved_record.error().message);
+    // No nodes have this checksum, and the plan of any old daemon supersedes it.
+    config.saved_record.summary = {.version = {0, 1}, .roster = {.node_count = 1, .name_checksum = 1}};
+  }
+  config.on_plan = std::bind_front(&SessionRecord::schedule_write, record.get());
   return record;
 }
 
@@ -114,7 +117,7 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   if (options.is_local_session) get_background_threads().submit_job(process::prepare_user_mode_timers);
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
-  const auto record = attach_session_record(options, *settings.session, runtime, *config);
+  const auto record = attach_session_record(options, settings, runtime, *config);
   if (!record) return forward_error(record);
   config->run_tasks = run_in_parallel;
   config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);

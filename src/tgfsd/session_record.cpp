@@ -1,53 +1,118 @@
 #include "tgfsd/session_record.h"
 
+#include <openssl/sha.h>
+
 #include <filesystem>
 #include <future>
 
 #include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
 #include "runtime/session/private_file.h"
+#include "runtime/session/trusted_path.h"
 
 namespace tgfs {
 namespace {
 
-constexpr Duration kMinWriteInterval = std::chrono::milliseconds(100);
+constexpr std::string_view kFormatHeader = "tgfs session record 2\n";
+constexpr Duration kMinWriteInterval = std::chrono::milliseconds(10);
+// Building a record takes time in proportion to the roster.
+constexpr Duration kWriteIntervalPerDaemon = std::chrono::microseconds(10);
+// A renewal repeats a write that has failed, and replaces a record that was deleted.
 constexpr Duration kRenewalInterval = std::chrono::seconds(30);
-// Covers the renewal, and the time that each level of the tree takes to notice its loss.
-constexpr Duration kExpiryMargin = std::chrono::minutes(2);
 constexpr Duration kRemovalTimeout = std::chrono::seconds(1);
+
+// The summary, and the folded names of the nodes.
+using FileContent = std::pair<PlanSummary, std::string>;
+
+// Returns nothing unless `path` is a regular file that only this user can write.
+std::optional<std::string> read_own_file(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode) ||
+      !check_private_status(status, S_IWGRP | S_IWOTH, path)) {
+    return std::nullopt;
+  }
+  return read_file(get_descriptor_path(file)).value_or("");
+}
+
+Result<RosterRecord> parse_record(std::string_view bytes) {
+  if (!bytes.starts_with(kFormatHeader)) {
+    // The daemons of a record without a header run another protocol version.
+    using FirstFormat =
+        std::pair<std::pair<PlanVersion, std::pair<uint64_t, uint64_t>>, std::pair<uint64_t, bool>>;
+    return decode_value<FirstFormat>(bytes).map(
+        [](const FirstFormat& /*summary*/) { return RosterRecord{}; });
+  }
+  const auto content = decode_value<FileContent>(bytes.substr(kFormatHeader.size()));
+  if (!content) return forward_error(content);
+  return expand_node_names(content->second).map([&](std::vector<std::string> names) {
+    return RosterRecord{content->first, std::move(names)};
+  });
+}
+
+void write_record(const std::vector<std::string>& paths, const RosterRecord& record) {
+  const std::string bytes =
+      std::string(kFormatHeader) + encode_value(FileContent{record.summary, fold_names(record.node_names)});
+  std::vector<std::string> causes;
+  for (const std::string& path : paths) {
+    const Status status = write_private_file(path, bytes, IfExists::kReplace);
+    if (status) return;
+    causes.push_back(status.error().message);
+  }
+  log_event("cannot record the session: {}", fmt::join(causes, "; "));
+}
 
 }  // namespace
 
-SessionRecord::SessionRecord(EventLoop& loop, const std::string& key_file, const std::string& address,
-                             Duration orphan_timeout)
-    : path_(std::filesystem::path(key_file).replace_filename(
-          fmt::format(".{}.session-{}", std::filesystem::path(key_file).filename().string(), address))),
-      orphan_timeout_(orphan_timeout),
-      write_timer_(loop.create_timer([this] { write_file(); })) {}
-
-PlanSummary SessionRecord::load_summary() const {
-  std::error_code error;
-  const auto write_time = std::filesystem::last_write_time(path_, error);
-  if (error || std::chrono::file_clock::now() - write_time > orphan_timeout_ + kExpiryMargin) return {};
-  return read_file(path_).and_then(decode_value<PlanSummary>).value_or(PlanSummary{});
+SessionRecord::SessionRecord(EventLoop& loop, const std::string& key_file, const SessionKey& key,
+                             const std::string& address)
+    : write_timer_(loop.create_timer([this] { write_file(); })) {
+  if (std::filesystem::path path = key_file; !path.empty())
+    paths_.push_back(path.replace_filename(fmt::format(".{}.session-{}", path.filename().string(), address)));
+  // Other users can list these directories, so the name must not reveal the key.
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(key.data(), key.size(), digest.data());
+  for (const char* directory : {"/var/tmp", "/tmp"}) {
+    paths_.push_back(fmt::format("{}/.tgfs-{:02x}.session-{}", directory,
+                                 fmt::join(std::span(digest).first(8), ""), address));
+  }
 }
 
-void SessionRecord::save_summary(const PlanSummary& summary) {
-  if (std::exchange(summary_, summary).roster != summary.roster && summary.roster.node_count > 0)
-    write_timer_->set_expiry(write_time_ + kMinWriteInterval);
+Result<RosterRecord> SessionRecord::load_record() const {
+  RosterRecord newest;
+  for (const std::string& path : paths_) {
+    const std::optional<std::string> bytes = read_own_file(path);
+    if (!bytes) continue;
+    auto record = parse_record(*bytes);
+    if (!record) return make_error(EINVAL, "{} is damaged: {}", path, record.error().message);
+    if (record->summary.version > newest.summary.version) newest = std::move(*record);
+  }
+  return newest;
+}
+
+void SessionRecord::schedule_write(const Roster& roster) {
+  roster_ = &roster;
+  const std::pair state(roster.get_epoch(), roster.get_saved_version());
+  if (!write_timer_ || std::exchange(scheduled_state_, state) == state) return;
+  const auto daemon_count = static_cast<int64_t>(roster.get_entries().size());
+  write_timer_->set_expiry(write_time_ + kMinWriteInterval + daemon_count * kWriteIntervalPerDaemon);
 }
 
 void SessionRecord::write_file() {
   write_time_ = Clock::now();
   write_timer_->set_expiry(write_time_ + kRenewalInterval);
-  writer_.submit_job([path = path_, bytes = encode_value(summary_)] {
-    if (const Status status = write_private_file(path, bytes, IfExists::kReplace); !status)
-      log_event("cannot record the session beside its key: {}", status.error().message);
+  // While the file system hangs, only the latest record waits.
+  latest_record_ = std::make_shared<const RosterRecord>(roster_->build_record());
+  writer_.submit_job([paths = paths_, weak_record = std::weak_ptr(latest_record_)] {
+    if (const auto record = weak_record.lock()) write_record(paths, *record);
   });
 }
 
 void SessionRecord::remove_file() {
-  const auto removal = std::make_shared<std::packaged_task<void()>>([path = path_] { unlink(path.c_str()); });
+  write_timer_.reset();
+  const auto removal = std::make_shared<std::packaged_task<void()>>([paths = paths_] {
+    for (const std::string& path : paths) unlink(path.c_str());
+  });
   const std::future<void> completion = removal->get_future();
   writer_.submit_job([removal] { (*removal)(); });
   completion.wait_for(kRemovalTimeout);

@@ -1,4 +1,4 @@
-// A summary of a running session's roster, in a file beside its key.
+// The nodes of a running session, in a file beside its key.
 //
 // A front end that has lost its session directory otherwise learns of its predecessor only from the old
 // daemons, which may all be silent. The key is the one thing that such a front end must still have.
@@ -8,7 +8,8 @@
 #include <string>
 
 #include "base/common/thread_pool.h"
-#include "protocol/overlay/messages.h"
+#include "protocol/overlay/roster.h"
+#include "runtime/session/session_key.h"
 #include "runtime/transport/event_loop.h"
 
 namespace tgfs {
@@ -16,24 +17,27 @@ namespace tgfs {
 // It writes on a thread of its own, because the key may be on a shared file system that hangs.
 class SessionRecord {
  public:
-  // A record that has not been renewed for much longer than `orphan_timeout` has outlived its daemons.
-  SessionRecord(EventLoop& loop, const std::string& key_file, const std::string& address,
-                Duration orphan_timeout);
+  // If `key_file` is empty or its directory is not writable, the record is in a temporary directory.
+  SessionRecord(EventLoop& loop, const std::string& key_file, const SessionKey& key,
+                const std::string& address);
 
-  // Returns an empty summary unless an earlier session at the address may still have daemons.
-  PlanSummary load_summary() const;
-  void save_summary(const PlanSummary& summary);
+  // Returns an empty record unless an earlier session at the address has not ended, and an error if its
+  // record is damaged.
+  Result<RosterRecord> load_record() const;
+  // `roster` stays valid while the event loop runs.
+  void schedule_write(const Roster& roster);
   // For the end of the session.
   void remove_file();
 
  private:
   void write_file();
 
-  std::string path_;
-  Duration orphan_timeout_;
-  PlanSummary summary_;
+  std::vector<std::string> paths_;  // In the order of preference.
+  const Roster* roster_ = nullptr;
+  std::pair<uint64_t, RosterVersion> scheduled_state_;  // The epoch, and the saved version.
+  std::shared_ptr<const RosterRecord> latest_record_;
   TimePoint write_time_;
-  std::unique_ptr<Timer> write_timer_;
+  std::unique_ptr<Timer> write_timer_;  // Null after `remove_file`.
   ThreadPool writer_{{.burst_thread_count = 1, .max_thread_count = 1}};
 };
 

@@ -76,6 +76,7 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, const
 void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSplitter>& splitter,
                       Exchange open) {
   const uint64_t number = coordinator.begin_operation();
+  coordinator.add_group(number);  // A node fails an open whose group is not in the session state.
   Exchange query{.operation_number = number,
                  .body = OpenOperation{splitter->format_candidate_path()},
                  .targets = open.targets,
@@ -83,6 +84,7 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
                  .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
   query.on_done = [&coordinator, splitter, number, open = std::move(open)](Coverage query_coverage) mutable {
     coordinator.end_operation(number);
+    coordinator.remove_group(number);
     open.targets = find_answering_nodes(query_coverage);
     std::get<OpenOperation>(open.body).path = splitter->format_default_path();
     open.arguments = splitter->take_node_paths();

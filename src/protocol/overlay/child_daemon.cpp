@@ -48,11 +48,13 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     // relay can deliver a write after its caller has the result and a later write has taken effect here.
     const bool is_in_order = session_.is_pending(operation->session.epoch, operation->number);
     if (is_in_order) handle_request(link, *request, *operation);
-  } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+  } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
     if (heartbeat->is_orphaned) {
       join_suppression_time_ = environment_.get_time() + config_.timing.rejoin_timeout / 2;
-    } else if (accept_session(heartbeat->session) && heartbeat->plan.version >= plan_.version) {
+    } else if (!accept_session(heartbeat->session)) {
+      heartbeat->plan.roster = plan_.roster;  // A relay passes the plan on to its children.
+    } else if (heartbeat->plan.version >= plan_.version) {
       plan_ = heartbeat->plan;
       front_end_link_ = plan_.is_relayed ? kNoLink : link;
     }
@@ -83,7 +85,10 @@ bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
 }
 
 bool ChildDaemon::accept_session(const SessionState& session) {
-  if (session.is_superseded_by(session_.epoch, session_.roster_id)) return false;
+  if (session.is_superseded_by(session_.epoch, session_.front_end_id)) return false;
+  // Invariant: a front end with an older roster than `plan_` gets no answer until a join has told it so.
+  if (session.front_end_id != session_.front_end_id && session.known_roster_version < plan_.roster.version)
+    return false;
   record_contact();
   if (session_.update(session)) reconcile_session();
   return true;
@@ -173,8 +178,8 @@ bool ChildDaemon::should_keep_join_link() const {
 }
 
 void ChildDaemon::send_join() {
-  const Join join{config_.identity, generation_,        has_been_admitted_,
-                  session_.epoch,   session_.roster_id, plan_};
+  const Join join{config_.identity, generation_,           has_been_admitted_,
+                  session_.epoch,   session_.front_end_id, plan_};
   send_message(environment_, join_link_,
                is_joining_through_relay_ ? Message(JoinBatch{{join}, should_keep_join_link()}) : join);
 }

@@ -15,6 +15,7 @@ constexpr uint64_t kEpochMargin = 1000;
 // waits for a repair, so that is later, when the operation that met the failure has ended.
 constexpr Duration kJoinPlanDelayPerDaemon = 1us;
 constexpr Duration kRepairPlanDelayPerDaemon = 6us;
+constexpr Duration kSaveRetryInterval = 1s;
 // Each of these costs a new link, so a lost rack is checked piece by piece.
 constexpr uint64_t kMaxUnmonitoredCheckCount = 16;
 
@@ -39,10 +40,12 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
       timing_(timing),
       fan_out_(fan_out),
       roster_(std::move(roster)),
-      save_roster_(std::move(save_roster)),
+      saver_(environment, roster_, std::move(save_roster),
+             std::bind_front(&Coordinator::handle_save_result, this)),
       check_join_(std::move(check_join)),
       session_{.epoch = std::max(epoch, roster_.get_epoch() + 1),
-               .roster_id = static_cast<uint32_t>(roster_.get_id())},
+               .front_end_id = roster_.get_front_end_id(),
+               .known_roster_version = roster_.get_known_version()},
       router_(environment, Role::kFrontEnd, timing, session_,
               [this](GatherId id, PartialResult result, const RangeSet& declined, bool is_last) {
                 results_.push_back({id, std::move(result), is_last, declined});
@@ -61,14 +64,9 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
   received_byte_count_ += bytes.size();
   auto message = decode_value<Message>(bytes);
   if (message && std::holds_alternative<Join>(*message)) {
-    const JoinReply reply = admit_daemon(std::get<Join>(*message));
-    save_changed_roster();
-    send_message(environment_, link, reply);
+    handle_joins(link, {&std::get<Join>(*message), 1}, /*is_batch=*/false);
   } else if (message && std::holds_alternative<JoinBatch>(*message)) {
-    JoinReplyBatch batch;
-    for (const Join& join : std::get<JoinBatch>(*message).joins) batch.replies.push_back(admit_daemon(join));
-    save_changed_roster();
-    send_message(environment_, link, std::move(batch));
+    handle_joins(link, std::get<JoinBatch>(*message).joins, /*is_batch=*/true);
   } else if (!message || !router_.handle_message(link, *message)) {
     environment_.close_link(link);
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
@@ -134,33 +132,83 @@ void Coordinator::update_wakeup() {
   environment_.set_wakeup(results_.empty() ? std::min(next_timer, router_.get_wakeup()) : get_time());
 }
 
-// Invariant: the caller saves the roster before it replies, so the next front end knows every admitted
-// daemon.
+// Invariant: a daemon is saved before it enters the roster, so the next front end knows every daemon that a
+// reply or a plan has confirmed.
+void Coordinator::handle_joins(LinkId link, std::span<Join> joins, bool is_batch) {
+  RosterSaver::Joins decided;
+  for (Join& join : joins) {
+    if (join.front_end_id == session_.front_end_id) join.plan = {};  // It has nothing that the roster lacks.
+    if (check_daemon(join.identity) && roster_.changes_entry(join)) {
+      saver_.enqueue_join(std::move(join), {link, is_batch});
+    } else {
+      decided.add_join(std::move(join), {link, is_batch});
+    }
+  }
+  answer_joins({}, decided);
+  saver_.start_save();
+}
+
+void Coordinator::answer_joins(const Status& save_status, const RosterSaver::Joins& joins) {
+  std::map<LinkId, JoinReplyBatch> batches;
+  for (size_t index = 0; index < joins.joins.size(); ++index) {
+    const Join& join = joins.joins[index];
+    JoinReply reply{.return_path = join.return_path};
+    if (save_status || !roster_.changes_entry(join)) {
+      reply = admit_daemon(join);
+    } else if (join.has_been_admitted) {
+      // A refusal would end a daemon of the session. It joins again when its link closes.
+      environment_.close_link(joins.senders[index].first);
+      continue;
+    } else {
+      reply.refusal = {save_status.error().code,
+                       "the front end cannot save its roster: " + save_status.error().message};
+    }
+    const auto [link, is_batch] = joins.senders[index];
+    is_batch ? batches[link].replies.push_back(std::move(reply)) : send_message(environment_, link, reply);
+  }
+  for (auto& [link, batch] : batches) send_message(environment_, link, std::move(batch));
+}
+
+void Coordinator::handle_save_result(const Status& status, const RosterSaver::Joins& joins) {
+  answer_joins(status, joins);
+  if (router_.get_peers().get_plan().roster != roster_.get_summary()) schedule_plan(kJoinPlanDelayPerDaemon);
+  if (status || std::exchange(has_save_timer_, true)) return;
+  start_timer(get_time() + kSaveRetryInterval, [this] {
+    has_save_timer_ = false;
+    if (!is_exiting_) saver_.start_save();
+  });
+}
+
+Status Coordinator::check_daemon(const DaemonIdentity& identity) const {
+  if (is_exiting_) return make_error(ESHUTDOWN, "the session has ended");
+  return check_join_ ? check_join_(identity) : Status();
+}
+
 JoinReply Coordinator::admit_daemon(const Join& join) {
-  Status status = check_join_ ? check_join_(join.identity) : Status();
-  if (is_exiting_) status = make_error(ESHUTDOWN, "the session has ended");
-  const Result<Admission> admission = status.and_then([&] { return roster_.join_daemon(join); });
+  const bool had_all_nodes = roster_.get_unknown_nodes().empty();
+  const Result<Admission> admission =
+      check_daemon(join.identity).and_then([&] { return roster_.join_daemon(join); });
+  if (session_.known_roster_version != roster_.get_known_version()) {
+    session_.known_roster_version = roster_.get_known_version();
+    ++session_.version;
+  }
+  if (!roster_.get_unknown_nodes().empty()) {
+    // The pending operations lack the unknown nodes, so the old daemons must keep refusing them.
+    if (had_all_nodes) roster_.set_epoch(++session_.epoch);
+    schedule_plan(kJoinPlanDelayPerDaemon);
+  }
   if (!admission) {
     log_event("refused the join of {}: {}", join.identity.name, admission.error().message);
     return {.refusal = admission.error(), .return_path = join.return_path};
   }
   // Invariant: the epoch is above that of every earlier front end of a daemon in the roster. After the loss
   // of the session directory, the daemon would otherwise answer heartbeats but drop every request as stale.
-  if (session_.is_superseded_by(join.epoch, join.roster_id)) {
+  if (session_.is_superseded_by(join.epoch, join.front_end_id)) {
     session_.epoch = join.epoch + kEpochMargin;
     roster_.set_epoch(session_.epoch);
   }
   if (admission->needs_plan) schedule_plan(kJoinPlanDelayPerDaemon);
   return {.offered_generation = admission->offered_generation, .return_path = join.return_path};
-}
-
-void Coordinator::save_changed_roster() {
-  const std::optional<RosterUpdate> update = roster_.take_update();
-  if (!update || !save_roster_) return;
-  if (const Status status = save_roster_(*update); !status) {
-    log_event("{}", status.error().message);
-    roster_.request_snapshot();
-  }
 }
 
 void Coordinator::schedule_plan(Duration delay_per_daemon) {
@@ -174,7 +222,8 @@ void Coordinator::schedule_plan(Duration delay_per_daemon) {
 void Coordinator::update_plan() {
   plan_timer_.reset();
   if (is_exiting_ || roster_.is_awaiting_lost_daemons()) return;
-  save_changed_roster();
+  roster_.resolve_unknown_nodes();
+  saver_.start_save();
   roster_.set_parents(plan_parents(roster_, fan_out_));
   route_ = route_builder_.build_route(roster_);
   PeerTable& peers = router_.get_peers();
@@ -182,12 +231,13 @@ void Coordinator::update_plan() {
   peers.set_route(route_, {{session_.epoch, roster_.get_plan_number()}, roster_.get_summary()});
   // These children would be the first to join the next front end.
   if (has_roster_changed) peers.send_heartbeats();
+  if (on_plan_) on_plan_(roster_);
 }
 
 Status Coordinator::remove_daemons(const NameSet& names) {
   Status status = roster_.remove_daemons(names);
   if (!status) return status;
-  save_changed_roster();
+  saver_.save_changes();
   schedule_plan(kJoinPlanDelayPerDaemon);
   return {};
 }

@@ -10,6 +10,7 @@
 #include "protocol/overlay/daemon_config.h"
 #include "protocol/overlay/invariant.h"
 #include "protocol/overlay/roster.h"
+#include "protocol/overlay/roster_saver.h"
 #include "protocol/overlay/router.h"
 #include "protocol/overlay/tree_plan.h"
 
@@ -61,7 +62,7 @@ struct ExchangeProgress {
 class Coordinator final : public StateMachine {
  public:
   using TimerId = std::pair<TimePoint, uint64_t>;
-  using RosterWriter = std::function<Status(const RosterUpdate& update)>;
+  using RosterWriter = RosterSaver::Writer;
   using QueryHandler = std::function<void(LinkId link, QueryRequest& request)>;
   using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
 
@@ -89,6 +90,8 @@ class Coordinator final : public StateMachine {
   bool has_exchange(GatherId id) const { return exchanges_.contains(id); }
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
+  // `on_plan` runs after each new plan of the tree.
+  void set_plan_handler(std::function<void(const Roster&)> on_plan) { on_plan_ = std::move(on_plan); }
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
@@ -118,8 +121,12 @@ class Coordinator final : public StateMachine {
     RangeSet declined;
   };
 
+  Status check_daemon(const DaemonIdentity& identity) const;
   JoinReply admit_daemon(const Join& join);
-  void save_changed_roster();
+  void handle_joins(LinkId link, std::span<Join> joins, bool is_batch);
+  // A `save_status` that is an error refuses the joins that needed the save.
+  void answer_joins(const Status& save_status, const RosterSaver::Joins& joins);
+  void handle_save_result(const Status& status, const RosterSaver::Joins& joins);
   void schedule_plan(Duration delay_per_daemon);
   void update_plan();
   void schedule_health_check(Duration delay);
@@ -133,7 +140,8 @@ class Coordinator final : public StateMachine {
   Timing timing_;
   uint32_t fan_out_;
   Roster roster_;
-  RosterWriter save_roster_;
+  RosterSaver saver_;
+  std::function<void(const Roster&)> on_plan_;
   JoinCheck check_join_;
   QueryHandler on_query_;
   SessionState session_;
@@ -148,6 +156,7 @@ class Coordinator final : public StateMachine {
   uint64_t received_byte_count_ = 0;
   std::optional<TimerId> plan_timer_;
   bool has_health_check_timer_ = false;
+  bool has_save_timer_ = false;
   bool needs_repair_ = false;
   bool is_exiting_ = false;
 };

@@ -20,9 +20,10 @@ struct RosterSummary {
   uint64_t roster_id = 0;  // Random. It lasts as long as the saved roster.
   uint64_t node_count = 0;
   uint64_t name_checksum = 0;  // The sum of the digests of the nodes' names.
+  RosterVersion version;
 
   bool operator==(const RosterSummary&) const = default;
-  TGFS_FIELDS(roster_id, node_count, name_checksum)
+  TGFS_FIELDS(roster_id, node_count, name_checksum, version)
 };
 
 // Orders the front end's plans of the tree: its epoch, then a counter.
@@ -42,11 +43,11 @@ struct Join {
   uint64_t generation = 0;         // Orders the incarnations of one name. From the last `offered_generation`.
   bool has_been_admitted = false;  // By this or an earlier front end.
   uint64_t epoch = 0;              // The newest that the daemon has seen.
-  uint32_t roster_id = 0;          // That of `epoch`.
+  uint32_t front_end_id = 0;       // That of `epoch`.
   PlanSummary plan;                // The newest that the daemon has seen.
   std::vector<LinkId> return_path;  // Each relay on the way appends the link on which it received the join.
 
-  TGFS_FIELDS(identity, generation, has_been_admitted, epoch, roster_id, plan, return_path)
+  TGFS_FIELDS(identity, generation, has_been_admitted, epoch, front_end_id, plan, return_path)
 };
 
 struct JoinReply {

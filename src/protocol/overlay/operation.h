@@ -20,20 +20,24 @@ namespace tgfs {
 // The number of an operation that has no effect, and so needs no order. It is always pending.
 inline constexpr uint64_t kUnorderedOperationNumber = UINT64_MAX;
 
+// Orders the saved states of a roster: the epoch of the change, then a counter.
+using RosterVersion = std::pair<uint64_t, uint64_t>;
+
 // Travels with every operation and heartbeat; a daemon keeps the newest that it has seen. A node runs only an
 // operation that is pending in that state, so nothing takes effect after a later operation has reached the
 // node.
 struct SessionState {
   uint64_t epoch = 0;
-  uint32_t roster_id = 0;  // A front end that has lost its roster can repeat an epoch.
+  uint32_t front_end_id = 0;  // Random. A front end with old or no saved state can start with a used epoch.
   uint64_t version = 0;
   RangeSet open_groups;  // A group's ID is the number of the operation that opened it.
   RangeSet pending_operations;
   // Raised to discard the cached answers about files. Operations with lower numbers began before that.
   uint64_t answer_generation = 0;
+  RosterVersion known_roster_version;  // The newest of earlier front ends that this one knows of.
 
-  bool is_superseded_by(uint64_t seen_epoch, uint32_t seen_roster_id) const {
-    return epoch < seen_epoch || (epoch == seen_epoch && roster_id != seen_roster_id);
+  bool is_superseded_by(uint64_t seen_epoch, uint32_t seen_front_end_id) const {
+    return epoch < seen_epoch || (epoch == seen_epoch && front_end_id != seen_front_end_id);
   }
   // Replaces this state if `other` is newer, and returns whether it did.
   bool update(const SessionState& other) {
@@ -46,7 +50,8 @@ struct SessionState {
            (pending_operations.contains(number) || number == kUnorderedOperationNumber);
   }
 
-  TGFS_FIELDS(epoch, roster_id, version, open_groups, pending_operations, answer_generation)
+  TGFS_FIELDS(epoch, front_end_id, version, open_groups, pending_operations, answer_generation,
+              known_roster_version)
 };
 
 // State: std::vector<ListingEntry>. Without `is_listing`, the entries describe the matches and have no names.

@@ -1,11 +1,14 @@
 #include "protocol/overlay/roster.h"
+
+#include <unordered_set>
+
 #include "base/common/event_log.h"
 
 namespace tgfs {
 namespace {
 
 constexpr std::string_view kFormatName = "tgfs roster ";
-constexpr std::string_view kFormatHeader = "tgfs roster 3\n";
+constexpr std::string_view kFormatHeader = "tgfs roster 4\n";
 constexpr const char* kUnknownNodesReason =
     "nodes of an earlier front end at this address may not have joined yet; if they are gone, run `tgfs "
     "remove unknown_nodes`";
@@ -24,7 +27,29 @@ Status check_identity(const DaemonIdentity& identity) {
   return {};
 }
 
+uint64_t compute_name_digest(std::string_view name) { return compute_digest(name).low; }
+
+// Whether at most two of `terms` add up to `sum`, modulo 2^64.
+bool has_terms_with_sum(const std::unordered_set<uint64_t>& terms, uint64_t sum) {
+  return sum == 0 || terms.contains(sum) ||
+         std::ranges::any_of(terms, [&](uint64_t term) { return terms.contains(sum - term); });
+}
+
 }  // namespace
+
+Result<std::vector<std::string>> expand_node_names(std::string_view folded_names) {
+  constexpr size_t kMaxNodeCount = 1 << 20;
+  std::vector<std::string> names;
+  if (folded_names.empty()) return names;
+  const auto name_set = NameSet::parse(folded_names);
+  if (!name_set) return forward_error(name_set);
+  for (const NameRun& run : name_set->get_runs()) {
+    if (names.size() + run.count > kMaxNodeCount)
+      return make_error(E2BIG, "more than {} node names", kMaxNodeCount);
+    for (uint32_t index = 0; index < run.count; ++index) names.push_back(get_name(run, index));
+  }
+  return names;
+}
 
 Status Roster::restore_daemons(std::string_view saved) {
   if (!saved.starts_with(kFormatName)) return make_error(EINVAL, "the saved roster has an unknown format");
@@ -40,7 +65,8 @@ Status Roster::restore_daemons(std::string_view saved) {
     // A crash can truncate the last update, whose joins were not acknowledged.
     if (!decoded && !is_snapshot) break;
     if (!decoded) return make_error(EINVAL, "the saved roster is damaged: {}", decoded.error().message);
-    header_ = update.first;
+    if (!is_snapshot) update.first.lost_node_names = std::move(header_.lost_node_names);
+    header_ = std::move(update.first);
     for (RosterEntry& entry : update.second) {
       const NodeId id = latest.add_daemon(entry.identity.name, entry.identity.role);
       latest.entries_[id] = std::move(entry);
@@ -48,34 +74,46 @@ Status Roster::restore_daemons(std::string_view saved) {
   }
   reserve_daemons(latest.entries_.size());
   for (const RosterEntry& entry : latest.entries_) {
-    if (entry.is_removed) continue;
-    const Join join{.identity = entry.identity,
-                    .generation = entry.generation,
-                    .has_been_admitted = true,
-                    .plan = entry.is_from_lost_roster ? header_.lost_plan : PlanSummary{}};
-    if (!entry.has_joined()) {
-      expect_node(entry.identity.name);
-    } else if (const auto admission = join_daemon(join); !admission) {
-      return forward_error(admission);
+    if (entry.identity.incarnation == 0) {
+      if (!entry.is_removed) expect_node(entry.identity.name);
+      continue;
     }
+    const auto admission =
+        join_daemon({.identity = entry.identity, .generation = entry.generation, .has_been_admitted = true});
+    if (!admission) return forward_error(admission);
+    const NodeId id = ids_by_name_.at(entry.identity.name);
+    entries_[id].is_from_lost_roster = entry.is_from_lost_roster;
+    // A removed entry keeps its generation, which refuses the incarnations that it has replaced.
+    if (entry.is_removed) set_listed(id, false);
   }
-  return {};
+  restored_version_ = saved_version_ = known_version_ = header_.version;
+  unsaved_daemons_ = {};
+  return expand_node_names(header_.lost_node_names).map([&](const std::vector<std::string>& names) {
+    set_lost_node_names(names);
+    for (const RosterEntry& entry : latest.entries_) awaited_node_names_.erase(entry.identity.name);
+  });
 }
 
-std::optional<RosterUpdate> Roster::take_update() {
-  if (!std::exchange(has_unsaved_header_, false) && unsaved_daemons_.empty()) return std::nullopt;
+std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
+  const bool has_changed_entry = !unsaved_daemons_.empty() || !joins.empty();
+  if (!std::exchange(has_unsaved_header_, false) && !has_changed_entry) return std::nullopt;
+  if (has_changed_entry) header_.version = {header_.epoch, header_.version.second + 1};
   RosterUpdate update{.is_snapshot = saved_record_count_ == 0 || saved_record_count_ > 4 * entries_.size(),
-                      .summary = {{header_.epoch, plan_number_ + 1}, get_summary()}};
+                      .version = header_.version};
   RangeSet ids = std::exchange(unsaved_daemons_, {});
   if (update.is_snapshot) {
     update.bytes = kFormatHeader;
     ids = RangeSet::from_range(0, entries_.size());
     saved_record_count_ = 0;
   }
-  saved_record_count_ += ids.size();
+  const uint64_t record_count = ids.size() + joins.size();
+  saved_record_count_ += record_count;
   ByteWriter writer(update.bytes);
-  writer.write(header_, ids.size());
+  writer.write(
+      update.is_snapshot ? header_ : Header{header_.id, header_.epoch, header_.lost_plan, header_.version},
+      record_count);
   ids.for_each([&](uint64_t id) { writer.write(entries_[id]); });
+  for (const Join& join : joins) writer.write(make_entry(join));
   return update;
 }
 
@@ -87,6 +125,7 @@ void Roster::reserve_daemons(size_t count) {
 NodeId Roster::add_daemon(const std::string& name, Role role) {
   const auto [position, is_new] = ids_by_name_.try_emplace(name, static_cast<NodeId>(entries_.size()));
   if (is_new) entries_.push_back({.identity = {.name = name, .role = role}});
+  awaited_node_names_.erase(name);
   return position->second;
 }
 
@@ -100,7 +139,7 @@ void Roster::set_listed(NodeId id, bool is_listed) {
   if (entry.identity.name == kUnknownNodesName) {
     unknown_nodes_ = is_listed ? RangeSet::from_value(id) : RangeSet();
   } else if (entry.identity.role == Role::kNode) {
-    const uint64_t digest = compute_digest(entry.identity.name).low;
+    const uint64_t digest = compute_name_digest(entry.identity.name);
     name_checksum_ += is_listed ? digest : -digest;
   }
 }
@@ -114,29 +153,91 @@ void Roster::expect_node(const std::string& name) {
 
 RosterSummary Roster::get_summary() const {
   if (!unknown_nodes_.empty()) return header_.lost_plan.roster;
-  return {header_.id, nodes_.size(), name_checksum_};
+  return {header_.id, nodes_.size(), name_checksum_, saved_version_};
 }
 
-void Roster::record_lost_plan(const PlanSummary& plan) {
-  if (plan.version <= header_.lost_plan.version || plan.roster == header_.lost_plan.roster) return;
+RosterRecord Roster::build_record() const {
+  RosterRecord record{{{header_.epoch, plan_number_ + 1}, get_summary()}};
+  if (!unknown_nodes_.empty())
+    record.node_names.assign(awaited_node_names_.begin(), awaited_node_names_.end());
+  (nodes_ - unknown_nodes_).for_each([&](uint64_t id) {
+    record.node_names.push_back(entries_[id].identity.name);
+  });
+  return record;
+}
+
+void Roster::apply_record(const RosterRecord& record) {
+  header_.epoch = std::max(header_.epoch, record.summary.version.first);
+  if (!record_lost_plan(record.summary)) return;
+  header_.lost_node_names = fold_names(record.node_names);
+  set_lost_node_names(record.node_names);
+}
+
+void Roster::set_lost_node_names(std::span<const std::string> names) {
+  lost_name_checksum_ = 0;
+  awaited_node_names_.clear();
+  for (const std::string& name : names) {
+    lost_name_checksum_ += compute_name_digest(name);
+    if (!ids_by_name_.contains(name)) awaited_node_names_.insert(name);
+  }
+}
+
+bool Roster::is_lost_plan(const PlanSummary& plan) const {
+  return plan.roster.node_count > 0 &&
+         (plan.roster.roster_id != header_.id || plan.roster.version > restored_version_);
+}
+
+bool Roster::record_lost_plan(const PlanSummary& plan) {
+  known_version_ = std::max(known_version_, plan.roster.version);
+  if (!is_lost_plan(plan)) return false;
+  // The versions of two rosters are unrelated, but each front end plans in a higher epoch than its daemons
+  // had.
+  const PlanSummary& previous = header_.lost_plan;
+  const bool is_newer = plan.roster.roster_id == previous.roster.roster_id && has_lost_plan()
+                            ? plan.roster.version > previous.roster.version
+                            : plan.version > previous.version;
+  if (!is_newer) return false;
   log_event("the previous front end had {} nodes, and its roster is lost", plan.roster.node_count);
   header_.lost_plan = plan;
   has_unsaved_header_ = true;
+  if (unknown_nodes_.empty()) {  // The nodes of an earlier record have joined, or were removed.
+    header_.lost_node_names.clear();
+    set_lost_node_names({});
+    request_snapshot();
+  }
   expect_node(kUnknownNodesName);
-  resolve_unknown_nodes();
+  return true;
 }
 
 void Roster::set_awaiting_lost_daemons(bool is_awaiting) {
   is_awaiting_lost_daemons_ = is_awaiting;
   if (is_awaiting) expect_node(kUnknownNodesName);
-  resolve_unknown_nodes();
 }
 
-// The checksum also accounts for nodes that are expected, or whose servers have restarted.
-void Roster::resolve_unknown_nodes() {
+// Nodes are those of the plan if their names have its checksum. The candidates are all nodes, and those that
+// had a lost plan, each with up to two exceptions: new nodes, restarted node servers and removed nodes.
+bool Roster::has_nodes_of_lost_plan() const {
   const RosterSummary& lost = header_.lost_plan.roster;
-  if (!unknown_nodes_.empty() && !is_awaiting_lost_daemons_ &&
-      (recovered_node_count_ >= lost.node_count || name_checksum_ == lost.name_checksum))
+  if (lost.name_checksum == lost_name_checksum_ || lost.name_checksum == name_checksum_) return true;
+  if (entries_.size() < lost.node_count) return false;
+  for (const bool includes_new_daemons : {true, false}) {
+    uint64_t checksum = 0;
+    std::unordered_set<uint64_t> exceptions;
+    for (const RosterEntry& entry : entries_) {
+      if (entry.identity.role != Role::kNode || entry.identity.name == kUnknownNodesName) continue;
+      const uint64_t digest = compute_name_digest(entry.identity.name);
+      const bool is_included = includes_new_daemons || entry.is_from_lost_roster;
+      if (is_included) checksum += digest;
+      exceptions.insert(is_included ? -digest : digest);
+    }
+    if (has_terms_with_sum(exceptions, lost.name_checksum - checksum)) return true;
+  }
+  return false;
+}
+
+void Roster::resolve_unknown_nodes() {
+  if (!unknown_nodes_.empty() && !is_awaiting_lost_daemons_ && awaited_node_names_.empty() &&
+      has_nodes_of_lost_plan())
     set_listed(static_cast<NodeId>(unknown_nodes_.front()), false);
 }
 
@@ -155,13 +256,12 @@ Admission Roster::readmit_daemon(RosterEntry& entry) {
   return {.needs_plan = true};
 }
 
-Result<Admission> Roster::join_daemon(const Join& join) {
+Result<uint64_t> Roster::check_join(const Join& join) const {
   const DaemonIdentity& identity = join.identity;
   if (const Status status = check_identity(identity); !status) return forward_error(status);
-  const bool has_lost_plan = join.plan.roster.node_count > 0 && join.plan.roster.roster_id != header_.id;
-  if (has_lost_plan) record_lost_plan(join.plan);
-  const NodeId id = add_daemon(identity.name, identity.role);
-  RosterEntry& entry = entries_[id];
+  const auto position = ids_by_name_.find(identity.name);
+  if (position == ids_by_name_.end()) return 0;
+  const RosterEntry& entry = entries_[position->second];
   if (entry.identity.role != identity.role) {
     return make_error(EEXIST, "daemon name '{}' is in use with another role", identity.name);
   }
@@ -170,27 +270,48 @@ Result<Admission> Roster::join_daemon(const Join& join) {
     const bool is_later = join.generation > entry.generation;
     // Invariant: a name never returns to an incarnation that has lost it, whatever the successor's health.
     // That incarnation lacks the writes that its successors have acknowledged. An admitted daemon is later
-    // than the holder only if the previous front end ended before it saved the replacement.
+    // than the holder only if the saved roster is older than the replacement.
     if (join.has_been_admitted && (!is_later || entry.is_first_admission)) {
       return make_error(EEXIST, "daemon '{}' was replaced by process {} on {}", identity.name,
                         entry.identity.pid, entry.identity.host);
     }
     // Invariant: a replacement was alive after the holder's admission, because only then is its generation
     // offered. The delayed Join of a dead predecessor would otherwise evict the holder for good.
-    if (!is_later) return Admission{.offered_generation = entry.generation + 1};
+    if (!is_later) return entry.generation + 1;
   }
-  if (!is_new && !entry.is_removed) return readmit_daemon(entry);
-  if (has_lost_plan && !entry.is_from_lost_roster && identity.role == Role::kNode) ++recovered_node_count_;
-  entry = {.identity = identity,
-           .is_from_lost_roster = entry.is_from_lost_roster || has_lost_plan,
-           .generation = join.generation,
-           .is_first_admission = !join.has_been_admitted,
-           .first_plan_number = plan_number_ + 1,
-           .parent = entry.parent};
+  return 0;
+}
+
+bool Roster::changes_entry(const Join& join) const {
+  if (check_join(join) != uint64_t{0}) return false;
+  const NodeId id = find_daemon(join.identity.name);
+  return id == kNoNode || entries_[id].identity.incarnation != join.identity.incarnation;
+}
+
+RosterEntry Roster::make_entry(const Join& join) const {
+  const auto position = ids_by_name_.find(join.identity.name);
+  const RosterEntry* previous = position == ids_by_name_.end() ? nullptr : &entries_[position->second];
+  return {.identity = join.identity,
+          .is_from_lost_roster =
+              is_lost_plan(join.plan) || (previous != nullptr && previous->is_from_lost_roster),
+          .generation = join.generation,
+          .is_first_admission = !join.has_been_admitted,
+          .first_plan_number = plan_number_ + 1,
+          .parent = previous != nullptr ? previous->parent : kNoNode};
+}
+
+Result<Admission> Roster::join_daemon(const Join& join) {
+  const DaemonIdentity& identity = join.identity;
+  record_lost_plan(join.plan);
+  const Result<uint64_t> offered_generation = check_join(join);
+  if (!offered_generation) return forward_error(offered_generation);
+  if (*offered_generation != 0) return Admission{.offered_generation = *offered_generation};
+  if (!changes_entry(join)) return readmit_daemon(entries_[find_daemon(identity.name)]);
+  const NodeId id = add_daemon(identity.name, identity.role);
+  entries_[id] = make_entry(join);
   log_event("{} joined from {}, PID {} on {}", identity.name, identity.address, identity.pid, identity.host);
   set_listed(id, true);
   set_health(id, std::nullopt, {});
-  resolve_unknown_nodes();
   return Admission{.needs_plan = true};
 }
 

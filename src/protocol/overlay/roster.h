@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -45,20 +46,34 @@ struct Admission {
 struct RosterUpdate {
   std::string bytes;
   bool is_snapshot = false;
-  PlanSummary summary;  // For a copy outside the session directory.
+  RosterVersion version;
 };
+
+// What a front end keeps of its roster outside the session directory.
+struct RosterRecord {
+  PlanSummary summary;
+  std::vector<std::string> node_names;
+};
+
+Result<std::vector<std::string>> expand_node_names(std::string_view folded_names);
 
 class Roster {
  public:
-  explicit Roster(uint64_t id = 0) : header_{.id = id} {}
+  // `id` is random for each start of a front end.
+  explicit Roster(uint64_t id = 0) : header_{.id = id}, front_end_id_(static_cast<uint32_t>(id)) {}
 
   // Restores a snapshot and its later updates into an empty roster. One of another format version restores
   // nothing: its daemons run another protocol version.
   Status restore_daemons(std::string_view saved);
-  // Returns what has changed since the previous call, if anything has.
-  std::optional<RosterUpdate> take_update();
+  // Returns what has changed since the previous call, together with the admission of `joins`, if there is
+  // either. The caller passes `joins` to `join_daemon` once the update is saved.
+  std::optional<RosterUpdate> take_update(std::span<const Join> joins = {});
+  void confirm_update(const RosterUpdate& update) { saved_version_ = update.version; }
   // Makes the next update a snapshot, after a failure to save one.
-  void request_snapshot() { saved_record_count_ = 0; }
+  void request_snapshot() {
+    saved_record_count_ = 0;
+    has_unsaved_header_ = true;
+  }
 
   void reserve_daemons(size_t count);
   // Lists a node that has not joined yet.
@@ -66,8 +81,14 @@ class Roster {
   // While set, the roster has unknown nodes, because daemons of a lost roster may be about to join.
   void set_awaiting_lost_daemons(bool is_awaiting);
   bool is_awaiting_lost_daemons() const { return is_awaiting_lost_daemons_; }
-  // The roster has unknown nodes until those of `plan` have joined.
-  void record_lost_plan(const PlanSummary& plan);
+  // If `record` is newer than the roster, the roster has unknown nodes until those of `record` have joined.
+  void apply_record(const RosterRecord& record);
+  RosterRecord build_record() const;
+  bool has_lost_plan() const { return header_.lost_plan.roster.node_count > 0; }
+  // Unlists kUnknownNodesName if no node of a lost roster is missing. Takes time in proportion to the roster.
+  void resolve_unknown_nodes();
+  // Whether `join_daemon` would add or replace an entry.
+  bool changes_entry(const Join& join) const;
   Result<Admission> join_daemon(const Join& join);
   // Records nodes that no path of an operation could reach. `apply_report` makes each one suspect as soon as
   // no parent reports it as up, unless `record_replies` names it first. The operation used the route of
@@ -86,11 +107,14 @@ class Roster {
   void set_parents(std::span<const NodeId> parents);
   // Counts the calls of `set_parents`.
   uint32_t get_plan_number() const { return plan_number_; }
-  uint64_t get_id() const { return header_.id; }
+  uint32_t get_front_end_id() const { return front_end_id_; }
 
   // The highest epoch in which the roster's daemons were contacted.
   uint64_t get_epoch() const { return header_.epoch; }
   void set_epoch(uint64_t epoch);
+  RosterVersion get_saved_version() const { return saved_version_; }
+  // See SessionState::known_roster_version.
+  RosterVersion get_known_version() const { return known_version_; }
   // While a lost roster has unknown nodes, returns its summary, so that it survives a second loss.
   RosterSummary get_summary() const;
 
@@ -110,9 +134,12 @@ class Roster {
   struct Header {
     uint64_t id = 0;
     uint64_t epoch = 0;
-    PlanSummary lost_plan;  // The newest plan of another roster that a joining daemon had seen.
+    PlanSummary lost_plan;  // The newest known plan of another roster, or of a later version of this one.
+    RosterVersion version;
+    // Folded: the nodes of a lost roster, as far as a record has named them. Only a snapshot has them.
+    std::string lost_node_names;
 
-    TGFS_FIELDS(id, epoch, lost_plan)
+    TGFS_FIELDS(id, epoch, lost_plan, version, lost_node_names)
   };
 
   NodeId add_daemon(const std::string& name, Role role);
@@ -121,9 +148,17 @@ class Roster {
   // Returns whether the health has changed. `plan_number` is that of the route on which it was observed.
   bool update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number);
   Admission readmit_daemon(RosterEntry& entry);
-  void resolve_unknown_nodes();
+  // Returns the refusal of `join`, the generation to offer, or 0 for an admission.
+  Result<uint64_t> check_join(const Join& join) const;
+  RosterEntry make_entry(const Join& join) const;
+  bool is_lost_plan(const PlanSummary& plan) const;
+  // Returns whether `plan` is the newest lost one. The roster then has unknown nodes.
+  bool record_lost_plan(const PlanSummary& plan);
+  void set_lost_node_names(std::span<const std::string> names);
+  bool has_nodes_of_lost_plan() const;
 
   Header header_;
+  uint32_t front_end_id_;
   std::vector<RosterEntry> entries_;
   std::unordered_map<std::string, NodeId> ids_by_name_;
   RangeSet nodes_;
@@ -138,8 +173,12 @@ class Roster {
   RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.
   RangeSet unsaved_daemons_;
   uint64_t name_checksum_ = 0;
-  uint64_t recovered_node_count_ = 0;  // Those with `is_from_lost_roster`.
-  uint64_t saved_record_count_ = 0;    // In the last snapshot and its updates.
+  std::set<std::string> awaited_node_names_;  // Those of `lost_node_names` that have no entry.
+  uint64_t lost_name_checksum_ = 0;           // Of `lost_node_names`.
+  RosterVersion restored_version_;
+  RosterVersion saved_version_;
+  RosterVersion known_version_;
+  uint64_t saved_record_count_ = 0;  // In the last snapshot and its updates.
   uint32_t plan_number_ = 0;
   bool has_unsaved_header_ = false;
   bool is_awaiting_lost_daemons_ = false;

@@ -21,6 +21,7 @@ class FrontEndMachine final : public FrontEnd {
                 front_end_config.run_tasks),
         queries_(environment, coordinator_, config.budget) {
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
+    coordinator_.set_plan_handler(std::move(front_end_config.on_plan));
   }
 
   void handle_message(LinkId link, std::string_view message) override {
@@ -38,12 +39,13 @@ class FrontEndMachine final : public FrontEnd {
 
   std::vector<DaemonStatus> get_topology() override {
     std::vector<DaemonStatus> daemons{{.identity = identity_, .health = Health::kUp}};
-    const auto entries = coordinator_.get_roster().get_entries();
+    const Roster& roster = coordinator_.get_roster();
+    const auto entries = roster.get_entries();
     daemons.reserve(1 + entries.size());
     for (const RosterEntry& entry : entries) {
       if (entry.is_removed) continue;
       // Most front ends that await the daemons of a predecessor have none.
-      if (!entry.has_joined() && coordinator_.get_roster().is_awaiting_lost_daemons()) continue;
+      if (!entry.has_joined() && roster.is_awaiting_lost_daemons() && !roster.has_lost_plan()) continue;
       const DaemonIdentity& parent = entry.parent == kNoNode ? identity_ : entries[entry.parent].identity;
       daemons.push_back({entry.identity, parent.name, entry.health.value_or(Health::kSuspect),
                          entry.health ? entry.reason : "has not answered its parent yet"});
@@ -101,7 +103,10 @@ Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, Dae
   }
   for (const std::string& name : front_end_config.expected_nodes) roster.expect_node(name);
   roster.set_awaiting_lost_daemons(front_end_config.has_fixed_port && roster.get_entries().empty());
-  if (roster.is_awaiting_lost_daemons()) roster.record_lost_plan(front_end_config.saved_summary);
+  // A new session that names its nodes takes no others from the record of an earlier one.
+  if (roster.is_awaiting_lost_daemons() || !front_end_config.saved_roster.empty())
+    roster.apply_record(front_end_config.saved_record);
+  roster.resolve_unknown_nodes();
   return std::make_unique<FrontEndMachine>(environment, std::move(config), std::move(front_end_config),
                                            std::move(roster));
 }

@@ -233,7 +233,8 @@ Status SessionDirectory::save_state(SavedState state, std::string_view content) 
 Status SessionDirectory::append_state(SavedState state, std::string_view content) const {
   const std::string path = get_state_path(state);
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!file || !write_all(file.get(), content)) return make_system_error("cannot append to " + path);
+  if (!file || !write_all(file.get(), content) || fdatasync(file.get()) != 0)
+    return make_system_error("cannot append to " + path);
   return {};
 }
 

@@ -1,8 +1,5 @@
 #!/bin/bash
-# An open with a selector of over 4 KiB first asks each node for its names. That request is no open group, so a node
-# discards it as soon as another client's request arrives, and answers ESTALE. Healthy nodes are then missing, or the
-# open fails. With trigger=0 there is no other client.
-# expected_failure: strict
+# An open with a selector above 4 KiB is complete while another client is active.
 trigger=1
 . "$CASE_COMMON"
 mkdir logs

@@ -1,9 +1,6 @@
 #!/bin/bash
-# The key file is /tmp/key, with mode 0600. Another user has created a FIFO with the predictable name of the record
-# beside it. The front end opens that file without a check of its type or owner, and blocks, so `tgfs up` does not
-# return. A prompt refusal is accepted.
+# Another user's FIFO with the name of the session record does not block `tgfs up`.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

@@ -1,8 +1,6 @@
 #!/bin/bash
-# The session directory is restored from a copy that is older than the join of the node n2, which is silent. The front
-# end calls results `complete` without n2, although both the record beside the key and the join of n1 state that the
-# session has two nodes. With the directory lost altogether, the result is `partial`.
-# expected_failure: strict
+# The session directory is restored from a copy that is older than the join of the silent node n2. Results are not
+# `complete`.
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)

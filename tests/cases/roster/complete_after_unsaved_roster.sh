@@ -1,9 +1,7 @@
 #!/bin/bash
-# A node joins while the disk of the session directory is full. The front end accepts the join although it could not
-# save the roster, and does not save it when there is space again. After a crash, the next front end does not know that
-# node, and calls results `complete` without it, although the other node's join states the true node count.
+# Nodes that join while the disk of the session directory is full are refused, or else are known to the next front
+# end.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir disk

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A front end restarts with its key and address but an empty session directory. The session record beside the key is 13
-# minutes old. The two old node servers are paused, and a new one joins. A result over nodes/@all is then `complete`
-# with one node. It must be partial or refused.
-# expected_failure: strict
+# A front end restarts with an empty session directory and a session record that is 13 minutes old. While the old
+# nodes are paused, results are not `complete`.
 . "$CASE_COMMON"
 trigger=1
 mkdir keys

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A front end restarts with its key and address but an empty session directory. The key's directory is read-only, so
-# there is no session record. The two old node servers are paused, and a new one joins. A result over nodes/@all is then
-# `complete` with one node. It must be partial or refused.
-# expected_failure: strict
+# A front end restarts with an empty session directory, and the key's directory is read-only. While the old nodes are
+# paused, results are not `complete`.
 . "$CASE_COMMON"
 trigger=1
 mkdir keys

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A front end restarts without its directory. One old node server restarts too, and a new node joins before it does.
-# Once all three nodes are up, every result is still `partial` with the missing node `unknown_nodes`, and stays so.
-# Expected: results are partial until all daemons have joined.
-# expected_failure: strict
+# A front end restarts without its directory, a new node joins, and an old node server restarts. Results are
+# `complete` once all are up.
 . "$CASE_COMMON"
 trigger=1
 

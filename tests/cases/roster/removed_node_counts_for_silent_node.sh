@@ -1,8 +1,6 @@
 #!/bin/bash
-# The hung node n3 is removed, which leaves n1 and n2. The front end restarts without its directory while n2 is silent,
-# and the record beside the key is intact. When n3 recovers and joins, the front end has "two of two" old nodes, and
-# calls results `complete` without n2 and without naming it.
-# expected_failure: strict
+# A front end restarts without its directory while n2 is silent. The join of the removed node n3 does not make results
+# `complete`.
 . "$CASE_COMMON"
 trigger=1
 

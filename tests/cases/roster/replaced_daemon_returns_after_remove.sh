@@ -1,7 +1,5 @@
 #!/bin/bash
-# A paused node server is replaced. Its successor dies and is removed, and the front end restarts. The restored roster
-# drops removed entries with their generations, so the replaced server takes its name back.
-# expected_failure: strict
+# A replaced node server does not take its name back after its successor is removed and the front end restarts.
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 2

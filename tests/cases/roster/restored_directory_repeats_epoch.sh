@@ -1,9 +1,6 @@
 #!/bin/bash
-# The session directory is restored from a copy that is one front end old, so the new front end repeats its
-# predecessor's epoch and operation numbers. The node answers a read of one file from its ledger, with the content of
-# another file, as `complete`. After a busier predecessor, nodes instead drop requests until the numbers catch up.
-# Expected: a restarted daemon cannot make a result wrong.
-# expected_failure: strict
+# A front end whose directory is restored from a copy starts with its predecessor's epoch. A read still returns the
+# content of its own file.
 . "$CASE_COMMON"
 trigger=1
 

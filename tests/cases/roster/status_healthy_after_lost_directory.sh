@@ -1,7 +1,5 @@
 #!/bin/bash
-# In the first second of a front end that has lost its session directory, `tgfs status` says `healthy` and exits with
-# status 0, although its own counters have `nodes_up: 0` and `nodes_down: 1`.
-# expected_failure: strict
+# In the first second of a front end that has lost its session directory, `tgfs status` reports the missing nodes.
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)

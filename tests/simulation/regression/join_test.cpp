@@ -188,6 +188,48 @@ TEST_F(JoinTest, RestartedNodeServerCompletesALostRoster) {
   EXPECT_EQ(list_directory("nodes"), "8 entries");
 }
 
+TEST_F(JoinTest, NothingIsCompleteWithAnOlderRosterUntilTheLaterNodesHaveJoined) {
+  cluster_.start_daemon(kNode0 + 1);
+  scheduler_.run_for(1s);
+  const auto directory = cluster_.copy_session_directory();
+  start_nodes();
+  for (const bool has_summary : {false, true}) {
+    cluster_.wait_until_healthy(1min);
+    scheduler_.run_for(5s);
+    cluster_.get_daemon(kNode0).pause();
+    cluster_.crash_daemon(kFrontEndHost);
+    cluster_.restore_session_directory(directory, has_summary);
+    cluster_.start_daemon(kFrontEndHost);
+    for (int count = 0; count < 600; ++count) {
+      ASSERT_THAT(list_directory("jobs/sim"), testing::AnyOf("EHOSTUNREACH", testing::HasSubstr("without")));
+      scheduler_.run_for(50ms);
+    }
+    cluster_.get_daemon(kNode0).resume();
+  }
+  cluster_.wait_until_healthy(1min);
+  EXPECT_EQ(list_directory("jobs/sim"), "16 entries");
+}
+
+TEST_F(JoinTest, JoinIsRefusedIfItsSaveFails) {
+  cluster_.fail_roster_saves(1s);
+  cluster_.start_daemon(kNode0);
+  scheduler_.run_for(3s);
+  EXPECT_FALSE(cluster_.get_daemon(kNode0).is_alive());
+  EXPECT_EQ(list_joined_nodes(), "");
+  start_nodes();
+  cluster_.wait_until_healthy(1s);
+  restart_front_end(/*has_directory=*/true);
+  EXPECT_EQ(list_directory("nodes"), "8 entries");
+}
+
+TEST_F(JoinTest, FailedSaveEndsNoDaemonOfALostRoster) {
+  lose_roster();
+  cluster_.fail_roster_saves(30s);
+  scheduler_.run_for(30s);
+  cluster_.wait_until_healthy(1min);
+  EXPECT_EQ(list_directory("jobs/sim"), "16 entries");
+}
+
 TEST_F(JoinTest, RemovedUnknownNodesDoNotReturn) {
   lose_roster();
   cluster_.crash_daemon(kNode0);

@@ -350,6 +350,18 @@ TEST_F(RaceTest, FrontEndWithoutItsSessionDirectoryServesTheOldDaemons) {
   }
 }
 
+TEST_F(RaceTest, FrontEndWithARepeatedEpochConfirmsNoWriteFromAnOldLedger) {
+  const auto directory = cluster_.copy_session_directory();
+  const size_t write_count = get_process(0).writes.size();
+  for (size_t count = 1; count <= 2; ++count) {
+    cluster_.restore_session_directory(directory, /*has_summary=*/false);
+    restart_daemon(kFrontEndHost);
+    scheduler_.run_for(30s);
+    EXPECT_EQ(get_outcomes(recorder_.write_group(open_group())), "ok=0-15");
+    EXPECT_EQ(get_process(0).writes.size(), write_count + count);
+  }
+}
+
 TEST_F(RaceTest, ChangeOfHealthDoesNotSaveTheRoster) {
   const uint64_t save_count = cluster_.get_roster_save_count();
   pause_daemon(kLeafRelay);

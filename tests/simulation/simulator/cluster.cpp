@@ -59,10 +59,12 @@ void Cluster::replace_daemon(HostIndex host) {
                                                     .timing = options_.timing}));
 }
 
-void Cluster::delete_session_directory(bool has_summary) {
-  if (!has_summary) saved_summary_ = {};
-  saved_roster_.clear();
-  saved_epoch_ = 0;
+void Cluster::delete_session_directory(bool has_summary) { restore_session_directory({}, has_summary); }
+
+void Cluster::restore_session_directory(const SessionDirectory& directory, bool has_summary) {
+  if (!has_summary) saved_record_ = {};
+  saved_roster_ = directory.roster;
+  saved_epoch_ = directory.epoch;
 }
 
 void Cluster::crash_daemon(HostIndex host, bool should_notify_peers) {
@@ -134,18 +136,24 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
                               {model_.create_root(host - get_node_host(0)), [] {}});
   }
   ++epoch_;
-  FrontEndConfig front_end_config{.epoch = ++saved_epoch_,
-                                  .fan_out = options_.fan_out,
-                                  .has_fixed_port = true,
-                                  .saved_summary = saved_summary_,
-                                  .saved_roster = saved_roster_,
-                                  .save_roster = [this](const RosterUpdate& update) {
-                                    if (update.is_snapshot) saved_roster_.clear();
-                                    saved_roster_ += update.bytes;
-                                    saved_summary_ = update.summary;
-                                    ++roster_save_count_;
-                                    return Status();
-                                  }};
+  FrontEndConfig front_end_config{
+      .epoch = ++saved_epoch_,
+      .fan_out = options_.fan_out,
+      .has_fixed_port = true,
+      .saved_record = saved_record_,
+      .saved_roster = saved_roster_,
+      .save_roster = [this](const RosterUpdate& update) -> Status {
+        if (!update.is_snapshot && saved_roster_.empty()) return make_error(ENOENT, "the roster was deleted");
+        if (scheduler_.get_time() < save_failure_end_time_) {
+          if (!update.is_snapshot) saved_roster_ += update.bytes.substr(0, update.bytes.size() / 2);
+          return make_error(ENOSPC, "no space left on device");
+        }
+        if (update.is_snapshot) saved_roster_.clear();
+        saved_roster_ += update.bytes;
+        ++roster_save_count_;
+        return Status();
+      },
+      .on_plan = [this](const Roster& roster) { saved_record_ = roster.build_record(); }};
   for (uint32_t node = 0; options_.has_expected_nodes && node < options_.model.node_count; ++node)
     front_end_config.expected_nodes.push_back(get_node_name(node));
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();

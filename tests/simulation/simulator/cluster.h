@@ -42,6 +42,15 @@ class Cluster {
   // The next front end starts without the saved roster and epoch. `has_summary` keeps the record beside the
   // key.
   void delete_session_directory(bool has_summary = false);
+  struct SessionDirectory {
+    std::string roster;
+    uint64_t epoch = 0;
+  };
+  SessionDirectory copy_session_directory() const { return {saved_roster_, saved_epoch_}; }
+  // The next front end starts with `directory`. `has_summary` is as above.
+  void restore_session_directory(const SessionDirectory& directory, bool has_summary);
+  // Each save of the roster during the next `duration` writes half of an appended update, and fails.
+  void fail_roster_saves(Duration duration) { save_failure_end_time_ = scheduler_.get_time() + duration; }
   void crash_daemon(HostIndex host, bool should_notify_peers = true);
   // Reports a violation unless the topology shows exactly the live daemons as up within `timeout`.
   void wait_until_healthy(Duration timeout);
@@ -85,7 +94,8 @@ class Cluster {
   std::unordered_map<std::string, HostIndex> hosts_by_name_;
   std::vector<std::string> free_addresses_;
   std::string saved_roster_;
-  PlanSummary saved_summary_;
+  RosterRecord saved_record_;
+  TimePoint save_failure_end_time_;
   uint64_t roster_save_count_ = 0;
   uint64_t saved_epoch_ = 0;
   uint64_t epoch_ = 0;

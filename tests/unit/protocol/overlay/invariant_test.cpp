@@ -20,6 +20,7 @@ Coverage run_exchange(const PartialResult& result) {
   Coordinator coordinator(environment, {}, /*epoch=*/1, /*fan_out=*/2, Roster(), nullptr, nullptr);
   coordinator.handle_message(
       1, encode_value(Message(Join{{.name = "cn0", .address = "127.0.0.1:1", .incarnation = 1}})));
+  environment.finish_job();  // The save of the roster.
   environment.now += 10ms;
   coordinator.advance_time();
   std::optional<Coverage> coverage;

@@ -1,0 +1,57 @@
+#include "protocol/overlay/roster_saver.h"
+
+#include <unordered_set>
+
+#include "base/common/event_log.h"
+
+namespace tgfs {
+
+void RosterSaver::start_save() {
+  if (is_saving_) return;
+  Joins batch;
+  std::vector<Join> admissions;
+  std::unordered_set<std::string> names;
+  Joins queue = std::exchange(queue_, {});
+  for (size_t index = 0; index < queue.joins.size(); ++index) {
+    Join& join = queue.joins[index];
+    // The decision on a second join of one name depends on the admission of the first.
+    const bool is_first = names.insert(join.identity.name).second;
+    if (is_first && roster_.changes_entry(join)) admissions.push_back(join);
+    (is_first ? batch : queue_).add_join(std::move(join), queue.senders[index]);
+  }
+  struct Save {
+    std::optional<RosterUpdate> update;
+    Joins joins;
+    Status status;
+  };
+  const auto save = std::make_shared<Save>(Save{roster_.take_update(admissions), std::move(batch)});
+  if (!save->update && save->joins.joins.empty()) return;
+  is_saving_ = true;
+  environment_.run_blocking(
+      [save, write_update = write_update_] {
+        if (save->update && write_update) save->status = write_update(*save->update);
+      },
+      [this, save] {
+        is_saving_ = false;
+        if (save->update) record_result(*save->update, save->status);
+        on_saved_(save->status, save->joins);
+        if (save->status || !queue_.joins.empty()) start_save();
+      });
+}
+
+void RosterSaver::save_changes() {
+  const std::optional<RosterUpdate> update = is_saving_ ? std::nullopt : roster_.take_update();
+  if (!update) return;
+  const Status status = write_update_ ? write_update_(*update) : Status();
+  record_result(*update, status);
+  on_saved_(status, {});
+}
+
+void RosterSaver::record_result(const RosterUpdate& update, const Status& status) {
+  const bool had_failed = std::exchange(has_failed_, !status);
+  if (status) return roster_.confirm_update(update);
+  if (!had_failed) log_event("{}", status.error().message);
+  roster_.request_snapshot();
+}
+
+}  // namespace tgfs

@@ -1,0 +1,55 @@
+// Saves the roster on a worker thread, and holds each new daemon's join until its entry is saved.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "protocol/overlay/roster.h"
+
+namespace tgfs {
+
+// The joins that arrive during one save share the next.
+class RosterSaver {
+ public:
+  // May block. Its calls never overlap.
+  using Writer = std::function<Status(const RosterUpdate& update)>;
+
+  struct Joins {
+    std::vector<Join> joins;
+    std::vector<std::pair<LinkId, bool>> senders;  // Of each join: its link, and whether a JoinBatch had it.
+
+    void add_join(Join join, std::pair<LinkId, bool> sender) {
+      joins.push_back(std::move(join));
+      senders.push_back(sender);
+    }
+  };
+  // Gets the result of a save, and the joins that it must answer. Without an error, they need no further
+  // save.
+  using Handler = std::function<void(const Status& status, const Joins& joins)>;
+
+  RosterSaver(Environment& environment, Roster& roster, Writer write_update, Handler on_saved)
+      : environment_(environment),
+        roster_(roster),
+        write_update_(std::move(write_update)),
+        on_saved_(std::move(on_saved)) {}
+
+  void enqueue_join(Join join, std::pair<LinkId, bool> sender) { queue_.add_join(std::move(join), sender); }
+  // Saves the roster's changes and the queued joins. If a save is running, that follows its end.
+  void start_save();
+  // Saves the roster's changes on this thread, unless a save is running.
+  void save_changes();
+
+ private:
+  void record_result(const RosterUpdate& update, const Status& status);
+
+  Environment& environment_;
+  Roster& roster_;
+  Writer write_update_;
+  Handler on_saved_;
+  Joins queue_;
+  bool is_saving_ = false;
+  bool has_failed_ = false;
+};
+
+}  // namespace tgfs
