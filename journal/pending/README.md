@@ -13,4 +13,3 @@ The fixes overlap in `group_manager.cpp`, `operation_queue.*` and `operation.h`.
 | `finds-*.patch` | none | 51 cases with controls, by independent testers (models), on 5760c04. Each `FINDS.md` has the causes. They belong in `tests/cases/`. |
 
 `changelog.txt` has the changelog entries and known issues that belong to these patches.
-e8569a1 changed the daemons' messages, and the version is still 0.3.0, so a link to a daemon of 5760c04 is not refused. Raise it.
