@@ -145,6 +145,12 @@ std::vector<Attribute> list_attributes(ObjectReader& reader, uint64_t object, si
   return attributes;
 }
 
+std::vector<Attribute> list_slots(ObjectReader& reader, uint64_t object, size_t max_count) {
+  std::vector<Attribute> attributes;
+  append_slots(reader, object, max_count, attributes);
+  return attributes;
+}
+
 Locals read_locals(ObjectReader& reader, const Frame& frame) {
   const Layout& layout = reader.get_layout();
   const std::vector<LocalSlot> slots = list_local_slots(reader, frame.code->address);

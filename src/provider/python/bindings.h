@@ -26,6 +26,7 @@ std::vector<Attribute> read_names(ObjectReader& reader, std::span<const Binding>
 
 // Returns the attributes that an instance or a module stores itself, in its dictionary or its `__slots__`.
 std::vector<Attribute> list_attributes(ObjectReader& reader, uint64_t object, size_t max_count);
+std::vector<Attribute> list_slots(ObjectReader& reader, uint64_t object, size_t max_count);
 
 struct Locals {
   std::vector<Attribute> variables;  // The arguments, and the bound local and closure variables.

@@ -202,6 +202,7 @@ std::optional<Stack> read_thread_frames(ObjectReader& reader, std::span<const Th
       continue;
     auto frames = read_frames(reader, state.address);
     if (!frames) return std::nullopt;
+    for (Frame& frame : frames->frames) frame.interpreter_state = state.interpreter_state;
     append_stack(stack, std::move(*frames));
   }
   return stack;

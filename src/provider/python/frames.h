@@ -19,6 +19,7 @@ struct Frame {
   uint64_t address = 0;
   // An address in the native frame that evaluates this frame. 0 in 3.9, which records none.
   uint64_t native_stack_address = 0;
+  uint64_t interpreter_state = 0;  // Set by read_thread_frames.
 };
 
 struct Stack {

@@ -66,7 +66,7 @@ std::vector<ThreadState> list_thread_states(const Interpreter& interpreter, unwi
   for (const uint64_t owner : list_interpreters(interpreter, memory)) {
     for (const uint64_t address : read_list(memory, owner + layout.interpreter_threads, layout.thread_next,
                                             kMaxThreadStateCount - states.size())) {
-      states.push_back({address, read_thread_id(interpreter, memory, address)});
+      states.push_back({address, read_thread_id(interpreter, memory, address), owner});
     }
   }
   return states;

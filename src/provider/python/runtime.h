@@ -11,6 +11,7 @@ namespace tgfs::python {
 struct ThreadState {
   uint64_t address = 0;
   pid_t thread_id = 0;  // In the PID namespace of the process.
+  uint64_t interpreter_state = 0;
 };
 
 // Returns the PyInterpreterState of the main interpreter, or 0 if the runtime is not initialized.

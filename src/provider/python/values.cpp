@@ -1,5 +1,7 @@
 #include "provider/python/values.h"
 
+#include <cmath>
+
 #include "base/common/text.h"
 
 namespace tgfs::python {
@@ -76,6 +78,7 @@ std::string format_value(const Value& value) {
     case Kind::kInteger:
       return fmt::format("{}", value.integer);
     case Kind::kFloat: {
+      if (std::isnan(value.real)) return "nan";
       std::string text = fmt::format("{}", value.real);
       return text.find_first_of(".en") == std::string::npos ? text + ".0" : text;
     }

@@ -4,7 +4,7 @@
 #include <unordered_set>
 
 #include "base/common/lines.h"
-#include "provider/python/bindings.h"
+#include "provider/python/attribute_lookup.h"
 #include "provider/python/values.h"
 
 namespace tgfs::python {
@@ -18,12 +18,15 @@ std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& st
   // `python -c` and `python -m` put another `__main__` below the script, so the innermost one counts.
   for (size_t index = stack.frames.size(); index-- > 0;) {
     const Frame& frame = stack.frames[index];
-    if (!visited_files.insert(frame.code->file).second) continue;
+    if (frame.interpreter_state != interpreter_state || !visited_files.insert(frame.code->file).second)
+      continue;
     const std::vector<Binding> globals = list_globals(reader, frame);
-    // `__name__` is the first global of a module.
-    const auto first = read_names(reader, std::span(globals).first(std::min<size_t>(1, globals.size())));
-    const std::string name = read_value(reader, find_value(first, "__name__")).text;
-    if (is_script_name(name)) return read_names(reader, globals);
+    // `__name__` is the first global of a module, but not of the dictionary in which a profiler runs a
+    // script.
+    uint64_t name = find_value(
+        read_names(reader, std::span(globals).first(std::min<size_t>(1, globals.size()))), "__name__");
+    if (name == 0) name = find_value(read_names(reader, globals), "__name__");
+    if (is_script_name(read_value(reader, name).text)) return read_names(reader, globals);
   }
   // The script has no frame while another greenlet runs, and after its end. In a worker of `multiprocessing`,
   // this module has another `__name__`, and is a copy made at the start.
@@ -67,7 +70,7 @@ std::optional<Global> find_global_variable(ObjectReader& reader, const Stack& st
   // A package has each imported submodule as an attribute.
   if (is_in_module) object = find_module(reader, interpreter_state, names.front());
   for (size_t index = 1; index < names.size() && object != 0; ++index)
-    object = find_member(reader, object, names[index]);
+    object = find_attribute(reader, object, names[index]);
   if (object == 0 && reader.has_omitted_objects())
     return Global{
         make_error(E2BIG, "{} is not among the first {} entries of its dictionary", path, kMaxMemberCount)};

@@ -97,6 +97,10 @@ DebugUnits::DebugUnits(std::vector<std::unique_ptr<DwarfFile>> files, uint64_t e
   units_.emplace(*files_.front());
 }
 
+const LineRows& DebugUnits::get_line_rows(Dwarf_Die unit) {
+  return line_rows_.try_emplace(unit.cu, files_.front()->find_section(".debug_line"), unit).first->second;
+}
+
 std::optional<Dwarf_Die> DebugUnits::find_unit(uint64_t address) {
   if (!units_) return std::nullopt;
   return address - entry_address_ < kEntryFunctionBytes ? units_->find_indexed_unit(address)

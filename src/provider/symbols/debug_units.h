@@ -2,6 +2,7 @@
 #pragma once
 
 #include "provider/symbols/file_table.h"
+#include "provider/symbols/line_rows.h"
 #include "provider/symbols/unit_index.h"
 
 namespace tgfs::symbols {
@@ -15,6 +16,8 @@ class DebugUnits {
   Dwarf* get_handle() const { return files_.empty() ? nullptr : files_.front()->get_handle(); }
   // Returns the unit that contains the link-time `address`.
   std::optional<Dwarf_Die> find_unit(uint64_t address);
+  // `unit` is a result of `find_unit`.
+  const LineRows& get_line_rows(Dwarf_Die unit);
 
   // Returns a table that calls `answer_question` in a ReaderProcess.
   using Answerer = std::function<std::string(DebugUnits& units, std::string_view question)>;
@@ -26,6 +29,7 @@ class DebugUnits {
   uint64_t entry_address_;
   std::vector<std::unique_ptr<DwarfFile>> files_;
   std::optional<UnitIndex> units_;
+  std::map<const Dwarf_CU*, LineRows> line_rows_;
 };
 
 }  // namespace tgfs::symbols

@@ -1,5 +1,6 @@
 #include "provider/symbols/entries.h"
 
+#include <absl/strings/match.h>
 #include <dwarf.h>
 
 #include <filesystem>
@@ -13,6 +14,16 @@ namespace {
 
 std::string missing_split_link;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
+bool contains_address(Dwarf_Die scope, uint64_t address) {
+  Dwarf_Addr base = 0;
+  Dwarf_Addr start = 0;
+  Dwarf_Addr end = 0;
+  for (ptrdiff_t offset = 0; (offset = dwarf_ranges(&scope, offset, &base, &start, &end)) > 0;) {
+    if (!is_discarded_address(start) && start <= address && address < end) return true;
+  }
+  return false;
+}
+
 // Returns whether any scope below `parent` contains `address`. With `is_exhaustive`, and unlike
 // dwarf_getscopes, also finds functions nested in other functions and in types: OpenMP regions, lambdas and
 // Fortran's internal procedures.
@@ -21,12 +32,14 @@ bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int 
   Dwarf_Die child;
   if (depth > kMaxEntryDepth) return false;
   for (int result = dwarf_child(&parent, &child); result == 0; result = dwarf_siblingof(&child, &child)) {
-    if (dwarf_haspc(&child, address) == 1) {
+    const int tag = dwarf_tag(&child);
+    // The blocks of a discarded function have addresses just above 0.
+    const bool is_inner_scope = tag == DW_TAG_lexical_block || tag == DW_TAG_inlined_subroutine;
+    if (!(is_inner_scope && scopes.empty()) && contains_address(child, address)) {
       scopes.push_back(child);
       collect_scopes(child, address, /*is_exhaustive=*/true, depth + 1, scopes);
       return true;
     }
-    const int tag = dwarf_tag(&child);
     const bool may_have_function =
         is_exhaustive ? tag != DW_TAG_inlined_subroutine : tag == DW_TAG_namespace || tag == DW_TAG_module;
     if (may_have_function && collect_scopes(child, address, is_exhaustive, depth + 1, scopes)) return true;
@@ -73,6 +86,22 @@ std::optional<Dwarf_Die> find_reference(Dwarf_Die entry, unsigned attribute_name
   return target;
 }
 
+std::optional<Dwarf_Die> find_plain_type(Dwarf_Die entry) {
+  auto type = find_reference(entry, DW_AT_type);
+  if (!type || dwarf_peel_type(&*type, &*type) != 0) return std::nullopt;
+  return find_reference(*type, DW_AT_signature).value_or(*type);
+}
+
+bool is_reference(Dwarf_Die type) {
+  return dwarf_tag(&type) == DW_TAG_reference_type || dwarf_tag(&type) == DW_TAG_rvalue_reference_type;
+}
+
+bool has_name(Dwarf_Die entry, std::string_view name) {
+  const std::string_view text = find_string(entry, DW_AT_name);
+  return text == name || (absl::EqualsIgnoreCase({text.data(), text.size()}, {name.data(), name.size()}) &&
+                          is_fortran(entry));
+}
+
 std::vector<Dwarf_Die> list_children(Dwarf_Die entry) {
   std::vector<Dwarf_Die> children;
   Dwarf_Die child;
@@ -80,6 +109,45 @@ std::vector<Dwarf_Die> list_children(Dwarf_Die entry) {
     children.push_back(child);
   }
   return children;
+}
+
+bool is_named_scope(int tag) {
+  return tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_structure_type ||
+         tag == DW_TAG_class_type || tag == DW_TAG_union_type;
+}
+
+Dwarf_Die find_declaration(Dwarf_Die entry) {
+  for (int depth = 0; depth < kMaxEntryDepth; ++depth) {
+    auto declaration = find_reference(entry, DW_AT_abstract_origin);
+    if (!declaration) declaration = find_reference(entry, DW_AT_specification);
+    if (!declaration) break;
+    entry = *declaration;
+  }
+  return entry;
+}
+
+std::vector<Dwarf_Die> list_named_scopes(Dwarf_Die entry, bool (*is_selected)(int tag)) {
+  entry = find_declaration(entry);
+  Dwarf_Die* scopes = nullptr;
+  const int count = dwarf_getscopes_die(&entry, &scopes);
+  std::vector<Dwarf_Die> named_scopes;
+  for (int index = count - 1; index > 0; --index) {
+    // A type unit may have the name of a class, and defines it outside of its namespaces.
+    Dwarf_Die scope = find_reference(scopes[index], DW_AT_signature).value_or(scopes[index]);
+    if (!is_selected(dwarf_tag(&scope)) || find_string(scope, DW_AT_name).empty()) continue;
+    if (const Dwarf_Die declaration = find_declaration(scope);
+        named_scopes.empty() && declaration.addr != scope.addr && declaration.addr < entry.addr)
+      named_scopes = list_named_scopes(scope, is_selected);
+    named_scopes.push_back(scope);
+  }
+  if (count > 0) std::free(scopes);
+  return named_scopes;
+}
+
+bool is_variable(Dwarf_Die entry) {
+  const int tag = dwarf_tag(&entry);
+  return (tag == DW_TAG_variable || tag == DW_TAG_formal_parameter) &&
+         dwarf_hasattr(&entry, DW_AT_declaration) == 0;
 }
 
 bool is_fortran(Dwarf_Die entry) {

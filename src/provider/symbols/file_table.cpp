@@ -6,6 +6,7 @@
 #include "provider/symbols/line_table.h"
 #include "provider/symbols/name_table.h"
 #include "provider/symbols/rule_table.h"
+#include "provider/symbols/symbol_search.h"
 #include "provider/symbols/variable_tables.h"
 
 namespace tgfs::symbols {
@@ -19,6 +20,8 @@ LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameter
       return load_line_table(search);
     case Topic::kJitDescriptor:
       return load_jit_descriptor_table(search);
+    case Topic::kExternalVariable:
+      return load_external_variable_table(search);
     case Topic::kFrameRules:
       return load_rule_table(search);
     case Topic::kFrameVariables:

@@ -13,7 +13,8 @@ enum class Topic : uint8_t {
   kFrameRules,
   kFrameVariables,
   kGlobalVariable,
-  kJitDescriptor
+  kJitDescriptor,
+  kExternalVariable
 };
 
 // What a resolver has loaded from a file for one topic. Not thread-safe.

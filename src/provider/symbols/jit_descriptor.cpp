@@ -1,13 +1,10 @@
 #include "provider/symbols/jit_descriptor.h"
 
-#include <set>
-
 #include "provider/symbols/jit_objects.h"
+#include "provider/symbols/symbol_search.h"
 
 namespace tgfs::symbols {
 namespace {
-
-constexpr uint64_t kChunkBytes = 4096 * sizeof(Elf64_Sym);
 
 class ConstantTable final : public FileTable {
  public:
@@ -21,40 +18,14 @@ class ConstantTable final : public FileTable {
   std::string answer_;
 };
 
-uint64_t find_symbol(ElfFile& file, std::string_view name) {
-  const Section* table = file.find_section(SHT_SYMTAB);
-  if (table == nullptr || table->header.sh_link >= file.get_sections().size()) return 0;
-  const Elf64_Shdr& strings = file.get_sections()[table->header.sh_link].header;
-  const std::string pattern = std::string(name) + '\0';
-  std::set<uint64_t> name_offsets;
-  std::string chunk;
-  for (uint64_t offset = 0; strings.sh_type == SHT_STRTAB && offset < strings.sh_size;
-       offset += kChunkBytes) {
-    chunk.resize(std::min(kChunkBytes + pattern.size(), strings.sh_size - offset));
-    file.read_bytes(strings.sh_offset + offset, chunk);
-    for (size_t index = 0; (index = chunk.find(pattern, index)) != std::string::npos; ++index)
-      name_offsets.insert(offset + index);
-  }
-  std::vector<Elf64_Sym> symbols;
-  for (uint64_t offset = 0; !name_offsets.empty() && offset < table->header.sh_size; offset += kChunkBytes) {
-    symbols.resize(std::min(kChunkBytes, table->header.sh_size - offset) / sizeof(Elf64_Sym));
-    file.read_bytes(table->header.sh_offset + offset,
-                    {reinterpret_cast<char*>(symbols.data()), std::span(symbols).size_bytes()});
-    for (const Elf64_Sym& symbol : symbols) {
-      if (symbol.st_shndx != SHN_UNDEF && name_offsets.contains(symbol.st_name)) return symbol.st_value;
-    }
-  }
-  return 0;
-}
-
 }  // namespace
 
 // Every file of a process with generated code is asked, so no debug file is searched for or downloaded.
 LoadedTable load_jit_descriptor_table(DebugFileSearch& search) {
   const ElfFilePointer& file = search.get_file();
-  const bool has_file = search.get_quality_without_debug_file() == AnswerQuality::kWithoutDebugFile;
-  return {has_file ? AnswerQuality::kFull : AnswerQuality::kWithoutFile,
-          std::make_unique<ConstantTable>(encode_value(file ? find_symbol(*file, kJitDescriptorName) : 0))};
+  const auto symbols = file ? find_defined_symbols(*file, kJitDescriptorName) : std::vector<Elf64_Sym>();
+  return {get_symbol_search_quality(search),
+          std::make_unique<ConstantTable>(encode_value(symbols.empty() ? 0 : symbols.front().st_value))};
 }
 
 Result<uint64_t> find_jit_descriptor(QueryContext& queries, const unwind::LoadedFilePointer& file) {

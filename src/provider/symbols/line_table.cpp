@@ -11,7 +11,7 @@ LoadedTable load_line_table(DebugFileSearch& search) {
     const uint64_t address = decode_value<uint64_t>(question).value_or(0);
     const auto unit = units.find_unit(address);
     if (!unit) return {};
-    std::vector<std::string> frames = format_source_frames(*unit, address);
+    std::vector<std::string> frames = format_source_frames(*unit, units.get_line_rows(*unit), address);
     for (std::string& frame : frames) frame = escape_control_characters(frame);
     return fmt::format("{}", fmt::join(frames, "\n"));
   });

@@ -27,7 +27,7 @@ std::string get_function_name(Dwarf_Die& function) {
 
 }  // namespace
 
-std::vector<std::string> format_source_frames(Dwarf_Die unit, uint64_t address) {
+std::vector<std::string> format_source_frames(Dwarf_Die unit, const LineRows& rows, uint64_t address) {
   Dwarf_Files* files = nullptr;
   dwarf_getsrcfiles(&unit, &files, nullptr);
 
@@ -40,10 +40,11 @@ std::vector<std::string> format_source_frames(Dwarf_Die unit, uint64_t address) 
     frames.push_back(format_frame(function_name, file_path, find_number(call, DW_AT_call_line).value_or(0)));
     function_name = get_function_name(call);
   }
-  Dwarf_Line* line = dwarf_getsrc_die(&unit, address);
-  int line_number = 0;
-  dwarf_lineno(line, &line_number);
-  frames.push_back(format_frame(function_name, dwarf_linesrc(line, nullptr, nullptr), line_number));
+  const LineRow* row = rows.find_row(address);
+  frames.push_back(row == nullptr
+                       ? function_name
+                       : format_frame(function_name, dwarf_filesrc(files, row->file_index, nullptr, nullptr),
+                                      row->line_number));
   return frames;
 }
 

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <set>
 
+#include "provider/symbols/entries.h"
+
 namespace tgfs::symbols {
 namespace {
 
@@ -39,8 +41,7 @@ void UnitIndex::read_address_ranges(std::span<const char> section) {
     while (set.size() >= kTupleBytes) {
       const uint64_t start = take_number(set, sizeof(uint64_t));
       const uint64_t size = take_number(set, sizeof(uint64_t));
-      if (start != 0)
-        ranges_.push_back({start, start + size, unit_offset});  // Discarded code is at address 0.
+      if (!is_discarded_address(start)) ranges_.push_back({start, start + size, unit_offset});
     }
   }
 }
@@ -66,7 +67,7 @@ void UnitIndex::scan_units() {
     Dwarf_Addr base = 0;
     for (ptrdiff_t offset = 0;
          (offset = dwarf_ranges(&*unit, offset, &base, &range.start, &range.end)) > 0;) {
-      if (range.start != 0) ranges_.push_back(range);
+      if (!is_discarded_address(range.start)) ranges_.push_back(range);
     }
   }
 }

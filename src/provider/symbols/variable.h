@@ -19,8 +19,9 @@ struct VariableLocation {
   EncodedExpression expression;  // Has no DW_OP_fbreg. DW_OP_addr has a link-time address.
   uint64_t number = 0;
   std::string bytes;
+  std::optional<uint64_t> frame_base_register;  // If `expression` relies on one.
 
-  TGFS_FIELDS(kind, expression, number, bytes)
+  TGFS_FIELDS(kind, expression, number, bytes, frame_base_register)
 };
 
 struct VariableType {

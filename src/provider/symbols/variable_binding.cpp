@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/common/text.h"
+#include "provider/symbols/symbol_search.h"
 #include "provider/symbols/variable_tables.h"
 
 namespace tgfs::symbols {
@@ -89,6 +90,25 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
     }
     if (!has_all_answers) return std::nullopt;
     if (definitions.empty()) continue;
+    const auto is_static = [](const auto& definition) { return definition.second.symbol.empty(); };
+    if (!std::ranges::all_of(definitions, is_static)) std::erase_if(definitions, is_static);
+    // An external variable without debug information hides a static one too, and the program's own hides that
+    // of a library unless the loader binds them together.
+    const std::string& symbol = definitions.front().second.symbol;
+    const std::string hidden_name = symbol.empty() ? path.substr(0, path.find('.')) : symbol;
+    for (const auto& file :
+         std::span(files.begin(), symbol.empty() && group.data() != files.data() ? files.end() : libraries)) {
+      if (!symbol.empty() &&
+          (file == definitions.front().first || unwind::find_dynamic_symbol(memory, *file, symbol)))
+        continue;
+      const std::optional<bool> is_hidden = has_external_variable(queries, file, hidden_name);
+      has_all_answers &= is_hidden.has_value();
+      if (is_hidden == true) {
+        return make_error(ENOENT, "{} has no debug information for its global variable {}", file->get_name(),
+                          quote_json(name));
+      }
+    }
+    if (!has_all_answers) return std::nullopt;
     VariableBinder binder(memory);
     const auto& [first_file, first_global] = definitions.front();
     for (auto& [file, global] : definitions) {

@@ -1,11 +1,10 @@
 #include "provider/symbols/variable_entries.h"
 
-#include <absl/strings/match.h>
 #include <dwarf.h>
 
 #include <algorithm>
 
-#include "provider/symbols/entries.h"
+#include "provider/symbols/member_lookup.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -77,6 +76,8 @@ VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function
         const VariableLocation base =
             has_base ? read_expression(other, nullptr, address) : VariableLocation();
         if (base.expression.operations.empty()) return {.kind = LocationKind::kUnsupported};
+        if (base.kind == LocationKind::kValue)
+          location.frame_base_register = base.expression.operations[0].number;
         output.insert(output.end(), base.expression.operations.begin(), base.expression.operations.end());
         output.push_back({.atom = DW_OP_plus_uconst, .number = operation.number});
         break;
@@ -101,16 +102,6 @@ void dereference_location(VariableLocation& location) {
   }
 }
 
-// Returns the type of `entry` without typedefs and qualifiers.
-std::optional<Dwarf_Die> find_plain_type(Dwarf_Die entry) {
-  auto type = find_reference(entry, DW_AT_type);
-  return type && dwarf_peel_type(&*type, &*type) == 0 ? type : std::nullopt;
-}
-
-bool is_reference(Dwarf_Die type) {
-  return dwarf_tag(&type) == DW_TAG_reference_type || dwarf_tag(&type) == DW_TAG_rvalue_reference_type;
-}
-
 bool has_character_type(Dwarf_Die entry) {
   const auto type = find_plain_type(entry);
   return type && find_string(*type, DW_AT_name) == "char";
@@ -120,6 +111,7 @@ std::string format_type_name(Dwarf_Die entry) {
   std::string suffix;
   auto type = find_reference(entry, DW_AT_type);
   for (int depth = 0; type && depth < kMaxEntryDepth; type = find_reference(*type, DW_AT_type), ++depth) {
+    type = find_reference(*type, DW_AT_signature).value_or(*type);
     if (const std::string_view name = find_string(*type, DW_AT_name); !name.empty())
       return std::string(name) + suffix;
     const int tag = dwarf_tag(&*type);
@@ -170,6 +162,13 @@ VariableType describe_type(Dwarf_Die entry) {
           result.enumerators.emplace_back(*value, find_string(enumerator, DW_AT_name));
         }
       }
+      // DWARF 2 has no underlying type.
+      if (!find_plain_type(*type) && !find_number(*type, DW_AT_encoding) &&
+          result.size - 1 < sizeof(uint64_t)) {
+        const auto is_negative = [](const auto& enumerator) { return enumerator.first > INT64_MAX; };
+        result.kind =
+            std::ranges::any_of(result.enumerators, is_negative) ? TypeKind::kSigned : TypeKind::kUnsigned;
+      }
       break;
     case DW_TAG_pointer_type:
       result.kind = has_character_type(*type) ? TypeKind::kStringPointer : TypeKind::kPointer;
@@ -192,35 +191,6 @@ VariableType describe_type(Dwarf_Die entry) {
       break;
   }
   return result;
-}
-
-// Searches base classes and anonymous members too, and adds the member's offset to `bit_offset`.
-std::optional<Dwarf_Die> find_member(Dwarf_Die type, std::string_view name, int depth, uint64_t& bit_offset) {
-  std::vector<Dwarf_Die> members = list_children(type);
-  // A member of the class itself hides that of a base class.
-  std::stable_partition(members.begin(), members.end(),
-                        [name](Dwarf_Die member) { return has_name(member, name); });
-  for (Dwarf_Die& member : members) {
-    const int tag = dwarf_tag(&member);
-    if ((tag != DW_TAG_member && tag != DW_TAG_inheritance) || dwarf_hasattr(&member, DW_AT_declaration) != 0)
-      continue;
-    // A virtual base has an expression, and a bit field of DWARF 4 counts from the other end.
-    const auto byte_offset = find_number(member, DW_AT_data_member_location);
-    if (!byte_offset && dwarf_hasattr(&member, DW_AT_data_member_location) != 0) continue;
-    uint64_t offset =
-        bit_offset + 8 * byte_offset.value_or(0) + find_number(member, DW_AT_data_bit_offset).value_or(0);
-    if (const auto reversed_offset = find_number(member, DW_AT_bit_offset)) {
-      offset += 8 * find_number(member, DW_AT_byte_size).value_or(0) - *reversed_offset -
-                find_number(member, DW_AT_bit_size).value_or(0);
-    }
-    std::optional<Dwarf_Die> found = has_name(member, name) ? std::optional(member) : std::nullopt;
-    const auto inner_type = find_string(member, DW_AT_name).empty() ? find_plain_type(member) : std::nullopt;
-    if (inner_type && depth < kMaxEntryDepth) found = find_member(*inner_type, name, depth + 1, offset);
-    if (!found) continue;
-    bit_offset = offset;
-    return found;
-  }
-  return std::nullopt;
 }
 
 bool is_call_site(Dwarf_Die entry, uint64_t return_address) {
@@ -295,10 +265,15 @@ CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
   return {};
 }
 
-bool has_name(Dwarf_Die entry, std::string_view name) {
-  const std::string_view text = find_string(entry, DW_AT_name);
-  return text == name || (absl::EqualsIgnoreCase({text.data(), text.size()}, {name.data(), name.size()}) &&
-                          is_fortran(entry));
+bool has_fixed_frame_slot(Dwarf_Die variable) {
+  Dwarf_Attribute attribute;
+  Dwarf_Op* operations = nullptr;
+  size_t count = 0;
+  return dwarf_getlocation(dwarf_attr_integrate(&variable, DW_AT_location, &attribute), &operations,
+                           &count) == 0 &&
+         count > 0 &&
+         (operations->atom == DW_OP_fbreg ||
+          (operations->atom >= DW_OP_breg0 && operations->atom <= DW_OP_breg31));
 }
 
 VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address) {
@@ -310,24 +285,27 @@ VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t
   return {};
 }
 
-std::optional<Variable> describe_variable(Dwarf_Die variable, VariableLocation location,
-                                          std::span<const std::string_view> member_names) {
-  uint64_t bit_offset = 0;
-  for (const std::string_view name : member_names) {
-    auto type = find_plain_type(variable);
-    for (int depth = 0;
-         type && depth < kMaxEntryDepth && (is_reference(*type) || dwarf_tag(&*type) == DW_TAG_pointer_type);
-         ++depth) {
-      dereference_location(location);
-      type = find_plain_type(*type);
-    }
-    bit_offset = 0;
-    const auto member = type ? find_member(*type, name, 0, bit_offset) : std::nullopt;
-    if (!member) return std::nullopt;
-    variable = *member;
-    if (location.kind > LocationKind::kAddress) location.kind = LocationKind::kUnsupported;
-    location.expression.operations.push_back({.atom = DW_OP_plus_uconst, .number = bit_offset / 8});
+std::vector<LocatedEntry> select_member(const LocatedEntry& object, std::string_view name) {
+  VariableLocation location = object.location;
+  auto type = find_plain_type(object.entry);
+  for (int depth = 0;
+       type && depth < kMaxEntryDepth && (is_reference(*type) || dwarf_tag(&*type) == DW_TAG_pointer_type);
+       ++depth) {
+    dereference_location(location);
+    type = find_plain_type(*type);
   }
+  if (location.kind > LocationKind::kAddress) location.kind = LocationKind::kUnsupported;
+  std::vector<LocatedEntry> members;
+  for (const Member& member : type ? find_members(*type, name) : std::vector<Member>()) {
+    members.push_back({member.entry, location, member.bit_offset});
+    std::ranges::copy(member.address_operations,
+                      std::back_inserter(members.back().location.expression.operations));
+  }
+  return members;
+}
+
+Variable describe_variable(LocatedEntry located) {
+  auto& [variable, location, bit_offset] = located;
   const auto bit_size = find_number(variable, DW_AT_bit_size);
   if (const auto type = find_plain_type(variable); type && is_reference(*type)) {
     dereference_location(location);
@@ -335,7 +313,7 @@ std::optional<Variable> describe_variable(Dwarf_Die variable, VariableLocation l
   }
   VariableType type = describe_type(variable);
   if (bit_size) {
-    type.bit_offset = bit_offset % 8;
+    type.bit_offset = bit_offset;
     type.bit_size = *bit_size;
     type.size = (type.bit_offset + type.bit_size + 7) / 8;
   }

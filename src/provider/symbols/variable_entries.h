@@ -11,18 +11,27 @@ namespace tgfs::symbols {
 // for a global.
 VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address);
 
-// Describes `variable`, or the member of it that `member_names` select, also through pointers. Returns
-// nothing if there is no such member. Leaves the name empty.
-std::optional<Variable> describe_variable(Dwarf_Die variable, VariableLocation location,
-                                          std::span<const std::string_view> member_names = {});
+// Whether the location of `variable` is the same part of its frame for the whole function. That is false in
+// the prologue.
+bool has_fixed_frame_slot(Dwarf_Die variable);
+
+// A variable, or a member of one.
+struct LocatedEntry {
+  Dwarf_Die entry;
+  VariableLocation location;  // Meaningless for a static member.
+  uint64_t bit_offset = 0;
+};
+
+// Returns the member `name` of `object`, also through pointers, or several if the name is ambiguous.
+std::vector<LocatedEntry> select_member(const LocatedEntry& object, std::string_view name);
+
+// Leaves the name empty.
+Variable describe_variable(LocatedEntry located);
 
 // Describes the call that returns to the link-time `address` + 1. `scopes` contain `address`.
 CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address);
 
 // Falls back to the plain name.
 std::string_view get_linkage_name(Dwarf_Die entry);
-
-// Whether `entry` has `name`. Fortran ignores case.
-bool has_name(Dwarf_Die entry, std::string_view name);
 
 }  // namespace tgfs::symbols

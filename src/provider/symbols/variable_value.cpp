@@ -37,6 +37,15 @@ std::string read_up_to(unwind::Memory& memory, uint64_t address, size_t size) {
   return bytes;
 }
 
+// After an epilogue has restored it, the frame pointer is that of the caller.
+bool is_frame_base_restored(const VariableLocation& location, const unwind::ExpressionContext& frame) {
+  const uint64_t number = location.frame_base_register.value_or(UINT64_MAX);
+  if (number >= frame.registers.size() || !frame.frame_address) return false;
+  return frame.registers[number] > frame.frame_address ||
+         frame.registers[number] < frame.registers[unwind::kStackPointer] ||
+         (frame.registers[number] == frame.frame_address && number != unwind::kStackPointer);
+}
+
 // Returns the first `size` bytes of the value, or the mark to show instead.
 tl::expected<std::string, std::string_view> read_value(const VariableLocation& location, size_t size,
                                                        const ValueContext& context) {
@@ -47,7 +56,8 @@ tl::expected<std::string, std::string_view> read_value(const VariableLocation& l
   if (location.kind == LocationKind::kVectorRegister &&
       location.number < context.vector_registers.size() / 2) {
     word = context.vector_registers[2 * location.number];
-  } else if (location.kind == LocationKind::kAddress || location.kind == LocationKind::kValue) {
+  } else if ((location.kind == LocationKind::kAddress || location.kind == LocationKind::kValue) &&
+             !is_frame_base_restored(location, context.frame)) {
     word = unwind::evaluate_value(location.expression.operations,
                                   {context.frame.registers, memory, context.frame.frame_address});
   }

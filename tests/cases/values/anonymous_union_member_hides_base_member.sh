@@ -1,8 +1,7 @@
 #!/bin/bash
 # A member of an anonymous union in a C++ class has the same name as a member of the base class. `globals/OBJECT.MEMBER`
-# returns the hidden base class member in a complete result. C++ name lookup selects the union's.
+# returns the union's, as C++ name lookup does.
 # packages: g++
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 declaration='int step = 1200;'

@@ -2,7 +2,6 @@
 # A running rank, built with `-g -O0`, only ever calls advance(100) and report(-5). A read of `variables` that stops it
 # in a prologue, before the argument is stored in the frame, shows the true value or a mark, and never the stale word of
 # an earlier call. With trigger=0 the build has `-Og`, which locates the argument in its register.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then optimization=-O0; else optimization=-Og; fi

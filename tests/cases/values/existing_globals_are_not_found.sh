@@ -1,8 +1,7 @@
 #!/bin/bash
-# `globals/NAME` gives ENOENT for names that the source uses and the debug information has: an inherited component of a
-# Fortran type, a variable of an inline namespace, and a constant static member. Expected: ENOENT is for unknown names.
+# `globals/NAME` finds an inherited component of a Fortran type, a variable of an inline namespace, and a constant
+# static member.
 # packages: g++ gfortran
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > model.f90 << 'END'

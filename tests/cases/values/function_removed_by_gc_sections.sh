@@ -4,7 +4,6 @@
 # functions on the stack, as in gdb, and not those of the removed function. With trigger=0 the linker keeps the
 # function.
 # packages: clang
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 link_options=()

@@ -1,7 +1,6 @@
 #!/bin/bash
-# `globals/OBJECT.MEMBER` reports that a member of a virtual base class does not exist. gdb prints its value.
+# `globals/OBJECT.MEMBER` finds a member of a virtual base class.
 # packages: g++
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 inheritance=public

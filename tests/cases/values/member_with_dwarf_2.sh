@@ -1,7 +1,6 @@
 #!/bin/bash
-# With -gdwarf-2, DW_AT_data_member_location is the expression DW_OP_plus_uconst. `globals/OBJECT.MEMBER` then reports
-# that an existing member does not exist.
-# expected_failure: strict
+# With -gdwarf-2, DW_AT_data_member_location is the expression DW_OP_plus_uconst. `globals/OBJECT.MEMBER` finds the
+# member.
 . "$CASE_COMMON"
 trigger=1
 compile_c program "-gdwarf-$((trigger ? 2 : 3))" << 'END'

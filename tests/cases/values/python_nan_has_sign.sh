@@ -1,7 +1,6 @@
 #!/bin/bash
-# A Python float that became NaN by arithmetic has its sign bit set on x86-64, and is shown as `-nan`. Python prints
-# `nan`. Breaks docs/variables.md ("As Python prints it").
-# expected_failure: strict
+# A Python float that became NaN by arithmetic has its sign bit set on x86-64. It is shown as `nan`, as Python prints
+# it.
 . "$CASE_COMMON"
 trigger=1
 expression='float("nan")'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A script runs under `python3 -m cProfile`. Its `__name__` is `__main__`, so its globals are in `variables` and in
 # `globals/`, and ENOENT is only for an unknown name. With trigger=0 it runs directly.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 profiler_options=()

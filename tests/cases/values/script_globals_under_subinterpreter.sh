@@ -2,7 +2,6 @@
 # The main thread runs code in a subinterpreter, which has its own, empty `__main__`. `globals/NAME` and `variables`
 # still have the main script's globals.
 # conda: python=3.14
-# expected_failure: strict
 . "$CASE_COMMON"
 cat > train.py << 'END'
 from concurrent import interpreters

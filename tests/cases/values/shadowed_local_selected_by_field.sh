@@ -1,7 +1,6 @@
 #!/bin/bash
-# A loop's `step` shadows an outer `step`. `variables` lists both as `main.step`, the hidden one first, so
-# `field=main.step` gives the hidden one, and the manual's search for the lagging rank names all ranks with step 0.
-# expected_failure: strict
+# A loop's `step` shadows an outer `step`. `field=main.step` selects the loop's, so the search for the lagging rank
+# finds it.
 . "$CASE_COMMON"
 trigger=1
 outer_name=first_step

@@ -2,7 +2,6 @@
 # A class has a static member with the name of a data member of its base. `globals/grid.level` gives the value of that
 # expression in C++ and in gdb, or an error, but not the hidden member. With trigger=0 the member is not static.
 # packages: g++
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then storage='static inline'; else storage=''; fi

@@ -58,6 +58,34 @@ def test_values(python_program, read_process_file, targets):
                 read_process_file(process.pid, f"globals/{name}")
 
 
+def test_lookup_of_attributes(python_program, read_process_file):
+    source = """
+import collections, time
+class Base:
+    __slots__ = ("slot",)
+    limit = 1
+    def method(self): pass
+class Config(Base):
+    computed = property(lambda self: 2)
+config = Config()
+config.slot = 3
+vars(config).update(slot=-1, computed=-1)
+pair = collections.namedtuple("Pair", "first second")(4, 5)
+class Options(dict):
+    rate = 6
+options = Options(items=7)
+print(flush=True)
+time.sleep(600)
+"""
+    expected = {"config.limit": 1, "Config.limit": 1, "config.slot": 3, "pair.second": 5}
+    expected |= {"options.rate": 6, "options.items": 7}
+    with run_target(python_program, "-c", source) as process:
+        assert {name: int(read_process_file(process.pid, f"globals/{name}")) for name in expected} == expected
+        for name in ["config.computed", "config.method"]:
+            with pytest.raises(FileNotFoundError):
+                read_process_file(process.pid, f"globals/{name}")
+
+
 @pytest.mark.parametrize("pause", ["", "time.sleep(0.0001)"], ids=["spinning", "sleeping"])
 def test_value_that_other_threads_assign(python_program, pause, read_process_file):
     """The allocator gives the memory of each old `loss` to the next `other`, and `state` keeps resizing."""

@@ -70,6 +70,34 @@ def test_variables_of_cpp(hosts, tmp_path, options):
         assert "has no global variable" in read_global(hosts, name)
 
 
+@pytest.mark.parametrize("compiler", ["g++", "clang++ -fstandalone-debug"])
+@pytest.mark.parametrize(
+    "options", ["", "-gdwarf-2", "-gdwarf-4 -fdebug-types-section", "-fdebug-types-section"]
+)
+def test_lookup_of_members(hosts, tmp_path, compiler, options):
+    script = f"{compiler} -std=c++20 -g {options} -o solver {SOURCES}/members.cpp"
+    hosts.start_hosts([build_solver(tmp_path, script)])
+    expected = {
+        "diamond.shared": "1",
+        "pointer.dominated": "7",
+        "diamond.kLimit": "4",
+        "Base.kLimit": "4",
+        "pointer.total": "5",
+        "Diamond.total": "5",
+        "diamond.phase": "kSolve",
+        "diamond.bits.low": "5",
+        "diamond.bits.high": "-9",
+        "outer.v2.options": "<Options>",
+        "outer.options.kRatio": "0.5",
+        "outer.v2.Options.kRatio": "0.5",
+    }
+    if "types-section" not in options:  # GCC does not mark an inline namespace in a type unit.
+        expected["outer.Options.kRatio"] = "0.5"
+    assert {name: read_global(hosts, name) for name in expected} == expected
+    assert "has a definition in solver and another" in read_global(hosts, "diamond.twice")
+    assert "has no global variable" in read_global(hosts, "diamond.method")
+
+
 def test_variables_of_fortran(hosts, tmp_path):
     hosts.start_hosts([build_solver(tmp_path, f"gfortran -g -o solver {SOURCES}/ocean.f90")])
     assert read_variables(hosts, ("ocean.",)) == {

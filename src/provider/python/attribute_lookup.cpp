@@ -1,0 +1,71 @@
+#include "provider/python/attribute_lookup.h"
+
+#include <algorithm>
+
+namespace tgfs::python {
+namespace {
+
+constexpr size_t kMaxClassCount = 64;
+// The distances from `tp_base`, which are equal in every version.
+constexpr uint64_t kDictDistance = 8;
+constexpr uint64_t kGetterDistance = 16;      // `tp_descr_get`.
+constexpr uint64_t kSetterDistance = 24;      // `tp_descr_set`.
+constexpr uint64_t kClassOrderDistance = 88;  // `tp_mro`.
+
+uint64_t read_type_field(ObjectReader& reader, uint64_t type, uint64_t distance) {
+  return reader.read_word(type + reader.get_layout().type_base + distance);
+}
+
+// Searches the classes of the program, and not the built-in ones.
+uint64_t find_class_attribute(ObjectReader& reader, uint64_t type, std::string_view name) {
+  for (const uint64_t base :
+       reader.read_items(read_type_field(reader, type, kClassOrderDistance), kMaxClassCount)) {
+    if ((reader.read_word(base + reader.get_layout().type_flags) & kHeapTypeFlag) == 0) continue;
+    const auto items = list_dict_items(reader, read_type_field(reader, base, kDictDistance), kMaxMemberCount);
+    if (const uint64_t value = find_value(read_names(reader, items), name)) return value;
+  }
+  return 0;
+}
+
+// Returns what a slot or a field of a named tuple holds, and 0 for another descriptor.
+uint64_t read_data_descriptor(ObjectReader& reader, uint64_t descriptor, uint64_t object,
+                              std::string_view name) {
+  const std::string& type_name = reader.read_type(descriptor).name;
+  if (type_name == "member_descriptor") return find_value(list_slots(reader, object, kMaxMemberCount), name);
+  if (!type_name.ends_with("collections._tuplegetter")) return 0;
+  // The index follows the object header, as the value of a `float` does.
+  const uint64_t index = reader.read_word(descriptor + reader.get_layout().float_value);
+  const std::vector<uint64_t> items = reader.read_items(object, std::min(index + 1, kMaxMemberCount));
+  return index < items.size() ? items[index] : 0;
+}
+
+uint64_t find_unchecked_attribute(ObjectReader& reader, uint64_t object, std::string_view name) {
+  const TypeInfo& type = reader.read_type(object);
+  const uint64_t class_attribute = find_class_attribute(reader, type.address, name);
+  const auto has_type_field = [&](uint64_t distance) {
+    return class_attribute != 0 &&
+           read_type_field(reader, reader.read_type(class_attribute).address, distance) != 0;
+  };
+  if (has_type_field(kSetterDistance)) {
+    const uint64_t value = read_data_descriptor(reader, class_attribute, object, name);
+    return value != 0
+               ? value
+               : find_value(read_names(reader, list_dict_items(reader, object, kMaxMemberCount)), name);
+  }
+  if (const uint64_t value = find_member(reader, object, name)) return value;
+  // The object may have the name beyond the limit.
+  if (reader.has_omitted_objects()) return 0;
+  const uint64_t inherited =
+      type.has_flag(kTypeSubclassFlag) ? find_class_attribute(reader, object, name) : 0;
+  return inherited != 0 || has_type_field(kGetterDistance) ? inherited : class_attribute;
+}
+
+}  // namespace
+
+uint64_t find_attribute(ObjectReader& reader, uint64_t object, std::string_view name) {
+  const uint64_t value = find_unchecked_attribute(reader, object, name);
+  reader.take_failure();
+  return value;
+}
+
+}  // namespace tgfs::python

@@ -1,0 +1,205 @@
+#include "provider/symbols/global_search.h"
+
+#include <absl/strings/ascii.h>
+#include <dwarf.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/common/lines.h"
+#include "provider/symbols/member_lookup.h"
+#include "provider/symbols/variable_entries.h"
+
+namespace tgfs::symbols {
+namespace {
+
+using Names = std::span<const std::string_view>;
+
+constexpr size_t kMaxDefinitionCount = 2;
+
+uint64_t compute_key(std::string_view name) {
+  return compute_digest(absl::AsciiStrToLower(std::string(name))).low;
+}
+
+// Returns the linker's name for the storage of `entry`, or an empty string for a static variable.
+std::string_view find_symbol_name(Dwarf_Die entry) {
+  const auto blocks = list_named_scopes(entry, [](int tag) { return tag == DW_TAG_common_block; });
+  if (blocks.empty() && dwarf_hasattr_integrate(&entry, DW_AT_external) == 0) return {};
+  return get_linkage_name(blocks.empty() ? entry : blocks.back());
+}
+
+// Whether a path may omit `scope`, as it may an anonymous or inline namespace.
+bool is_transparent_scope(Dwarf_Die scope) {
+  return dwarf_tag(&scope) == DW_TAG_namespace &&
+         (dwarf_hasattr(&scope, DW_AT_export_symbols) != 0 || find_string(scope, DW_AT_name).empty());
+}
+
+bool has_constant_value(Dwarf_Die entry) { return dwarf_hasattr(&entry, DW_AT_const_value) != 0; }
+
+// Returns the names that follow those of `entry` and its scopes, or nothing if `names` start otherwise.
+std::optional<Names> skip_qualified_name(Dwarf_Die entry, Names names) {
+  std::vector<Dwarf_Die> path = list_named_scopes(entry);
+  path.push_back(entry);
+  for (const Dwarf_Die& scope : path) {
+    if (!names.empty() && has_name(scope, names.front())) {
+      names = names.subspan(1);
+    } else if (!is_transparent_scope(scope)) {
+      return std::nullopt;
+    }
+  }
+  return names;
+}
+
+class GlobalSearch {
+ public:
+  explicit GlobalSearch(const GlobalIndex& index) : index_(index) {}
+
+  // Returns whether `names` start with those of an indexed variable.
+  bool add_definitions(Names names) {
+    bool has_variable = false;
+    for (const std::string_view name : names) {
+      std::vector<Dwarf_Die> entries = index_.find_candidates(name);
+      // With -flto, one unit describes a variable, and one of several later units locates it.
+      const auto has_location = [](Dwarf_Die entry) { return dwarf_hasattr(&entry, DW_AT_location) != 0; };
+      std::stable_partition(entries.begin(), entries.end(), has_location);
+      std::set<const void*> declarations;
+      for (const Dwarf_Die& entry : entries) {
+        if (!declarations.insert(find_declaration(entry).addr).second && !has_location(entry)) continue;
+        const auto member_names = skip_qualified_name(entry, names);
+        if (member_names) add_variable(entry, *member_names);
+        has_variable |= member_names.has_value();
+      }
+    }
+    return has_variable;
+  }
+
+  // Adds the static member that `names` select below the unit, namespace or class `scope`.
+  void add_static_members(Dwarf_Die scope, Names names, int depth = 0) {
+    if (names.size() < 2 || depth > kMaxEntryDepth) return;
+    for (Dwarf_Die& child : list_children(scope)) {
+      const int tag = dwarf_tag(&child);
+      if (!is_named_scope(tag)) continue;
+      if (is_transparent_scope(child)) add_static_members(child, names, depth + 1);
+      child = find_reference(child, DW_AT_signature).value_or(child);
+      std::optional<Names> inner_names;
+      if (dwarf_hasattr(&child, DW_AT_specification) != 0) {
+        if (depth == 0) inner_names = skip_qualified_name(child, names);
+      } else if (has_name(child, names.front())) {
+        inner_names = names.subspan(1);
+      }
+      if (!inner_names || inner_names->empty()) continue;
+      add_static_members(child, *inner_names, depth + 1);
+      if (tag == DW_TAG_namespace) continue;
+      for (const Member& member : find_members(child, inner_names->front())) {
+        if (is_static_member(member.entry)) add_static_member(member.entry, inner_names->subspan(1));
+      }
+    }
+  }
+
+  // An external variable hides the static ones, as it does for the code that has none.
+  std::vector<GlobalVariable> take_definitions() {
+    const auto is_static = [](const GlobalVariable& global) { return global.symbol.empty(); };
+    if (!std::ranges::all_of(definitions_, is_static)) std::erase_if(definitions_, is_static);
+    // The linker keeps one of the definitions of a symbol.
+    const auto is_discarded = [](const GlobalVariable& global) {
+      return global.variable.location.kind == VariableLocation::Kind::kOptimizedOut;
+    };
+    std::set<std::string> kept_symbols;
+    for (const GlobalVariable& global : definitions_) {
+      if (!is_static(global) && !is_discarded(global)) kept_symbols.insert(global.symbol);
+    }
+    std::erase_if(definitions_, [&](const GlobalVariable& global) {
+      return is_discarded(global) && kept_symbols.contains(global.symbol);
+    });
+    definitions_.resize(std::min(definitions_.size(), kMaxDefinitionCount));
+    return std::move(definitions_);
+  }
+
+ private:
+  void add_variable(Dwarf_Die entry, Names member_names) {
+    add_members({entry, read_location(entry, nullptr, 0)}, member_names, find_symbol_name(entry));
+  }
+
+  void add_static_member(Dwarf_Die member, Names member_names) {
+    std::vector<std::string_view> names;
+    for (const Dwarf_Die& scope : list_named_scopes(member)) names.push_back(find_string(scope, DW_AT_name));
+    names.push_back(find_string(member, DW_AT_name));
+    names.insert(names.end(), member_names.begin(), member_names.end());
+    if (has_constant_value(member)) return add_variable(member, member_names);
+    // Each unit that uses the class repeats the declaration.
+    if (searched_names_.size() < kMaxEntryDepth && searched_names_.insert(names).second)
+      add_definitions(names);
+  }
+
+  void add_members(LocatedEntry object, Names names, std::string_view symbol) {
+    if (names.empty()) {
+      // Each unit that uses an inline variable, a constant or a COMMON block repeats its definition.
+      if (locations_.insert(encode_value(object.location)).second)
+        definitions_.push_back({describe_variable(std::move(object)), std::string(symbol)});
+      return;
+    }
+    std::vector<LocatedEntry> members = select_member(object, names.front());
+    members.resize(std::min(members.size(), definitions_.size() < kMaxEntryDepth ? kMaxDefinitionCount : 1));
+    for (LocatedEntry& member : members) {
+      if (is_static_member(member.entry)) {
+        add_static_member(member.entry, names.subspan(1));
+      } else {
+        add_members(std::move(member), names.subspan(1), symbol);
+      }
+    }
+  }
+
+  const GlobalIndex& index_;
+  std::set<std::vector<std::string_view>> searched_names_;
+  std::set<std::string> locations_;
+  std::vector<GlobalVariable> definitions_;
+};
+
+}  // namespace
+
+GlobalIndex::GlobalIndex(Dwarf* dwarf) {
+  Dwarf_Die unit;
+  for (Dwarf_CU* current = nullptr;
+       dwarf_get_units(dwarf, current, &current, nullptr, nullptr, &unit, nullptr) == 0;) {
+    unit = get_full_unit(unit);
+    add_scope(unit, is_fortran(unit), 0);
+    const int language = dwarf_srclang(&unit);
+    // The partial units of dwz have no language.
+    if (language == DW_LANG_C_plus_plus || language == DW_LANG_C_plus_plus_03 ||
+        language == DW_LANG_C_plus_plus_11 || language == DW_LANG_C_plus_plus_14 ||
+        dwarf_tag(&unit) == DW_TAG_partial_unit)
+      cpp_units_.push_back(unit);
+  }
+}
+
+std::vector<Dwarf_Die> GlobalIndex::find_candidates(std::string_view name) const {
+  const uint64_t key = compute_key(name);
+  std::vector<Dwarf_Die> candidates;
+  for (const auto& [other_key, entry] : entries_) {
+    if (other_key == key) candidates.push_back(entry);
+  }
+  return candidates;
+}
+
+void GlobalIndex::add_scope(Dwarf_Die scope, bool has_common_blocks, int depth) {
+  for (Dwarf_Die& child : list_children(scope)) {
+    const int tag = dwarf_tag(&child);
+    if (tag == DW_TAG_variable && is_variable(child) && dwarf_tag(&scope) != DW_TAG_subprogram) {
+      entries_.emplace_back(compute_key(find_string(child, DW_AT_name)), child);
+    }
+    const bool has_globals = tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_common_block ||
+                             (tag == DW_TAG_subprogram && has_common_blocks);
+    if (has_globals && depth < kMaxEntryDepth) add_scope(child, has_common_blocks, depth + 1);
+  }
+}
+
+std::vector<GlobalVariable> find_definitions(const GlobalIndex& index, std::string_view path) {
+  const std::vector<std::string_view> names = split_fields(path, '.');
+  GlobalSearch search(index);
+  if (!search.add_definitions(names)) {
+    for (const Dwarf_Die& unit : index.get_cpp_units()) search.add_static_members(unit, names);
+  }
+  return search.take_definitions();
+}
+
+}  // namespace tgfs::symbols
