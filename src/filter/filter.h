@@ -40,8 +40,10 @@ struct ContentSlot {
   Bytes bytes;
   uint32_t size = 0;
   uint32_t member_count = 0;
-  NodeId holder = kNoNode;  // A node that retains the content.
+  uint32_t first_index = 0;  // The lowest table index of the members.
+  NodeId holder = kNoNode;   // A node that retains the content.
   ContentState state = ContentState::kMissing;
+  bool is_inline = false;  // It came with a state, and no node retains it.
 };
 
 // What a transform knows about a content that it gets in parts. The defaults describe a whole content.

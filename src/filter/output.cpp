@@ -82,7 +82,12 @@ void Output::append_json_content(std::string_view content) {
     append_json_string(content);
     return;
   }
-  append(R"("content_base64": ")");
+  append(R"("content_base64": )");
+  append_base64_string(content);
+}
+
+void Output::append_base64_string(std::string_view content) {
+  append("\"");
   for (size_t offset = 0; offset < content.size(); offset += kSliceBytes) {
     const std::string_view slice = content.substr(offset, kSliceBytes);
     append_owned(absl::Base64Escape({slice.data(), slice.size()}));

@@ -41,6 +41,7 @@ class Output {
   void append_owned(std::string text);
   void append_members(FoldedMembers members);
   void append_json_string(std::string_view text);
+  void append_base64_string(std::string_view content);
   // Appends `text` with its control characters escaped.
   void append_escaped(std::string_view text);
   // Appends the JSON member "content", or "content_base64" if `content` is not UTF-8, or is large and

@@ -50,20 +50,36 @@ Result<Matcher> create_comparison_matcher(std::string_view symbol, std::string_v
 // Whether `operand` continues with another comparison. As part of a text or a pattern, that would make `!=`,
 // `!~` and `||` select every process.
 bool has_second_comparison(std::string_view operand, bool is_pattern) {
-  if (operand.find_first_of("~=<>") == std::string_view::npos) return false;
-  static const RE2 kAfterPattern(R"((?i)(&&|\|\||\s(and|or|&)\s)[\s(!]*(not\s+)?\w+\s*!?[~=<>])"
-                                 R"(|[\s,;&|]\w+\s*(!?~|[!<>]=|==?\s*\w|[<>]\s*[\d.]+\s*$))",
-                                 RE2::Latin1);
-  static const RE2 kAfterText(R"(^[~=<>]|[\s,;&|(]\w+\s*!?[~=<>])", RE2::Latin1);
+  if (operand.find_first_of("~=<>&|") == std::string_view::npos) return false;
+  static const RE2 kAfterPattern(
+      R"((?i)\s&&|(^|[^\\\[])\|\||(&&|\|\||\s(and|or|&)\s)[\s(!]*(not\s+)?\w+\s*!?[~=<>])"
+      R"(|[\s,;&|]\w+\s*(!?~|[!<>]=|==?\s*\w|[<>]\s*[\d.]+(e[+-]?\d+)?\s*$))",
+      RE2::Latin1);
+  static const RE2 kAfterText(R"(^[~=<>]|&&|\|\||[\s,;&|(]\w+\s*!?[~=<>])", RE2::Latin1);
   // The name of a C++ operator function is no comparison.
   std::string text(operand);
-  RE2::GlobalReplace(&text, R"(operator\s*[!~=<>]+)", "operator");
+  RE2::GlobalReplace(&text, R"(operator\s*[!~=<>&|]+)", "operator");
   return RE2::PartialMatch(text, is_pattern ? kAfterPattern : kAfterText);
+}
+
+// Refuses an `operand` that no value can equal, since `!=` and `!~` would then select every process.
+Status check_operand(std::string_view subject, std::string_view operand, bool is_equality) {
+  static const RE2 kQuotedText(R"(".*"|'.*')", RE2::Latin1);
+  static const RE2 kIntegerField("rank|pid|parent_pid|thread_count|rss_kb|virtual_kb|cpu_time_ms",
+                                 RE2::Latin1);
+  static const RE2 kInteger(R"(0|-?[1-9]\d*)", RE2::Latin1);
+  if (RE2::FullMatch(operand, kQuotedText))
+    return make_error(EINVAL, "a value has no quotes; to match a quote, use ~ and put it in brackets");
+  if (is_equality && RE2::FullMatch(subject, kIntegerField) && !RE2::FullMatch(operand, kInteger))
+    return make_error(EINVAL, "{} needs a number without leading zeros, got '{}'; select a set with @SET",
+                      subject, operand);
+  return {};
 }
 
 Result<Predicate> create_predicate(std::string_view expression) {
   const size_t position = std::min(expression.find_first_of("!~=<>"), expression.size());
   const std::string_view subject = trim_text(expression.substr(0, position));
+  const bool has_spaced_operator = position > 0 && trim_text(expression.substr(position - 1, 1)).empty();
   expression.remove_prefix(position);
   const auto* symbol = std::ranges::find_if(
       kOperators, [&](std::string_view candidate) { return expression.starts_with(candidate); });
@@ -71,8 +87,10 @@ Result<Predicate> create_predicate(std::string_view expression) {
     return make_error(EINVAL, "expected stack~REGEX, or a status field, one of {} and a value",
                       fmt::join(kOperators, " "));
   }
-  const std::string_view operand = expression.substr(symbol->size());
+  std::string_view operand = expression.substr(symbol->size());
   const bool is_pattern = symbol->ends_with('~');
+  // In `stack~ at `, the spaces belong to the pattern.
+  if (!is_pattern || has_spaced_operator) operand = trim_text(operand);
   if (subject == "stack" && !is_pattern) return make_error(EINVAL, "stack takes only the operators ~ and !~");
   if (has_second_comparison(operand, is_pattern)) {
     return make_error(EINVAL,
@@ -80,8 +98,11 @@ Result<Predicate> create_predicate(std::string_view expression) {
                       "and put the operator in brackets, such as [=]",
                       operand);
   }
+  const bool is_equality = symbol->starts_with('=') || *symbol == "!=";
+  if (const Status status = check_operand(subject, operand, is_equality); !status)
+    return forward_error(status);
   auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand, subject == "stack")
-                            : create_comparison_matcher(*symbol, trim_text(operand));
+                            : create_comparison_matcher(*symbol, operand);
   if (!matcher) return forward_error(matcher);
   if (subject == "stack") return Predicate{"stack", std::move(*matcher)};
   return Predicate{"status",

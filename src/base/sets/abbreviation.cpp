@@ -9,7 +9,9 @@ namespace tgfs {
 std::string abbreviate_set(std::string_view text) {
   constexpr size_t kMaxLength = 48;
   static_assert(2 * (kAbbreviationRangeCount - 1) > kMaxLength);
-  const size_t comma = text.size() <= kMaxLength ? std::string_view::npos : text.rfind(',', kMaxLength);
+  // The caller may have dropped the later ranges, so a long first name needs the ellipsis too.
+  const size_t comma = text.size() <= kMaxLength ? std::string_view::npos
+                                                 : text.rfind(',', std::max(kMaxLength, text.find(',')));
   return comma == std::string_view::npos ? std::string(text) : fmt::format("{},...", text.substr(0, comma));
 }
 

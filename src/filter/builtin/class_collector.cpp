@@ -13,7 +13,8 @@ class SlotBuilder {
   }
 
   ContentSlot create_slot(const ClassEntry& entry, NodeId holder) {
-    ContentSlot slot{.digest = entry.digest, .size = entry.size, .holder = holder};
+    ContentSlot slot{
+        .digest = entry.digest, .size = entry.size, .holder = holder, .is_inline = entry.is_inline};
     if (!entry.is_inline) return slot;
     if (!buffer_) buffer_ = std::make_shared<std::string>(inline_size_, '\0');
     char* data = buffer_->data() + std::exchange(used_size_, used_size_ + entry.size);
@@ -62,10 +63,10 @@ std::vector<uint32_t> ClassCollector::add_classes(std::span<const ClassEntry> en
     const uint32_t index = digest_index_.find_or_insert(entry.digest, slots_);
     if (index == slots_.size()) {
       slots_.push_back(builder.create_slot(entry, members_.get_node(summary.first_index)));
-      first_indexes_.push_back(summary.first_index);
+      slots_.back().first_index = summary.first_index;
     }
     slots_[index].member_count += summary.member_count;
-    first_indexes_[index] = std::min(first_indexes_[index], summary.first_index);
+    slots_[index].first_index = std::min(slots_[index].first_index, summary.first_index);
     translation[label] = index + 1;
   }
   return translation;
@@ -100,8 +101,8 @@ RangeSet ClassCollector::find_members(ContentState state) {
 }
 
 uint64_t ClassCollector::count_overhead_bytes() const {
-  // The digest index and `first_indexes_`; in the rendering, a sort key and the folded names.
-  constexpr size_t kOtherBytesPerSlot = 80;
+  // The digest index; in the rendering, a sort key and the folded names.
+  constexpr size_t kOtherBytesPerSlot = 76;
   return slots_.size() * (sizeof(ContentSlot) + kOtherBytesPerSlot) + partition_.count_storage_bytes();
 }
 
@@ -133,7 +134,7 @@ void ClassCollector::take_classes(Output& output, const std::function<void(Conte
   order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].state != ContentState::kAvailable) continue;
-    order.emplace_back(uint64_t{UINT32_MAX - slots_[index].member_count} << 32 | first_indexes_[index],
+    order.emplace_back(uint64_t{UINT32_MAX - slots_[index].member_count} << 32 | slots_[index].first_index,
                        index);
   }
   std::ranges::sort(order);

@@ -58,7 +58,6 @@ class ClassCollector : public Collector {
   Partition partition_;
   DigestIndex digest_index_;
   std::vector<ContentSlot> slots_;
-  std::vector<uint32_t> first_indexes_;  // The lowest table index of each slot's members.
 };
 
 }  // namespace tgfs

@@ -85,6 +85,13 @@ struct TopReduction {
       output.append_formatted("{}{}: {}", index == 0 ? "" : ", ", quote_json(field_names[index]),
                               value ? quote_json(*value) : "null");
     }
+    bool has_binary_field = false;
+    for (size_t index = 0; index < field_names.size(); ++index) {
+      if (!row.fields[index] || is_valid_utf8(*row.fields[index])) continue;
+      output.append(std::exchange(has_binary_field, true) ? ", " : R"(}, "fields_base64": {)");
+      output.append_formatted("{}: ", quote_json(field_names[index]));
+      output.append_base64_string(*row.fields[index]);
+    }
     output.append("}}");
   }
 
@@ -100,6 +107,23 @@ struct TopReduction {
     return table;
   }
 };
+
+// Reduces a content that comes in parts to the first line of each field. `selected_count` has a bit for each
+// name.
+void select_field_lines(const std::vector<std::string>& names, Result<Bytes>& member,
+                        TransformProgress& progress) {
+  if (!progress.is_streaming) return;
+  std::string lines;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const auto value =
+        (progress.selected_count >> index & 1) == 0 ? find_field(member->view, names[index]) : std::nullopt;
+    if (!value) continue;
+    progress.selected_count |= uint64_t{1} << index;
+    lines += fmt::format("{}: {}\n", names[index], *value);
+  }
+  progress.is_last |= progress.selected_count + 1 == uint64_t{1} << names.size();
+  member = lines.empty() ? Bytes{""} : make_bytes(std::move(lines));
+}
 
 std::vector<std::string> get_field_names(FilterOptions& options) {
   std::vector<std::string> names;
@@ -117,10 +141,17 @@ std::vector<std::string> get_field_names(FilterOptions& options) {
 }  // namespace
 
 std::shared_ptr<Filter> create_top_filter(FilterOptions& options) {
-  return std::make_shared<ReductionFilter<TopReduction>>(
-      TopReduction{std::string(options.get_text("field").value_or("")),
-                   options.get_count("k", kDefaultRowCount, {1, kMaxRowCount}), options.get_flag("ascending"),
-                   get_field_names(options)});
+  TopReduction reduction{std::string(options.get_text("field").value_or("")),
+                         options.get_count("k", kDefaultRowCount, {1, kMaxRowCount}),
+                         options.get_flag("ascending"), get_field_names(options)};
+  Transform transform;
+  if (!reduction.value_field.empty() && reduction.field_names.size() <= kMaxFieldCount) {
+    std::vector<std::string> names = reduction.field_names;
+    names.push_back(reduction.value_field);
+    transform = std::bind_front(select_field_lines, std::move(names));
+  }
+  return prepend_transform(std::move(transform),
+                           std::make_shared<ReductionFilter<TopReduction>>(std::move(reduction)));
 }
 
 }  // namespace tgfs

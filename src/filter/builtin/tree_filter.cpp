@@ -34,6 +34,10 @@ void render_json(Output& output, std::span<ContentClass> classes) {
   output.append_json_array(build_class_tree(classes, output), [&](const PrefixNode& node) {
     output.append(R"({"frame": )");
     output.append_json_string(node.frame);
+    if (!is_valid_utf8(node.frame)) {
+      output.append(R"(, "frame_base64": )");
+      output.append_base64_string(node.frame);
+    }
     output.append(R"(, "parent": )");
     output.append(node.parent == kNone ? "null" : fmt::format_int(node.parent).c_str());
     output.append(R"(, "count": )");

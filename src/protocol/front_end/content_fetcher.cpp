@@ -33,32 +33,48 @@ ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resource
 
 void ContentFetcher::admit_new_contents(bool may_omit) {
   retry_parts(std::exchange(unassigned_parts_, {}));
-  // Later replies can still add members to a content, so a choice by size before `may_omit` could omit a
-  // large class.
-  if (has_overflow_ && !may_omit) return;
   const std::span<ContentSlot> slots = collector_.get_contents();
-  std::vector<uint32_t> indexes(slots.size() - decided_slot_count_);
-  std::iota(indexes.begin(), indexes.end(), decided_slot_count_);
-  uint64_t byte_count = admitted_byte_count_;
-  for (const uint32_t index : indexes) byte_count += slots[index].size;
-  has_overflow_ = byte_count > parameters_.max_bytes;
-  if (has_overflow_) {
-    if (!may_omit) return;
-    std::ranges::stable_sort(indexes, std::greater(),
-                             [slots](uint32_t index) { return slots[index].member_count; });
+  for (; counted_slot_count_ < slots.size(); ++counted_slot_count_)
+    total_byte_count_ += slots[counted_slot_count_].size;
+  if (total_byte_count_ <= parameters_.max_bytes) {
+    while (decided_slot_count_ < slots.size()) admit_content(decided_slot_count_++);
+  } else if (may_omit) {
+    // Later replies can still add members to a content, so an earlier choice could omit a large class.
+    select_contents();
   }
-  decided_slot_count_ = static_cast<uint32_t>(slots.size());
-  for (const uint32_t index : indexes) admit_content(index);
+}
+
+// Decides every content anew, so that the order of the replies has no effect.
+void ContentFetcher::select_contents() {
+  const std::span<ContentSlot> slots = collector_.get_contents();
+  std::vector<uint32_t> indexes(slots.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [slots](uint32_t index) {
+    return uint64_t{UINT32_MAX - slots[index].member_count} << 32 | slots[index].first_index;
+  });
+  const uint32_t earlier_count = std::exchange(decided_slot_count_, static_cast<uint32_t>(slots.size()));
+  // Invariant: `admitted_byte_count_` is at most `max_bytes`, and only admitted contents are fetched. Cached
+  // contents count too, so the omitted members do not depend on the cache.
+  admitted_byte_count_ = 0;
+  for (const uint32_t index : indexes) {
+    ContentSlot& slot = slots[index];
+    const bool was_admitted = index < earlier_count && slot.state != ContentState::kOmitted;
+    if (slot.size > parameters_.max_bytes - admitted_byte_count_) {
+      if (was_admitted && slot.state == ContentState::kMissing) --missing_content_count_;
+      if (!slot.is_inline) slot.bytes = {};
+      downloads_.erase(index);
+      slot.state = ContentState::kOmitted;
+    } else if (was_admitted) {
+      admitted_byte_count_ += slot.size;
+    } else {
+      slot.state = slot.bytes.view.empty() ? ContentState::kMissing : ContentState::kAvailable;
+      admit_content(index);
+    }
+  }
 }
 
 void ContentFetcher::admit_content(uint32_t slot_index) {
   ContentSlot& slot = collector_.get_contents()[slot_index];
-  // Invariant: `admitted_byte_count_` is at most `max_bytes`, and only admitted contents are fetched. Cached
-  // contents count too, so the omitted members do not depend on the cache.
-  if (slot.size > parameters_.max_bytes - admitted_byte_count_) {
-    slot.state = ContentState::kOmitted;
-    return;
-  }
   admitted_byte_count_ += slot.size;
   max_content_bytes_ = std::max<uint64_t>(max_content_bytes_, slot.size);
   if (slot.state != ContentState::kMissing) return;
@@ -125,10 +141,19 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
         .write(ContentRequest{part.slot_index, part.offset, get_part_length(slot, part.offset), slot.digest});
   }
   exchange.on_state = std::bind_front(&ContentFetcher::store_parts, this);
-  exchange.on_done = [this, id](const Coverage& /*coverage*/) {
+  exchange.on_done = [this, id](const Coverage& coverage) {
     Batch batch = std::move(batches_.extract(id).mapped());
     coordinator_.cancel_timer(batch.hedge_timer);
     leave_window(batch);
+    // A holder that was only late may be asked again.
+    if (!batch.hedged_parts.empty()) {
+      RangeSet late_nodes = coverage.covered;
+      for (const Part& part : batch.hedged_parts) {
+        if (is_needed(part)) late_nodes = late_nodes - RangeSet::from_value(part.node);
+      }
+      excluded_nodes_ = excluded_nodes_ - late_nodes;
+      batch.parts = std::exchange(unassigned_parts_, {});
+    }
     retry_parts(std::move(batch.parts));
     report_progress();
   };
@@ -136,7 +161,7 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
   // longer counts for this read, which can therefore go on even if a hung holder has filled the window.
   const auto hedge_batch = [this, id] {
     window_bytes_ -= std::exchange(batches_.at(id).window_bytes, 0);
-    retry_parts(std::exchange(batches_.at(id).parts, {}));
+    retry_parts(batches_.at(id).hedged_parts = std::exchange(batches_.at(id).parts, {}));
   };
   const Duration hedge_delay =
       std::min(coordinator_.get_timing().hedge_delay, parameters_.deadlines.timeout / 4);
@@ -191,15 +216,17 @@ std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, u
 
 void ContentFetcher::retry_parts(std::vector<Part> parts) {
   std::erase_if(parts, [this](const Part& part) { return !is_needed(part); });
-  // Invariant: `excluded_nodes_` only grows, so the retries of a content end once every holder has been
-  // asked.
-  for (const Part& part : parts) excluded_nodes_.insert(part.node);
+  // Invariant: a node leaves `excluded_nodes_` only if its batch has no part left, so the retries of a
+  // content end.
+  for (const Part& part : parts) {
+    if (part.node != kNoNode) excluded_nodes_.insert(part.node);
+  }
   if (!parts.empty())
     collector_.reassign_holders(excluded_nodes_ | coordinator_.get_roster().get_failed_daemons());
   for (const Part& part : parts) {
     const NodeId holder = collector_.get_contents()[part.slot_index].holder;
     if (holder == kNoNode) {
-      unassigned_parts_.push_back(part);
+      unassigned_parts_.push_back({kNoNode, part.slot_index, part.offset});
       continue;
     }
     queue_.push_front({holder, part.slot_index, part.offset});

@@ -59,8 +59,10 @@ class ContentFetcher {
     std::vector<Part> parts;
     uint32_t byte_count = 0;
     uint32_t window_bytes = 0;  // 0 once the batch is hedged.
+    std::vector<Part> hedged_parts;
   };
 
+  void select_contents();
   void admit_content(uint32_t slot_index);
   bool is_needed(const Part& part) const;
   void send_batch(std::vector<Part> parts, uint32_t byte_count);
@@ -84,7 +86,8 @@ class ContentFetcher {
   uint64_t window_bytes_ = 0;
   uint32_t decided_slot_count_ = 0;
   uint32_t missing_content_count_ = 0;  // Of those admitted.
-  bool has_overflow_ = false;
+  uint32_t counted_slot_count_ = 0;
+  uint64_t total_byte_count_ = 0;                     // Of those slots.
   std::unordered_map<uint32_t, Download> downloads_;  // By slot index.
   std::deque<Part> queue_;
   std::vector<Part> unassigned_parts_;  // A later state may name another holder for these.

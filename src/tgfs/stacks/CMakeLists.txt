@@ -1,4 +1,4 @@
-tgfs_add_module(stacks tgfs_diagnosis tgfs_file_tools tgfs_launch static::re2)
+tgfs_add_module(stacks tgfs_diagnosis tgfs_file_tools tgfs_filter tgfs_launch static::re2)
 
 # Embeds the HTML report's template as a string literal.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page.html)

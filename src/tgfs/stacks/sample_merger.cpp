@@ -21,9 +21,16 @@ RankSet unite_sets(std::vector<RankSet> sets) {
 
 }  // namespace
 
+SampleMerger::SampleMerger(std::string_view cut, bool has_threads, RankNames rank_names)
+    : is_communication_cut_(cut == kCommunicationCut),
+      has_threads_(has_threads),
+      report_{.rank_names = std::move(rank_names)} {
+  if (auto pattern = LinePattern::compile(cut); pattern && !cut.empty())
+    cut_pattern_.emplace(std::move(*pattern)).ignore_ordinals();
+}
+
 std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& content) const {
   std::vector<Frames> stacks(1);
-  const bool is_communication_cut = cut_pattern_ != nullptr && cut_pattern_->pattern() == kCommunicationCut;
   bool is_cut = false;
   for (std::string_view line : split_fields(content, '\n')) {
     if (has_threads_ && line.starts_with("thread ")) {
@@ -31,11 +38,11 @@ std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& 
       is_cut = false;
     } else if (!is_cut) {
       if (has_threads_) line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ')));
-      is_cut = is_communication_cut ? is_communication_frame(line)
-                                    : cut_pattern_ != nullptr && RE2::PartialMatch(line, *cut_pattern_);
+      is_cut = is_communication_cut_ ? is_communication_frame(line)
+                                     : cut_pattern_ && cut_pattern_->find_line(line, 0);
       // The line within the last frame depends on the dropped frames, and would split the class.
       stacks.back().push_back(escape_control_characters(is_cut ? line.substr(0, line.rfind(" at ")) : line));
-    } else if (line.ends_with(kInferredCallersFrame) && is_communication_cut) {
+    } else if (line.ends_with(kInferredCallersFrame) && is_communication_cut_) {
       stacks.back().emplace_back(kInferredCallersFrame);
     }
   }

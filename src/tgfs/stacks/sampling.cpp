@@ -87,9 +87,7 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   std::optional<Result<JobObserver>> observer;
   if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
 
-  const RE2 cut_pattern(options.cut);
-  SampleMerger merger(options.cut.empty() ? nullptr : &cut_pattern, options.shows_threads,
-                      options.make_rank_names());
+  SampleMerger merger(options.cut, options.shows_threads, options.make_rank_names());
   TimePoint next_sample_time;
   TimePoint end_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {

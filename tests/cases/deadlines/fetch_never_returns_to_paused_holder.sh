@@ -1,9 +1,7 @@
 #!/bin/bash
 # Two nodes have the same large file. While the front end fetches it from sim0, sim0 pauses for 0.4 s and sim1 hangs.
-# The fetch moves to sim1 and never asks sim0 again, so after 3 s of its 10 s the read reports sim0 as timed out. A
-# pause of under a second is no failure, and a healthy member is ok. With trigger=0 only sim1 hangs.
+# The fetch returns to sim0, which is ok. With trigger=0 only sim1 hangs.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0..3}

@@ -1,7 +1,5 @@
 #!/bin/bash
-# `tgfs stacks` shortens a set to its first ranges, and adds `,...` only after a comma in the first 48 characters. With
-# a long host name there is none, so a set of 40 processes is printed with some of them, as if it were whole.
-# expected_failure: strict
+# `tgfs stacks` shortens a set to its first ranges, and marks that with `,...`, also after a long host name.
 . "$CASE_COMMON"
 trigger=1
 host=worker

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Two static functions are named `helper`, so one is labeled `helper #2`. The nodes' `cut` ignores that number, but with
-# `--threads` the tool cuts by its own code, which does not. The same `--cut` then keeps the frames below one of them.
-# expected_failure: strict
+# Two static functions are named `helper`, so one is labeled `helper #2`. `--cut` ignores that number, also with
+# `--threads`.
 . "$CASE_COMMON"
 trigger=1
 echo 'static void helper(void) { for (;;) pause(); } void send_halo(void) { helper(); }' > send.c

@@ -1,7 +1,6 @@
 #!/bin/bash
-# JSON keeps every byte. The frames of `tree` and the `fields` of `top` replace each byte that is not UTF-8 with U+FFFD,
-# so two different Latin-1 lines have equal text in a complete result. With trigger=0 the lines are UTF-8.
-# expected_failure: strict
+# JSON keeps every byte, also of the frames of `tree` and the `fields` of `top`, so two different Latin-1 lines differ.
+# With trigger=0 the lines are UTF-8.
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0,1}

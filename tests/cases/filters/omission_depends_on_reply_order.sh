@@ -1,8 +1,7 @@
 #!/bin/bash
-# `max_bytes` admits one of two stacks. The front end keeps the stack of the first reply, even if it is that of one rank
-# against 15, so equal data gives different results. Two jobs have the same stacks, and differ only in the node that
-# replies 300 ms later. With trigger=0 the same node replies later in both.
-# expected_failure: strict
+# `max_bytes` admits one of two stacks. The front end keeps that of 15 ranks, not that of one, whichever comes first.
+# Two jobs have the same stacks, and differ only in the node that replies 300 ms later. With trigger=0 the same node
+# replies later in both.
 trigger=1
 . "$CASE_COMMON"
 # Usage: format_job NAME DELAYED_RANK

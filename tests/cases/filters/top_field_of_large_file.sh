@@ -1,7 +1,5 @@
 #!/bin/bash
-# `field` takes files of any size. With `filter=top` the node keeps the whole file, so a file above 64 MiB fails with
-# EFBIG although the field is in its first line. With trigger=0 the filter is `max`.
-# expected_failure: strict
+# `field` takes files of any size, also with `filter=top`. With trigger=0 the filter is `max`.
 trigger=1
 . "$CASE_COMMON"
 mkdir data

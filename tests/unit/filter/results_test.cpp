@@ -217,6 +217,19 @@ TEST(Predicate, SearchesTheStack) {
   EXPECT_FALSE(predicate.matches("main\nwaitall\n"));
 }
 
+TEST(Predicate, IgnoresSpacesAroundAnOperator) {
+  EXPECT_FALSE(parse_predicate("stack !~ wait ").value().matches("main\nwait\n"));
+  EXPECT_TRUE(parse_predicate("stack!~ wait").value().matches("main\nwait\n"));
+  EXPECT_TRUE(parse_predicate(R"(stack~operator\|\||operator&&|T&&>)").value().matches("move<T&&>\n"));
+}
+
+TEST(Predicate, RefusesOperandsThatWouldSelectEveryProcess) {
+  for (const char* expression :
+       {"rank!=0-1", "rank!=0,1", "pid!=01", "rank!=", "stack!~f,rss_kb>2e6", "stack!~f && main",
+        "stack~f||main", "state!=running && !stopped", "state!=\"sleeping\"", "stack!~'f'"})
+    EXPECT_FALSE(parse_predicate(expression)) << expression;
+}
+
 TEST(Predicate, RefusesBadExpressions) {
   for (const char* expression : {"", "state", "=1", "a!b", "rss_kb>many", "stack=main", "stack~("}) {
     const auto predicate = parse_predicate(expression);
