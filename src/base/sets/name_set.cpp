@@ -26,6 +26,12 @@ struct Dimension {
   std::string suffix;
   uint64_t value_count = 0;  // Saturates above NameSet::kMaxSize.
   bool is_ascending = true;
+  // Unless the ranges ascend, an interval tree: sorted by `first`, with each subtree's root at its middle.
+  struct TreeNode {
+    uint32_t range_index = 0;
+    uint32_t max_last_index = 0;  // Of the subtree's range with the highest `last`.
+  };
+  std::vector<TreeNode> tree;
 
   Status add_range(std::string_view text) {
     const auto range = parse_number_range(text);
@@ -36,14 +42,40 @@ struct Dimension {
     return {};
   }
 
+  void build_tree() {
+    if (is_ascending) return;
+    tree.reserve(ranges.size());
+    for (uint32_t index = 0; index < ranges.size(); ++index) tree.push_back({index});
+    std::ranges::sort(tree, {}, [this](const TreeNode& node) { return ranges[node.range_index].first; });
+    set_maxima(tree);
+  }
+
+  void set_maxima(std::span<TreeNode> nodes) {
+    if (nodes.empty()) return;
+    const size_t middle = nodes.size() / 2;
+    const auto get_last = [this](const TreeNode& node) { return ranges[node.range_index].last; };
+    nodes[middle].max_last_index = std::ranges::max(nodes, {}, get_last).range_index;
+    set_maxima(nodes.first(middle));
+    set_maxima(nodes.subspan(middle + 1));
+  }
+
+  static bool has_value(const NumberRange& range, uint64_t value, size_t digit_count) {
+    return value >= range.first && value <= range.last && (value - range.first) % range.step == 0 &&
+           count_digits(value, range.width) == digit_count;
+  }
+
+  bool search_tree(std::span<const TreeNode> nodes, uint64_t value, size_t digit_count) const {
+    const size_t middle = nodes.size() / 2;
+    if (nodes.empty() || ranges[nodes[middle].max_last_index].last < value) return false;
+    const NumberRange& range = ranges[nodes[middle].range_index];
+    return has_value(range, value, digit_count) || search_tree(nodes.first(middle), value, digit_count) ||
+           (range.first <= value && search_tree(nodes.subspan(middle + 1), value, digit_count));
+  }
+
   bool contains(uint64_t value, size_t digit_count) const {
-    const auto has_value = [&](const NumberRange& range) {
-      return value >= range.first && value <= range.last && (value - range.first) % range.step == 0 &&
-             count_digits(value, range.width) == digit_count;
-    };
-    if (!is_ascending) return std::ranges::any_of(ranges, has_value);
+    if (!is_ascending) return search_tree(tree, value, digit_count);
     const auto candidate = std::ranges::lower_bound(ranges, value, {}, &NumberRange::last);
-    return candidate != ranges.end() && has_value(*candidate);
+    return candidate != ranges.end() && has_value(*candidate, value, digit_count);
   }
 };
 
@@ -233,7 +265,10 @@ Result<NameSet> NameSet::parse(std::string_view text) {
   if (const Status status = parse_terms(text, data->terms); !status) {
     return make_error(status.error().code, "set {}: {}", quote_excerpt(text), status.error().message);
   }
-  for (const Term& term : data->terms) data->terms_by_prefix.push_back(&term);
+  for (Term& term : data->terms) {
+    std::ranges::for_each(term.dimensions, &Dimension::build_tree);
+    data->terms_by_prefix.push_back(&term);
+  }
   std::ranges::sort(data->terms_by_prefix, {}, get_prefix);
   NameSet set;
   set.data_ = std::move(data);

@@ -1,10 +1,7 @@
 #!/bin/bash
-# A client of a job with 512,000 ranks selects the union of two scattered sets of 12,800 ranks, as `@SET_A,SET_B`. A
-# selector whose ranges do not ascend is searched linearly for each rank of the job, on the front end's event loop. The
-# front end then answers no client for over 10 s. That read and another client's `resume` must each return within their
-# timeout of 5 s. With trigger=0 the selector has the same ranks in ascending order.
+# A client of a job with 512,000 ranks selects the union of two scattered sets of 12,800 ranks. That read and another
+# client's `resume` each return within their timeout of 5 s. With trigger=0 the ranks ascend.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 128 --ranks-per-node 4000
