@@ -1,4 +1,7 @@
 // The `tgfs` command line.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <string_view>
 
 #include "tgfs/check_filter/check_filter_command.h"
@@ -9,6 +12,10 @@
 #include "tgfs/stacks/stacks_command.h"
 
 int main(int argument_count, char** arguments) {
+  // Otherwise a socket or a file would get the number of a closed stream. I/O on O_PATH still fails.
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_PATH);
+  }
   tgfs::CommandLine command_line;
   // Defining the other subcommands takes a millisecond, a tenth of the time for the stacks of one node.
   if (argument_count > 1 && std::string_view(arguments[1]) == "stacks") {

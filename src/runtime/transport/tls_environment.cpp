@@ -31,9 +31,15 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     on_exit_ = std::move(on_exit);
     if (exit_status_) return;
     machine_ = &machine;
-    acceptor_ = create_acceptor(
-        loop_, tls_context_, listener_.get(), config_.handshake,
-        [this](TlsStream stream) { add_link(++last_link_id_).attach_stream(std::move(stream)); });
+    try {
+      acceptor_ = create_acceptor(
+          loop_, tls_context_, listener_.get(), config_.handshake,
+          [this](TlsStream stream) { add_link(++last_link_id_).attach_stream(std::move(stream)); });
+    } catch (const std::system_error& error) {
+      return request_exit(make_error(
+          error.code().value(),
+          "cannot start the threads that accept links: {}; see `ulimit -u` and `ulimit -n`", error.what()));
+    }
     machine.advance_time();
   }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <cstdio>
+#include <iostream>
 
 #include "base/common/text.h"
 
@@ -42,7 +43,7 @@ ExitStatus CommandLine::run(int argument_count, const char* const* arguments) {
     return application_.exit(error) == 0 ? ExitStatus::kComplete : ExitStatus::kUsage;
   }
   if (!chosen_action_) {
-    fmt::print(stderr, "{}", application_.help());
+    std::cerr << application_.help();
     return ExitStatus::kUsage;
   }
   const Result<ExitStatus> status = chosen_action_(context_);
@@ -53,7 +54,9 @@ ExitStatus CommandLine::run(int argument_count, const char* const* arguments) {
 void print_diagnostic(std::string_view message) {
   std::vector<std::string> lines = absl::StrSplit(std::string(message), '\n');
   for (std::string& line : lines) line = escape_control_characters(line);
-  fmt::print(stderr, "tgfs: {}\n", fmt::join(lines, "\n"));
+  // Unlike fmt::print, a stream throws nothing if standard error is closed or full.
+  std::cerr << fmt::format("tgfs: {}\n", fmt::join(lines, "\n"));
+  std::cerr.clear();
 }
 
 Status write_output(std::string_view data) {

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Standard error is closed or on a full device. A command that prints a diagnostic, here for a node that lacks the file,
-# dies of SIGABRT (exit status 134).
-# expected_failure: strict
+# Standard error is closed or on a full device. A command that prints a diagnostic still ends with a documented exit
+# status.
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0

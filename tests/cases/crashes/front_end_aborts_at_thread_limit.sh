@@ -1,9 +1,8 @@
 #!/bin/bash
-# The user is a few threads below `ulimit -u`, as on a login node. The front end aborts with an uncaught
-# std::system_error, and `tgfs up` can wait for a minute. Expected: `up` and `tgfsd` name the cause and exit.
+# The user is a few threads below `ulimit -u`, as on a login node. `tgfs up` starts the session or fails, and no daemon
+# aborts.
 # user: root
 # timeout: 240
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 # RLIMIT_NPROC counts a UID's threads on the whole machine, so the case uses one that has no other process.
