@@ -74,12 +74,20 @@ Status DaemonRuntime::run(StateMachine& machine, const std::function<void(StopCa
     log_event("received signal {}", number);
     on_stop(StopCause::kSignal);
   });
-  std::unique_ptr<Timer> session_timer;
+  // The check waits for the directory's file system, so it runs on a worker thread, which may outlive this
+  // call.
+  std::shared_ptr<Timer> session_timer;
   session_timer = loop_->create_timer([&] {
-    if (!session_->is_deleted())
-      return session_timer->set_expiry(environment_->get_time() + kSessionCheckInterval);
-    log_event("session directory {} was deleted", session_->get_path());
-    if (!environment_->is_exiting()) on_stop(StopCause::kSessionDeleted);
+    const auto is_deleted = std::make_shared<bool>(false);
+    environment_->run_blocking([session = *session_, is_deleted] { *is_deleted = session.is_deleted(); },
+                               [this, &on_stop, is_deleted, weak_timer = std::weak_ptr(session_timer)] {
+                                 const auto timer = weak_timer.lock();
+                                 if (!timer) return;
+                                 if (!*is_deleted)
+                                   return timer->set_expiry(environment_->get_time() + kSessionCheckInterval);
+                                 log_event("session directory {} was deleted", session_->get_path());
+                                 if (!environment_->is_exiting()) on_stop(StopCause::kSessionDeleted);
+                               });
   });
   if (session_ != nullptr) session_timer->set_expiry(environment_->get_time());
 

@@ -1,10 +1,7 @@
 #!/bin/bash
-# The session directory, which holds `logs/`, is on a file system that hangs. The front end and the node server call
-# fstat on it in their event loops every second, so both block, and a read on the mount that needs nothing from that
-# file system never returns.
+# The session directory is on a file system that hangs. A read on the mount needs nothing from it, and returns.
 # user: root
 # packages: bindfs fuse3
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote
