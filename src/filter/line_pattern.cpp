@@ -1,8 +1,8 @@
 #include "filter/line_pattern.h"
 
-#include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
+#include "base/common/lines.h"
 #include "base/common/stack_formats.h"
 
 namespace tgfs {
@@ -29,11 +29,22 @@ Result<LinePattern> LinePattern::compile(std::string_view expression, bool ignor
     return make_error(EINVAL, "invalid regular expression '{}': {}", expression,
                       RE2(std::string(expression), options).error());
   }
+  for (const char* construct : {"\\A", "\\z", "\\C", "(?"})
+    pattern.needs_single_lines_ |= expression.find(construct) != std::string_view::npos;
   return pattern;
 }
 
+uint64_t LinePattern::get_max_steps_per_byte() const { return regex_ ? regex_->ProgramSize() : 0; }
+
 size_t LinePattern::find_match(std::string_view content, size_t offset) const {
   if (!regex_) return content.find(literal_, offset);
+  if (needs_single_lines_) {
+    for (std::string_view rest = content.substr(offset); !rest.empty();) {
+      const size_t position = content.size() - rest.size();
+      if (RE2::PartialMatch(take_line(rest), *regex_)) return position;
+    }
+    return std::string_view::npos;
+  }
   re2::StringPiece match;
   if (!regex_->Match(content, offset, content.size(), RE2::UNANCHORED, &match, 1)) {
     return std::string_view::npos;
@@ -41,16 +52,22 @@ size_t LinePattern::find_match(std::string_view content, size_t offset) const {
   return static_cast<size_t>(match.data() - content.data());
 }
 
+// Returns the start of the first line before `end` that matches up to its ordinal, or else `end`.
+size_t LinePattern::find_match_before_ordinal(std::string_view content, size_t offset, size_t end) const {
+  for (size_t position = offset; (position = content.find(kOrdinalPrefix, position)) < end; ++position) {
+    const std::string_view rest = content.substr(position + kOrdinalPrefix.size());
+    if (rest.empty() || rest.front() < '1' || rest.front() > '9') continue;
+    const size_t begin = content.substr(0, position).rfind('\n') + 1;
+    if (RE2::PartialMatch(content.substr(begin, position - begin), *regex_)) return begin;
+    position = std::min(content.find('\n', position), content.size());
+  }
+  return end;
+}
+
 std::optional<Range> LinePattern::find_line(std::string_view content, size_t offset) const {
   if (offset >= content.size()) return std::nullopt;
   size_t position = find_match(content, offset);
-  if (ignores_ordinals_ && regex_ && content.find(kOrdinalPrefix, offset) < position) {
-    // With each ordinal on a line of its own, the offsets stay the same.
-    position =
-        std::min(position,
-                 find_match(absl::StrReplaceAll(std::string(content), {{std::string(kOrdinalPrefix), "\n#"}}),
-                            offset));
-  }
+  if (ignores_ordinals_ && regex_) position = find_match_before_ordinal(content, offset, position);
   if (position == std::string_view::npos) return std::nullopt;
   const size_t begin = content.substr(0, position).rfind('\n') + 1;
   if (begin == content.size()) return std::nullopt;  // An empty match after the last newline.

@@ -1,9 +1,5 @@
 #!/bin/bash
-# Patterns have RE2's syntax and match within one line (docs/filters.md). `\A` matches instead at the start of each
-# buffer in which the node reads the file, and `\z` matches no terminated line. Of 100,000 equal lines, a complete
-# result counts 8. Accepted: every line, only the first line of the file, or a refused pattern. With trigger=0 the
-# anchor is `^`.
-# expected_failure: strict
+# A pattern is matched against each line, so `\A` matches at the start of every line.
 trigger=1
 . "$CASE_COMMON"
 mkdir logs
