@@ -9,7 +9,6 @@ The fixes overlap in `group_manager.cpp`, `operation_queue.*` and `operation.h`.
 | `read-effects-and-leases.patch` | ad5dc4b | Code for all 26 cases, partly tested. |
 | `false-hung.patch` | ad5dc4b | No final test result is recorded. |
 | `roster.patch` | ad5dc4b | No final test result is recorded. |
-| `named-groups-and-budgets.patch` | e8569a1 | Does not compile, and never ran: its journal files and removed markers are premature. `named-groups-edits.txt` has the remaining edits, which need `file-writes.patch` first. |
 | `finds-*.patch` | none | 51 cases with controls, by independent testers (models), on 5760c04. Each `FINDS.md` has the causes. They belong in `tests/cases/`. |
 
 `changelog.txt` has the changelog entries and known issues that belong to these patches.

@@ -26,7 +26,7 @@ class ContentStream {
 
  private:
   struct Buffer {
-    explicit Buffer(const std::shared_ptr<MemoryBudget>& budget) : memory(budget) {}
+    explicit Buffer(const std::shared_ptr<MemoryBudget>& budget) : memory(budget, MemoryUse::kFileContent) {}
 
     Status reserve_bytes(uint64_t capacity);
     Status append_bytes(std::string_view bytes);

@@ -62,8 +62,9 @@ using Transform = std::function<void(Result<Bytes>& part, TransformProgress& pro
 // The transforms of a filter, in order. They live as long as the filter.
 struct TransformChain {
   std::vector<const Transform*> transforms;
-  bool needs_whole_lines = false;  // Every part but the last must end with a newline.
-  bool may_shorten_lines = false;  // In a line above kMaxReadBytes, one NUL may replace each run of them.
+  bool needs_whole_lines = false;   // Every part but the last must end with a newline.
+  bool may_shorten_lines = false;   // In a line above kMaxReadBytes, one NUL may replace each run of them.
+  uint64_t max_steps_per_byte = 0;  // Of the regular expressions together.
 };
 
 // The front end's side of one read. The defaults suit a filter whose states name no content.

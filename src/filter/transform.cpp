@@ -54,6 +54,17 @@ class CommunicationCut {
   std::array<std::array<CacheEntry, 4>, 32> ends_;
 };
 
+struct PatternCut {
+  LinePattern pattern;
+
+  void operator()(Result<Bytes>& member, TransformProgress& progress) {
+    if (const auto line = find_first_line(pattern, member->view, progress)) {
+      progress.is_last = true;
+      member->view = member->view.substr(0, line->end);
+    }
+  }
+};
+
 struct GrepTransform {
   LinePattern pattern;
   bool is_inverted = false;
@@ -107,6 +118,10 @@ class TransformingFilter final : public Filter {
     if (chain.transforms.empty()) chain.may_shorten_lines = transform_.target<GrepTransform>() != nullptr;
     chain.transforms.push_back(&transform_);
     chain.needs_whole_lines = true;
+    if (const auto* grep = transform_.target<GrepTransform>())
+      chain.max_steps_per_byte += grep->pattern.get_max_steps_per_byte();
+    if (const auto* cut = transform_.target<PatternCut>())
+      chain.max_steps_per_byte += cut->pattern.get_max_steps_per_byte();
     filter_->append_transforms(chain);
   }
 
@@ -140,12 +155,7 @@ Transform create_cut_transform(FilterOptions& options) {
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
   pattern->ignore_ordinals();
-  return [pattern = std::move(*pattern)](Result<Bytes>& member, TransformProgress& progress) mutable {
-    if (const auto line = find_first_line(pattern, member->view, progress)) {
-      progress.is_last = true;
-      member->view = member->view.substr(0, line->end);
-    }
-  };
+  return PatternCut{std::move(*pattern)};
 }
 
 Result<std::string_view> get_field(std::string_view content, std::string_view name) {

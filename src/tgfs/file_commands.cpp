@@ -86,7 +86,10 @@ Result<ExitStatus> write_path(client::Session& session, const Arguments& argumen
   } while (!data->empty());
   if (const Status status = is_staged ? file->write("", offset) : Status(); !status)
     return forward_error(status);
-  return file->close().map([] { return ExitStatus::kComplete; });
+  const bool is_complete = file->is_complete();
+  if (!is_complete)
+    print_diagnostic("the selection is partial; a read through the group names what it lacks");
+  return file->close().map([&] { return get_exit_status(is_complete); });
 }
 
 Result<ExitStatus> make_directory(client::Session& session, const Arguments& arguments) {

@@ -12,8 +12,8 @@ import tgfs
 from tgfs_testing import generate_workload, raises_errno
 
 NODES = ("sim0", "sim1", "sim2")
-GROUP_PATH = "nodes/@all/files/data/file"
-SINGLE_PATH = "nodes/sim1/files/data/file"
+GROUP_PATH = "@all/files/data/file"
+SINGLE_PATH = "sim1/files/data/file"
 
 
 @pytest.fixture
@@ -23,12 +23,20 @@ def cluster(start_cluster, tmp_path):
     return start_cluster(generate_workload(len(NODES), 1), "--export", f"data={tmp_path}/{{node}}:rw")
 
 
+@pytest.fixture(params=["nodes", "groups/hosts"])
+def root(request, cluster):
+    """Return a directory with an entry for each node."""
+    cluster.run("mkdir", "groups/hosts")
+    cluster.run("write", "groups/hosts/select", "nodes/@all")
+    return request.param
+
+
 @pytest.fixture
 def read_copies(tmp_path):
     return lambda: {(tmp_path / node / "file").read_bytes() for node in NODES}
 
 
-def test_shell_redirections(cluster, tmp_path, read_copies):
+def test_shell_redirections(cluster, root, tmp_path, read_copies):
     (tmp_path / "sim1/file").write_text("only on one node\n")
     steps = {
         'echo one > "$0"': b"one\n",
@@ -37,12 +45,12 @@ def test_shell_redirections(cluster, tmp_path, read_copies):
         ': > "$0"; stat "$0"': b"",
     }
     for script, expected in steps.items():
-        subprocess.run(["bash", "-ec", script, cluster.mount / GROUP_PATH], check=True)
+        subprocess.run(["bash", "-ec", script, cluster.mount / root / GROUP_PATH], check=True)
         assert read_copies() == {expected}
 
 
-def test_touch_and_truncate(cluster, read_copies):
-    path = cluster.mount / GROUP_PATH
+def test_touch_and_truncate(cluster, root, read_copies):
+    path = cluster.mount / root / GROUP_PATH
     subprocess.run(["touch", path], check=True)
     assert read_copies() == {b""}
     path.write_text("content")
@@ -52,8 +60,8 @@ def test_touch_and_truncate(cluster, read_copies):
     assert read_copies() == {b""}
 
 
-def test_reading_a_report_does_not_move_the_next_write(cluster, read_copies):
-    with (cluster.mount / GROUP_PATH).open("w+b", buffering=0) as file:
+def test_reading_a_report_does_not_move_the_next_write(cluster, root, read_copies):
+    with (cluster.mount / root / GROUP_PATH).open("w+b", buffering=0) as file:
         for part in (b"one", b"two"):
             file.write(part)
             assert file.read().startswith(b"complete")
@@ -61,75 +69,81 @@ def test_reading_a_report_does_not_move_the_next_write(cluster, read_copies):
     assert read_copies() == {b"oNetwo"}
 
 
-def test_oversized_group_write_leaves_the_files_unchanged(cluster, read_copies):
-    cluster.run("write", GROUP_PATH, "old")
-    assert "at most 524288 bytes" in cluster.run("write", GROUP_PATH, stdin="x" * 524289, check=False).stderr
+def test_oversized_group_write_leaves_the_files_unchanged(cluster, root, read_copies):
+    cluster.run("write", f"{root}/{GROUP_PATH}", "old")
+    assert (
+        "at most 524288 bytes"
+        in cluster.run("write", f"{root}/{GROUP_PATH}", stdin="x" * 524289, check=False).stderr
+    )
     with tgfs.Session(cluster.session_directory) as session, raises_errno(errno.EFBIG):
-        session.write(GROUP_PATH, bytes(65 << 20))
-    cluster.run("write", "--append", GROUP_PATH, stdin="new")
+        session.write(f"{root}/{GROUP_PATH}", bytes(65 << 20))
+    cluster.run("write", "--append", f"{root}/{GROUP_PATH}", stdin="new")
     assert read_copies() == {b"old\nnew"}
 
 
-def test_large_group_write_through_the_mount_is_whole(cluster, read_copies):
+def test_large_group_write_through_the_mount_is_whole(cluster, root, read_copies):
     content = random.Random(1).randbytes(3 << 20)
-    (cluster.mount / GROUP_PATH).write_bytes(content)
+    (cluster.mount / root / GROUP_PATH).write_bytes(content)
     assert read_copies() == {content}
 
 
 @pytest.mark.parametrize("path", [SINGLE_PATH, GROUP_PATH])
-def test_flags_take_effect_at_the_open_and_keep_the_inode(cluster, tmp_path, path):
+def test_flags_take_effect_at_the_open_and_keep_the_inode(cluster, root, tmp_path, path):
     local_path = tmp_path / "sim1/file"
-    with (cluster.mount / path).open("x"):
+    with (cluster.mount / root / path).open("x"):
         assert local_path.exists()
         with pytest.raises(FileExistsError):
-            (cluster.mount / path).open("x")
+            (cluster.mount / root / path).open("x")
     with local_path.open("ab", buffering=0) as job_log:
         job_log.write(b"old content\n")
-        with (cluster.mount / path).open("wb", buffering=0) as file:
+        with (cluster.mount / root / path).open("wb", buffering=0) as file:
             assert local_path.read_bytes() == b""
             file.write(b"tool\n")
         job_log.write(b"job\n")
     assert local_path.read_bytes() == b"tool\njob\n"
     subprocess.run(
-        ["sh", "-c", '{ echo out; echo error >&2; } > "$0" 2>> "$0"', cluster.mount / path], check=True
+        ["sh", "-c", '{ echo out; echo error >&2; } > "$0" 2>> "$0"', cluster.mount / root / path], check=True
     )
     assert local_path.read_bytes() == b"out\nerror\n"
-    os.truncate(cluster.mount / path, 3)
+    os.truncate(cluster.mount / root / path, 3)
     assert local_path.read_bytes() == b"out"
 
 
-def test_read_only_open_creates_a_lock_file(cluster, tmp_path):
-    os.close(os.open(cluster.mount / SINGLE_PATH, os.O_RDONLY | os.O_CREAT))
+def test_read_only_open_creates_a_lock_file(cluster, root, tmp_path):
+    os.close(os.open(cluster.mount / root / SINGLE_PATH, os.O_RDONLY | os.O_CREAT))
     assert (tmp_path / "sim1/file").exists()
 
 
-def test_redirection_fills_the_live_members_when_one_fails(cluster, tmp_path):
+def test_redirection_fills_the_live_members_when_one_fails(cluster, root, tmp_path):
     (tmp_path / "sim0/file").write_text("old content")
     os.mkfifo(tmp_path / "sim2/file")
-    with (cluster.mount / GROUP_PATH).open("wb", buffering=0) as file, raises_errno(errno.EIO):
+    with (cluster.mount / root / GROUP_PATH).open("wb", buffering=0) as file, raises_errno(errno.EIO):
         file.write(b"new")
     assert [(tmp_path / node / "file").read_text() for node in NODES[:2]] == ["new", "new"]
     with raises_errno(errno.EIO):
-        (cluster.mount / GROUP_PATH).open("wb").close()
+        (cluster.mount / root / GROUP_PATH).open("wb").close()
 
 
-def test_large_files(cluster, tmp_path, read_copies):
-    content, single = random.Random(1).randbytes(9_000_001), cluster.mount / SINGLE_PATH
+def test_large_files(cluster, root, tmp_path, read_copies):
+    content, single = random.Random(1).randbytes(9_000_001), cluster.mount / root / SINGLE_PATH
     single.write_bytes(content)
     assert single.stat().st_size == len(content)
     assert subprocess.check_output(["tail", "-c10", single]) == content[-10:]
     assert shutil.copyfile(single, tmp_path / "copy").read_bytes() == content
-    with tgfs.Session(cluster.session_directory) as session, session.open_file(SINGLE_PATH) as file:
+    with (
+        tgfs.Session(cluster.session_directory) as session,
+        session.open_file(f"{root}/{SINGLE_PATH}") as file,
+    ):
         assert file.read_range(5_000_000, 10) == content[5_000_000:][:10]
         assert file.read_bytes() == content
-    subprocess.run(["cp", tmp_path / "copy", cluster.mount / GROUP_PATH], check=True)
+    subprocess.run(["cp", tmp_path / "copy", cluster.mount / root / GROUP_PATH], check=True)
     assert read_copies() == {content}
-    cluster.run("write", SINGLE_PATH, stdin="line\n" * 300_000)
-    assert cluster.run("read", SINGLE_PATH).stdout == "line\n" * 300_000
+    cluster.run("write", f"{root}/{SINGLE_PATH}", stdin="line\n" * 300_000)
+    assert cluster.run("read", f"{root}/{SINGLE_PATH}").stdout == "line\n" * 300_000
 
 
-def test_single_file_shows_appended_and_written_bytes(cluster, tmp_path):
-    with (cluster.mount / SINGLE_PATH).open("w+b", buffering=0) as file:
+def test_single_file_shows_appended_and_written_bytes(cluster, root, tmp_path):
+    with (cluster.mount / root / SINGLE_PATH).open("w+b", buffering=0) as file:
         file.write(b"one")
         assert file.read() == b""
         with (tmp_path / "sim1/file").open("ab") as original:
@@ -138,8 +152,8 @@ def test_single_file_shows_appended_and_written_bytes(cluster, tmp_path):
         assert os.pread(file.fileno(), 100, 0) == b"onetwo"
 
 
-def test_leading_at_sign_is_doubled(cluster, tmp_path):
-    directory = cluster.mount / "nodes/sim1/files/data"
+def test_leading_at_sign_is_doubled(cluster, root, tmp_path):
+    directory = cluster.mount / root / "sim1/files/data"
     (directory / "@@all").write_text("real name")
     assert (tmp_path / "sim1/@all").read_text() == "real name"
     assert {path.name: path.read_text() for path in directory.iterdir()} == {"@@all": "real name"}

@@ -11,6 +11,12 @@ constexpr uint64_t kGrowthStepBytes = uint64_t{8} << 20;
 
 double to_mebibytes(uint64_t byte_count) { return static_cast<double>(byte_count) / (1 << 20); }
 
+uint64_t get_min_headroom(MemoryUse use, uint64_t max_headroom) {
+  if (use == MemoryUse::kAny) return 0;
+  if (use == MemoryUse::kLongLivedControl) return max_headroom / 4;
+  return use == MemoryUse::kRead ? max_headroom / 2 : max_headroom;
+}
+
 }  // namespace
 
 void MemoryBudget::configure(std::string daemon_name, uint64_t limit_bytes, GrowthHandler on_growth) {
@@ -47,7 +53,7 @@ Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size, Memo
   // A reservation leaves room for two more of its size, up to a ninth of the limit. So large reservations
   // cannot exhaust the budget, and never cause the refusal of a small one.
   const uint64_t max_headroom = limit_bytes_ / kMaxHeadroomDivisor;
-  const uint64_t min_headroom = use == MemoryUse::kRead ? max_headroom / 2 : 0;
+  const uint64_t min_headroom = get_min_headroom(use, max_headroom);
   const uint64_t available_bytes = limit_bytes_ - std::min(min_headroom + 2 * new_size, max_headroom);
   uint64_t used_bytes = used_bytes_;
   while (used_bytes - old_size + new_size <= available_bytes) {
@@ -94,8 +100,8 @@ void MemoryReservation::force_size(uint64_t size) {
   size_ = capacity_ = size;
 }
 
-Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size) {
-  auto reservation = std::make_shared<MemoryReservation>(std::move(budget));
+Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size, MemoryUse use) {
+  auto reservation = std::make_shared<MemoryReservation>(std::move(budget), use);
   return reservation->resize(size).map([&] { return std::move(reservation); });
 }
 

@@ -13,8 +13,14 @@
 
 namespace tgfs {
 
-// Reads leave a part of the budget free, so that no number of open files and results refuses a `resume`.
-enum class MemoryUse : uint8_t { kAny, kRead };
+// Each use leaves a part of the budget to those before it.
+enum class MemoryUse : uint8_t {
+  kAny,  // Control operations, and the brief bookkeeping of a request.
+  // What a client may need for a control operation but can also accumulate, such as `ctl` descriptors.
+  kLongLivedControl,
+  kRead,         // Results, and what other open files and named groups keep.
+  kFileContent,  // The buffers of exported files, of which one read can have thousands.
+};
 
 // A cache, whose memory the budget takes back for reservations. Two calls empty it.
 class EvictableMemory {
@@ -97,7 +103,8 @@ class MemoryReservation {
 
 using SharedReservation = std::shared_ptr<MemoryReservation>;
 
-Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size);
+Result<SharedReservation> reserve_memory(std::shared_ptr<MemoryBudget> budget, uint64_t size,
+                                         MemoryUse use = MemoryUse::kAny);
 
 // Returns a pointer to `*value` that also keeps `reservation`.
 template <typename Value>

@@ -46,10 +46,18 @@ struct GroupOptions {
   Duration lookup_duration{};
   bool is_read_at_open = false;                // Not an option: the open has kReadAtOpenFlag.
   SurveyKind survey_kind = SurveyKind::kNone;  // Not an option: from the flags of the open.
+  bool has_many_open_files = false;            // Not an option: the client of the open has.
+  bool will_apply_open_flags =
+      false;  // Not an option: O_CREAT or O_TRUNC takes further trips within the open.
 
   // Always leaves the open a third of `timeout`.
   void add_lookup_duration(Duration duration) {
     lookup_duration = std::min(lookup_duration + duration, timeout * 2 / 3);
+  }
+  // Returns the time for the trip that finds the members' files.
+  Duration get_open_timeout() const {
+    const Duration remaining = timeout - lookup_duration;
+    return will_apply_open_flags ? remaining * 3 / 4 : remaining;
   }
 };
 

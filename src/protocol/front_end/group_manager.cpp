@@ -3,6 +3,7 @@
 #include "base/common/control_command.h"
 #include "filter/predicate.h"
 #include "protocol/front_end/filter_call.h"
+#include "protocol/front_end/pin_operation.h"
 #include "protocol/front_end/report.h"
 #include "protocol/overlay/layout.h"
 
@@ -14,29 +15,27 @@ constexpr Duration kMaxRenderTime = std::chrono::seconds(1);
 
 // The bookkeeping of one open group or pending operation, here and in each relay.
 constexpr uint64_t kBookkeepingBytes = 16 << 10;
-// A write of at most this size, as a `ctl` command is, never waits for the window.
-constexpr uint64_t kMaxSmallWriteBytes = 4 << 10;
 
-Status check_write(const Path& path, const WriteRequest& request) {
+Status check_write(bool is_control, const WriteRequest& request) {
   if (request.data.size() > kMaxWriteBytes) {
     return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, request.data.size());
   }
-  if (classify_path(path) != PathKind::kControlFile) return {};
+  if (!is_control) return {};
   const auto command = parse_control_command(request.data);
   return command ? Status{} : forward_error(command);
 }
 
-Result<std::shared_ptr<const Membership>> select_subgroup(const std::shared_ptr<const Membership>& parent,
-                                                          const PathComponent& component) {
-  if (component.is_selector && !component.names) return parent;
-  const auto names = component.names ? *component.names : NameSet::parse(fold_names({&component.text, 1}));
-  if (!names) return forward_error(names);
-  auto selected = std::make_shared<Membership>(select_members(*parent, *names));
-  if (selected->nodes.empty())
-    return make_no_match_error(fmt::format("the group has no member in '{}'", component.text),
-                               selected->undecided);
-  if (!component.is_selector) selected->undecided = {};  // The open has decided this one member.
-  return selected;
+// A member that is a process pins its own files, and only `evidence` keeps state for a descriptor.
+bool is_pinned_by_member(const Path& path, std::span<const std::string> relative_path) {
+  if (relative_path.empty()) return true;
+  const PathKind kind = classify_path(path);
+  if (kind != PathKind::kControlFile && kind != PathKind::kGeneratedFile) return false;
+  const std::string& name = relative_path.front();
+  return relative_path.size() == 1 ? name != "evidence" : name == "globals";
+}
+
+bool is_part_of_open(WriteMode mode) {
+  return mode == WriteMode::kOpen || mode == WriteMode::kOpenExclusively || mode == WriteMode::kRefuse;
 }
 
 // The event loop expands one selector at a time, and frees it at once, so nothing stays reserved.
@@ -66,7 +65,7 @@ uint64_t count_request_bytes(const Path& path) {
 template <typename... Values>
 Digest compute_sharing_key(const Path& path, const Values&... values) {
   const auto& [filter, format, timeout, quorum, max_bytes, range, where, lookup_duration, is_read_at_open,
-               survey_kind] = path.options;
+               survey_kind, has_many_open_files, will_apply_open_flags] = path.options;
   std::string key;
   ByteWriter(key).write(format_components(path), filter, format, timeout, quorum.member_count, quorum.percent,
                         max_bytes, range, where, is_read_at_open, survey_kind, values...);
@@ -156,9 +155,10 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
-  auto add_group = [this, ended_write_count = first_reads_.get_ended_write_count(),
+  auto add_group = [this, use = choose_memory_use(path, mode),
+                    ended_write_count = first_reads_.get_ended_write_count(),
                     on_done = std::move(on_done)](const Result<SharedOpen>& open) {
-    on_done(open ? add_opened_group(*open, ended_write_count) : forward_error(open));
+    on_done(open ? add_opened_group(*open, use, ended_write_count) : forward_error(open));
   };
   if (mode != OpenMode::kRead || !is_shareable_path(path)) return run_open(path, mode, std::move(add_group));
   const TimePoint now = coordinator_.get_time();
@@ -180,7 +180,9 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
   const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode, *filter) : nullptr;
   start_open(
       coordinator_, job_history_, {path, mode, first_read},
-      [this, path, first_read, on_done = std::move(on_done)](Result<OpenedGroup> group) {
+      [this, path, first_read,
+       deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
+       on_done = std::move(on_done)](Result<OpenedGroup> group) {
         if (!group) {
           first_reads_.discard_read(first_read);
           return on_done(forward_error(group));
@@ -188,11 +190,16 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
         // Keeps the group open until every caller has its handle.
         const OperationQueues::QueueId queue = queues_.create_queue(group->id);
         const auto membership = first_reads_.share_membership(first_read.get(), std::move(group->membership));
-        on_done(
-            reserve_memory(resources_.budget, count_storage_bytes(*membership))
-                .map([&](SharedReservation memory) {
-                  return SharedOpen{{{.group = group->id}, membership, path, std::move(memory)}, first_read};
-                }));
+        on_done(reserve_memory(resources_.budget, count_storage_bytes(*membership))
+                    .map([&](SharedReservation memory) {
+                      return SharedOpen{{.files = {.group = group->id},
+                                         .membership = membership,
+                                         .path = path,
+                                         .memory = std::move(memory),
+                                         .is_control = group->write_access == WriteAccess::kControlCommands,
+                                         .open_deadline = deadline},
+                                        first_read};
+                    }));
         // A single file has no report, and `read_file` takes the results itself.
         if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
           render_first_read(path, first_read);
@@ -229,17 +236,55 @@ void GroupManager::run_read(const ReadParameters& parameters, const GroupOptions
              });
 }
 
-Result<GroupHandle> GroupManager::add_opened_group(const SharedOpen& open, uint64_t ended_write_count) {
+Result<GroupHandle> GroupManager::add_opened_group(const SharedOpen& open, MemoryUse use,
+                                                   uint64_t ended_write_count) {
   OpenHandle handle = open.handle;
   handle.queue = queues_.create_queue(handle.files.group);
-  const Result<GroupHandle> id = add_handle(std::move(handle));
+  const Result<GroupHandle> id = add_handle(std::move(handle), use);
   if (id)
     first_reads_.store_read(*id, open.first_read, *open.handle.membership, open.handle.path.options.timeout,
                             ended_write_count);
   return id;
 }
 
-Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& path) {
+Result<std::shared_ptr<const Membership>> GroupManager::select_subgroup(GroupHandle parent,
+                                                                        const Path& path) const {
+  if (const Status status = check_selector_memory(path, resources_.budget); !status)
+    return forward_error(status);
+  const std::shared_ptr<const Membership>& membership = handles_.at(parent).membership;
+  const PathComponent& component = path.components.front();
+  if (component.is_selector && !component.names) return membership;
+  const auto names = component.names ? *component.names : NameSet::parse(fold_names({&component.text, 1}));
+  if (!names) return forward_error(names);
+  auto selected = std::make_shared<Membership>(select_members(*membership, *names));
+  if (selected->nodes.empty())
+    return make_no_match_error(fmt::format("the group has no member in '{}'", component.text),
+                               selected->undecided);
+  if (!component.is_selector) selected->undecided = {};  // The open has decided this one member.
+  return selected;
+}
+
+template <typename Value, typename Starter>
+void GroupManager::start_member_lookup(GroupHandle parent, const Path& path, Callback<Value> on_done,
+                                       Starter start) {
+  const auto membership = select_subgroup(parent, path);
+  if (!membership) return on_done(forward_error(membership));
+  const PathLookup::Members members{handles_.at(parent).files.group, *membership};
+  start_checked(path, std::move(on_done),
+                [this, start, members](const Path& checked_path, Callback<Value> on_answer) {
+                  (lookup_.*start)(checked_path, members, std::move(on_answer));
+                });
+}
+
+void GroupManager::stat_member_path(GroupHandle parent, const Path& path, Callback<FileStatus> on_done) {
+  start_member_lookup(parent, path, std::move(on_done), &PathLookup::stat_member_path);
+}
+
+void GroupManager::list_member_directory(GroupHandle parent, const Path& path, Callback<Listing> on_done) {
+  start_member_lookup(parent, path, std::move(on_done), &PathLookup::list_member_directory);
+}
+
+Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& path, OpenMode mode) {
   auto handle = prepare_operation(parent);
   if (!handle) return forward_error(handle);
   if (const auto filter = get_checked_filter(path.options); !filter) return forward_error(filter);
@@ -256,28 +301,43 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
     handle->files.relative_path.push_back(component.text);
     handle->path.components.push_back(component);
   }
-  if (const Status status = check_selector_memory(path, resources_.budget); !status)
-    return forward_error(status);
-  auto membership = select_subgroup(handle->membership, path.components.front());
+  auto membership = select_subgroup(parent, path);
   if (!membership) return forward_error(membership);
   if (const Status status = check_quorum(path.options.quorum, **membership); !status)
     return forward_error(status);
   if (*membership != handle->membership) handle->memory.reset();
   handle->membership = std::move(*membership);
   handle->path.options = path.options;
-  handle->files.file_group = 0;
-  if (!handle->files.relative_path.empty() && !is_shareable_path(handle->path)) {
-    coordinator_.add_group(handle->files.file_group = coordinator_.begin_operation());
-    coordinator_.end_operation(handle->files.file_group);
-  }
+  handle->is_control = classify_path(handle->path) == PathKind::kControlFile;
+  handle->open_deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration;
   queues_.retain_queue(handle->queue);
-  return add_handle(std::move(*handle));
+  const MemoryUse use = choose_memory_use(handle->path, mode);
+  return add_handle(std::move(*handle), use);
 }
 
-Result<GroupHandle> GroupManager::add_handle(OpenHandle handle) {
+void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
+                             Callback<std::optional<Error>> on_done) {
+  const auto handle = prepare_operation(subgroup);
+  if (!handle) return on_done(forward_error(handle));
+  if (is_pinned_by_member(handle->path, handle->files.relative_path)) return on_done(std::nullopt);
+  auto store_files = [this, subgroup, on_done = hold_reservation(handle->own_memory, std::move(on_done))](
+                         const Result<PinnedFiles>& files) {
+    if (!files) return on_done(forward_error(files));
+    OpenHandle& pinned = handles_.at(subgroup);
+    pinned.files.file_group = files->group;
+    pinned.is_control |= files->write_access == WriteAccess::kControlCommands;
+    on_done(files->member_error);
+  };
+  start_pin(coordinator_,
+            {handle->membership,
+             {handle->files, mode, choose_memory_use(handle->path, mode)},
+             handle->path.options,
+             is_group},
+            std::move(store_files));
+}
+
+Result<GroupHandle> GroupManager::add_handle(OpenHandle handle, MemoryUse use) {
   const GroupHandle id = next_handle_++;
-  const MemoryUse use =
-      classify_path(handle.path) == PathKind::kControlFile ? MemoryUse::kAny : MemoryUse::kRead;
   handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget, use);
   Status status = handle.own_memory->resize(kBookkeepingBytes);
   if (status && !handle.memory) {
@@ -341,7 +401,7 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
   return parameters;
 }
 
-void GroupManager::enqueue_read(const OpenHandle& handle, const ReadParameters& parameters,
+void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle, const ReadParameters& parameters,
                                 Callback<Report> on_done) {
   const GroupOptions& options = handle.path.options;
   const TimePoint deadline = coordinator_.compute_deadlines(options.timeout).end;
@@ -367,7 +427,7 @@ void GroupManager::enqueue_read(const OpenHandle& handle, const ReadParameters& 
     first_read->waiting_callers.push_back(finish);
     if (!first_read->has_started) complete_first_read(parameters, options);
   };
-  queues_.enqueue_operation(handle.queue, parameters.deadlines.end, std::move(start), call);
+  queues_.enqueue_operation(handle.queue, parameters.deadlines.end, std::move(start), id, call);
 }
 
 void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
@@ -378,7 +438,7 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
   if (!filter) return on_done(forward_error(filter));
   const ReadParameters parameters = prepare_read(handle, *open_handle, *filter);
   if (parameters.first_read && parameters.first_read->report) return on_done(*parameters.first_read->report);
-  enqueue_read(*open_handle, parameters, std::move(on_done));
+  enqueue_read(handle, *open_handle, parameters, std::move(on_done));
 }
 
 void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) {
@@ -404,19 +464,20 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
                                            std::move(result->memory)),
                         errors.empty() ? std::nullopt : std::optional(errors.back().error)});
   };
-  queues_.enqueue_operation(open_handle->queue, parameters.deadlines.end,
-                            [this, parameters, finish](const std::function<void()>& on_end) {
-                              start_read(coordinator_, resources_, parameters,
-                                         std::bind_front(finish, on_end));
-                            });
+  queues_.enqueue_operation(
+      open_handle->queue, parameters.deadlines.end,
+      [this, parameters, finish](const std::function<void()>& on_end) {
+        start_read(coordinator_, resources_, parameters, std::bind_front(finish, on_end));
+      },
+      handle);
 }
 
 void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) {
   const auto open_handle = prepare_operation(handle);
   if (!open_handle) return on_done(forward_error(open_handle));
-  if (const Status status = check_write(open_handle->path, request); !status)
+  if (const Status status = check_write(open_handle->is_control, request); !status)
     return on_done(forward_error(status));
-  if (classify_path(open_handle->path) == PathKind::kControlFile)
+  if (open_handle->is_control)
     request.offset =
         queues_.update_lease_owner(open_handle->queue, parse_control_command(request.data)->kind);
   // The encoded request, and a copy for each link.
@@ -432,7 +493,11 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   const GroupOptions& options = open_handle->path.options;
   // Invariant: the deadline counts from the call, so the time behind earlier operations is part of the
   // timeout.
-  const Deadlines deadlines = coordinator_.compute_deadlines(options.timeout);
+  const Duration timeout = is_part_of_open(request.mode) && options.will_apply_open_flags
+                               ? open_handle->open_deadline - coordinator_.get_time()
+                               : options.timeout - std::exchange(handles_.at(handle).write_wait, {});
+  Deadlines deadlines = coordinator_.compute_deadlines(std::max(timeout, kMinTimeout));
+  deadlines.timeout = options.timeout;
   // Invariant: a group has one pending operation, and a stored first read is one.
   first_reads_.discard_stored_read(handle);
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.

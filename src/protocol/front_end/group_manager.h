@@ -25,7 +25,19 @@ class GroupManager final : public GroupService {
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
   void list_directory(const Path& path, Callback<Listing> on_done) override;
   void open_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) override;
-  Result<GroupHandle> open_subgroup(GroupHandle parent, const Path& path) override;
+  Result<GroupHandle> open_subgroup(GroupHandle parent, const Path& path, OpenMode mode) override;
+  void pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
+                 Callback<std::optional<Error>> on_done) override;
+  void stat_member_path(GroupHandle parent, const Path& path, Callback<FileStatus> on_done) override;
+  void list_member_directory(GroupHandle parent, const Path& path, Callback<Listing> on_done) override;
+  bool is_control_group(GroupHandle handle) override { return handles_.at(handle).is_control; }
+  void abandon_reads(GroupHandle handle) override {
+    queues_.abandon_reads(handles_.at(handle).queue, handle);
+  }
+  Duration get_timeout(GroupHandle handle) override { return handles_.at(handle).path.options.timeout; }
+  void set_write_wait(GroupHandle handle, Duration duration) override {
+    handles_.at(handle).write_wait = duration;
+  }
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
@@ -46,6 +58,9 @@ class GroupManager final : public GroupService {
     std::shared_ptr<const MemoryReservation> memory;  // Counts `membership`, and is shared with it.
     SharedReservation own_memory;  // Counts this handle, or the operation that has this copy of it.
     OperationQueues::QueueId queue = 0;
+    bool is_control = false;  // Its only writable files are `ctl` files.
+    TimePoint open_deadline;  // The end of the open's timeout.
+    Duration write_wait{};
   };
 
   struct SharedOpen {
@@ -64,13 +79,18 @@ class GroupManager final : public GroupService {
   void complete_first_read(const ReadParameters& parameters, const GroupOptions& options);
   void run_read(const ReadParameters& parameters, const GroupOptions& options, TimePoint render_deadline,
                 const Callback<Report>& on_done);
-  Result<GroupHandle> add_opened_group(const SharedOpen& open, uint64_t ended_write_count);
+  Result<GroupHandle> add_opened_group(const SharedOpen& open, MemoryUse use, uint64_t ended_write_count);
+  Result<std::shared_ptr<const Membership>> select_subgroup(GroupHandle parent, const Path& path) const;
+  // Runs `start` with the members of `parent` that `path` selects.
+  template <typename Value, typename Starter>
+  void start_member_lookup(GroupHandle parent, const Path& path, Callback<Value> on_done, Starter start);
   Result<OpenHandle> prepare_operation(GroupHandle handle) const;
   // Takes over a reference to the queue of `handle`.
-  Result<GroupHandle> add_handle(OpenHandle handle);
+  Result<GroupHandle> add_handle(OpenHandle handle, MemoryUse use);
   ReadParameters prepare_read(GroupHandle id, const OpenHandle& handle,
                               const std::shared_ptr<Filter>& filter);
-  void enqueue_read(const OpenHandle& handle, const ReadParameters& parameters, Callback<Report> on_done);
+  void enqueue_read(GroupHandle id, const OpenHandle& handle, const ReadParameters& parameters,
+                    Callback<Report> on_done);
 
   Coordinator& coordinator_;
   FilterFactory filters_;

@@ -67,6 +67,15 @@ inline uint64_t estimate_path_bytes(std::string_view text) {
   return 4 * text.size() + 64 * (count(',') + count('[')) + 512 * (1 + count('/') + count(':'));
 }
 
+// Returns the use of what an open file of `path` keeps in each daemon. A client that accumulates descriptors
+// of `ctl` leaves other clients the memory for theirs.
+inline MemoryUse choose_memory_use(const Path& path, OpenMode mode) {
+  if ((mode != OpenMode::kWrite && mode != OpenMode::kCreate) ||
+      std::ranges::count(path.components, std::string_view("ctl"), &PathComponent::text) == 0)
+    return MemoryUse::kRead;
+  return path.options.has_many_open_files ? MemoryUse::kLongLivedControl : MemoryUse::kAny;
+}
+
 // Single-threaded. Each callback runs exactly once, within the path's `timeout`, possibly before the call
 // returns. A callback may call the service.
 class GroupService {
@@ -93,7 +102,22 @@ class GroupService {
   // Opens files of the members of `parent`, which was opened with OpenMode::kDirectory. The first component
   // of `path` selects members by name, and the others are literal. The new handle shares the membership and
   // the order of operations of `parent`, and stays valid after `parent` is closed.
-  virtual Result<GroupHandle> open_subgroup(GroupHandle parent, const Path& path) = 0;
+  virtual Result<GroupHandle> open_subgroup(GroupHandle parent, const Path& path, OpenMode mode) = 0;
+  // Completes the open of a subgroup, which must stay open meanwhile: its nodes pin the files. Returns the
+  // error of the first member whose file is not pinned. Without `is_group`, that is the error of the call.
+  virtual void pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
+                         Callback<std::optional<Error>> on_done) = 0;
+  // As `stat_path` and `list_directory`, below the members of `parent`. `path` is as for `open_subgroup`, but
+  // may have further selectors.
+  virtual void stat_member_path(GroupHandle parent, const Path& path, Callback<FileStatus> on_done) = 0;
+  virtual void list_member_directory(GroupHandle parent, const Path& path, Callback<Listing> on_done) = 0;
+  // Returns whether the only writable files of the group are `ctl` files.
+  virtual bool is_control_group(GroupHandle handle) = 0;
+  // Lets later operations start without waiting for the issued reads of `handle`, whose client has gone.
+  virtual void abandon_reads(GroupHandle handle) = 0;
+  virtual Duration get_timeout(GroupHandle handle) = 0;
+  // Deducts `duration`, for which its client has already waited, from the timeout of the next write.
+  virtual void set_write_wait(GroupHandle handle, Duration duration) = 0;
   // Operations already issued still run.
   virtual void close_group(GroupHandle handle) = 0;
   // Returns the folded names of the members.

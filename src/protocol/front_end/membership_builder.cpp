@@ -156,7 +156,7 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     nodes_by_resolved_job_[record.resolved_job_name].insert_range(
         span.first_node, uint64_t{span.first_node} + span.node_count);
   }
-  has_writable_member_ |= record.has_writable_member;
+  write_access_ = std::max(write_access_, record.write_access);
   rank_depth_ = std::max(rank_depth_, record.rank_depth);
   is_exclusive_ &= record.is_exclusive;
   if (record.scopes == previous_scopes_) return;

@@ -31,7 +31,7 @@ class MembershipBuilder {
   // Call it once.
   Result<Membership> build_membership(const Path& path, const Roster& roster, OpenTargets targets);
 
-  bool has_writable_member() const { return has_writable_member_; }
+  WriteAccess get_write_access() const { return write_access_; }
   // See OpenRecord::is_exclusive.
   bool is_exclusive() const { return is_exclusive_; }
   bool has_excluded_match() const { return !excluded_.empty(); }
@@ -93,7 +93,7 @@ class MembershipBuilder {
   std::map<std::string, RangeSet> nodes_by_resolved_job_;
   std::map<std::string, std::set<uint64_t>> run_ids_by_job_;
   uint32_t rank_depth_ = 0;
-  bool has_writable_member_ = false;
+  WriteAccess write_access_ = WriteAccess::kNone;
   bool is_exclusive_ = true;
 };
 

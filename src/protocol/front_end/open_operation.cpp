@@ -63,7 +63,7 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, const
       return forward_error(status);
   }
   if ((context.mode == OpenMode::kWrite || context.mode == OpenMode::kCreate) &&
-      !context.builder.has_writable_member()) {
+      context.builder.get_write_access() == WriteAccess::kNone) {
     return make_error(EACCES, "'{}' is not writable", format_components(context.path));
   }
   if (const Status status = check_quorum(context.path.options.quorum, *membership); !status)
@@ -78,7 +78,8 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);  // A node fails an open whose group is not in the session state.
   Exchange query{.operation_number = number,
-                 .body = OpenOperation{splitter->format_candidate_path()},
+                 .body = OpenOperation{.path = splitter->format_candidate_path(),
+                                       .memory_use = std::get<OpenOperation>(open.body).memory_use},
                  .targets = open.targets,
                  .deadlines = coordinator.compute_deadlines(open.deadlines.timeout / 2),
                  .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
@@ -113,19 +114,20 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     // matches until the close, but is no target of the group's operations.
     coordinator.end_operation(number);
     auto membership = finish_open(*context, coordinator.get_roster(), coverage);
-    if (membership) return on_done(OpenedGroup{number, std::move(*membership)});
+    if (membership)
+      return on_done(OpenedGroup{number, std::move(*membership), context->builder.get_write_access()});
     coordinator.remove_group(number);
     on_done(forward_error(membership));
   };
   Path node_path = widen_node_selector(path);
-  Exchange open{
-      .operation_number = number,
-      .body = OpenOperation{format_components(node_path), mode, path.options.where},
-      .targets = context->targets,
-      .deadlines = coordinator.compute_deadlines(path.options.timeout - path.options.lookup_duration),
-      .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
-      .on_done = std::move(report_group)};
+  Exchange open{.operation_number = number,
+                .body = OpenOperation{format_components(node_path), mode, path.options.where},
+                .targets = context->targets,
+                .deadlines = coordinator.compute_deadlines(path.options.get_open_timeout()),
+                .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
+                .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
+  std::get<OpenOperation>(open.body).memory_use = choose_memory_use(path, mode);
   if (first_read) {
     std::get<OpenOperation>(open.body).first_read = first_read->make_request(context->targets.size());
     open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);

@@ -12,6 +12,7 @@ namespace tgfs {
 struct OpenedGroup {
   uint64_t id = 0;  // The receiver passes it to Coordinator::remove_group when the group is closed.
   Membership membership;
+  WriteAccess write_access = WriteAccess::kNone;
 };
 
 struct OpenParameters {

@@ -26,10 +26,10 @@ LeaseOwner OperationQueues::update_lease_owner(QueueId id, ControlCommand::Kind 
   return owner == kNoLeaseOwner ? owner : kMinLeaseOwner + owner;
 }
 
-void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter start,
+void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter start, GroupHandle reader,
                                         std::optional<SharedCall> shared_call) {
   Queue& queue = queues_.at(id);
-  const auto position = queue.waiting.insert(queue.waiting.end(), {std::move(start), shared_call});
+  const auto position = queue.waiting.insert(queue.waiting.end(), {std::move(start), reader, shared_call});
   position->deadline_timer = coordinator_.start_timer(
       deadline, [this, &queue, position] { take_operation(queue, position)([] {}); });
   start_next(id);
@@ -39,7 +39,7 @@ void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter 
 // further read starts only to join the trip for which the running ones still wait. Without another queue,
 // that is any waiting trip.
 bool OperationQueues::can_start(const Queue& queue, const std::optional<SharedCall>& call) const {
-  if (queue.running_count == 0) return true;
+  if (queue.running.empty()) return true;
   return call && queue.running_call && call->can_share(*queue.running_call) &&
          queue_counts_.at(queue.group) == 1 && shared_reads_.has_waiting_call(call->key);
 }
@@ -47,15 +47,35 @@ bool OperationQueues::can_start(const Queue& queue, const std::optional<SharedCa
 void OperationQueues::start_next(QueueId id) {
   Queue& queue = queues_.at(id);
   while (!queue.waiting.empty() && can_start(queue, queue.waiting.front().shared_call)) {
-    if (queue.running_count++ == 0) queue.running_call = queue.waiting.front().shared_call;
+    if (queue.running.empty()) queue.running_call = queue.waiting.front().shared_call;
+    const uint64_t operation_id = next_id_++;
+    queue.running.emplace(operation_id, queue.waiting.front().reader);
     // The last handle may close meanwhile, and the nodes must keep the members until the operation has ended.
     retain_queue(id);
-    take_operation(queue, queue.waiting.begin())([this, id] {
-      --queues_.at(id).running_count;
-      start_next(id);
-      release_queue(id);
-    });
+    take_operation(queue,
+                   queue.waiting.begin())([this, id, operation_id] { end_operation(id, operation_id); });
   }
+}
+
+// Does nothing for an abandoned read.
+void OperationQueues::end_operation(QueueId id, uint64_t operation_id) {
+  const auto queue = queues_.find(id);
+  if (queue == queues_.end() || queue->second.running.erase(operation_id) == 0) return;
+  start_next(id);
+  release_queue(id);
+}
+
+void OperationQueues::abandon_reads(QueueId id, GroupHandle reader) {
+  Queue& queue = queues_.at(id);
+  std::vector<Starter> starters;
+  for (auto position = queue.waiting.begin(); position != queue.waiting.end();) {
+    const auto current = position++;
+    if (current->reader == reader) starters.push_back(take_operation(queue, current));
+  }
+  for (const auto& [operation_id, handle] : std::map(queue.running)) {
+    if (handle == reader) end_operation(id, operation_id);
+  }
+  for (const Starter& start : starters) start([] {});
 }
 
 OperationQueues::Starter OperationQueues::take_operation(Queue& queue,

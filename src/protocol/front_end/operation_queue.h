@@ -33,27 +33,32 @@ class OperationQueues {
 
   // An operation that still waits at `deadline` starts then, out of order; past its deadline, it sends
   // nothing. Consecutive operations whose `shared_call` values can share a trip start together.
-  void enqueue_operation(QueueId id, TimePoint deadline, Starter start,
+  // `reader` is the handle of a read, and 0 for a write.
+  void enqueue_operation(QueueId id, TimePoint deadline, Starter start, GroupHandle reader = 0,
                          std::optional<SharedCall> shared_call = {});
+  // Takes the reads of `reader` out of the order, because no client awaits their results. They still end.
+  void abandon_reads(QueueId id, GroupHandle reader);
 
  private:
   struct WaitingOperation {
     Starter start;
+    GroupHandle reader = 0;
     std::optional<SharedCall> shared_call;
     Coordinator::TimerId deadline_timer;
   };
 
   struct Queue {
     uint64_t group = 0;
-    size_t reference_count = 1;  // Handles, and running operations.
-    size_t running_count = 0;
-    std::optional<SharedCall> running_call;  // Of the first running operation.
+    size_t reference_count = 1;               // Handles, and running operations.
+    std::map<uint64_t, GroupHandle> running;  // The `reader` of each running operation, by a unique ID.
+    std::optional<SharedCall> running_call;   // Of the first running operation.
     std::list<WaitingOperation> waiting;
     LeaseOwner lease_owner = kNoLeaseOwner;
   };
 
   bool can_start(const Queue& queue, const std::optional<SharedCall>& call) const;
   void start_next(QueueId id);
+  void end_operation(QueueId id, uint64_t operation_id);
   Starter take_operation(Queue& queue, std::list<WaitingOperation>::iterator position);
 
   Coordinator& coordinator_;

@@ -22,7 +22,7 @@ bool has_directory(std::span<const ListingEntry> entries) {
 
 // A file of a merged tree is a directory if another node has it too.
 bool is_conclusive(const Path& path, std::span<const ListingEntry> entries) {
-  return path.get_selector_count() > 0 || has_directory(entries);
+  return path.get_selector_count() > 0 || has_directory(entries) || entries.front().node_count > 1;
 }
 
 FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entries,
@@ -116,6 +116,7 @@ struct PathLookup::Query {
   Coordinator::TimerId conflict_timer;
   bool is_decided = false;  // No further answer could change the result.
   Status listing_status;
+  FoldedSet unselected_nodes;  // They missed the selection of a named group, and may have members too.
 
   static uint64_t estimate_merge_bytes(std::string_view state) {
     return ByteReader(state).read_count() * kBytesPerListingEntry + 5 * state.size();
@@ -141,7 +142,12 @@ struct PathLookup::Query {
     if (coverage.violation) return tl::unexpected(*coverage.violation);
     if (!listing_status) return forward_error(listing_status);
     // Invariant: "not found" needs the answer of every target, and a listing without one is partial.
-    const Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
+    Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
+    if (!is_decided && unselected_nodes.count > 0) {
+      undecided.missing_nodes.names +=
+          (undecided.missing_nodes.count > 0 ? "," : "") + unselected_nodes.names;
+      undecided.missing_nodes.count += unselected_nodes.count;
+    }
     if (!states.empty()) {
       return merge_states().map([&](std::vector<ListingEntry>&& entries) {
         return Answer{std::move(entries), undecided};
@@ -153,7 +159,7 @@ struct PathLookup::Query {
 };
 
 void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& targets,
-                             const Deadlines& deadlines, Callback<Answer> on_done) {
+                             const Deadlines& deadlines, const Members& members, Callback<Answer> on_done) {
   const auto query =
       std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation(),
                                     std::make_shared<MemoryReservation>(budget_)});
@@ -171,10 +177,10 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
     const auto entries = decode_value<std::vector<ListingEntry>>(state);
     if (!entries || entries->empty()) return make_error(EBADMSG, "malformed answer to a stat");
     query->states.emplace_back(state);
-    if (is_conclusive(query->path, *entries)) {
+    if (is_conclusive(query->path, *entries) || query->states.size() > 1) {
       query->is_decided = true;
       coordinator_.finish_exchange(query->exchange);
-    } else if (query->states.size() == 1) {
+    } else {
       // A hung node that might have the file too must leave time for the open that follows a stat.
       query->conflict_timer =
           coordinator_.start_timer(coordinator_.get_time() + deadlines.timeout / 4,
@@ -182,19 +188,38 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
     }
     return {};
   };
-  query->exchange = coordinator_.start_exchange(
-      {.operation_number = query->number,
-       .body = LookupOperation{format_components(widen_node_selector(path)), is_listing},
-       .targets = targets,
-       .deadlines = deadlines,
-       .on_state = std::move(add_state),
-       .on_done = finish_query});
+  Exchange exchange{.operation_number = query->number,
+                    .targets = targets,
+                    .deadlines = deadlines,
+                    .on_state = std::move(add_state),
+                    .on_done = finish_query};
+  if (members.membership) {
+    const Path relative_path{{path.components.begin() + 1, path.components.end()}};
+    exchange.body = LookupOperation{format_components(relative_path), is_listing, members.group};
+    exchange.arguments = members.membership->selections;
+    query->unselected_nodes = members.membership->undecided.missing_nodes;
+  } else {
+    exchange.body = LookupOperation{format_components(widen_node_selector(path)), is_listing};
+  }
+  query->exchange = coordinator_.start_exchange(std::move(exchange));
 }
 
 void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
-  const Roster& roster = coordinator_.get_roster();
-  const RangeSet targets = select_targets(roster, path);
+  const RangeSet targets = select_targets(coordinator_.get_roster(), path);
   if (is_roster_directory(path, targets)) return on_done(FileStatus{kDirectoryAttributes});
+  query_status(path, targets, {}, std::move(on_done));
+}
+
+void PathLookup::stat_member_path(const Path& path, const Members& members, Callback<FileStatus> on_done) {
+  query_status(path, members.membership->nodes, members, std::move(on_done));
+}
+
+void PathLookup::list_member_directory(const Path& path, const Members& members, Callback<Listing> on_done) {
+  query_listing(path, members.membership->nodes, members, std::move(on_done));
+}
+
+void PathLookup::query_status(const Path& path, const RangeSet& targets, const Members& members,
+                              Callback<FileStatus> on_done) {
   const Digest key = compute_digest(format_components(path));
   const Callback<Answer> report_status = [this, path, key,
                                           on_done = std::move(on_done)](const Result<Answer>& answer) {
@@ -204,19 +229,19 @@ void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
     on_done(combine_statuses(path, answer->entries, answer->undecided));
   };
   const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
-  const RangeSet live_targets = targets - roster.get_failed_daemons();
-  if (live_targets.size() <= 1) return query_nodes(path, false, targets, deadlines, report_status);
+  const RangeSet live_targets = targets - coordinator_.get_roster().get_failed_daemons();
+  if (live_targets.size() <= 1) return query_nodes(path, false, targets, deadlines, members, report_status);
 
   const auto hint = hints_.find(key);
   const uint64_t first_node =
       hint != hints_.end() && live_targets.contains(hint->second) ? hint->second : live_targets.front();
   query_nodes(path, false, RangeSet::from_value(first_node),
-              coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)),
-              [this, path, targets, deadlines, report_status](Result<Answer> answer) {
+              coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
+              [this, path, targets, deadlines, members, report_status](Result<Answer> answer) {
                 // Invariant: a hint can save a trip, but cannot change the answer. One node cannot prove that
                 // a path is absent, or that no other node has the file.
                 if (answer && is_conclusive(path, answer->entries)) return report_status(std::move(answer));
-                query_nodes(path, false, targets, deadlines, report_status);
+                query_nodes(path, false, targets, deadlines, members, report_status);
               });
 }
 
@@ -234,8 +259,13 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   }
   const RangeSet targets = select_targets(roster, path);
   if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
+  query_listing(path, targets, {}, std::move(on_done));
+}
+
+void PathLookup::query_listing(const Path& path, const RangeSet& targets, const Members& members,
+                               Callback<Listing> on_done) {
   query_nodes(
-      path, true, targets, coordinator_.compute_deadlines(path.options.timeout),
+      path, true, targets, coordinator_.compute_deadlines(path.options.timeout), members,
       [this, path, on_done = std::move(on_done)](Result<Answer> answer) {
         if (!answer) return on_done(forward_error(answer));
         on_done(build_listing(path, std::move(answer->entries), std::move(answer->undecided), budget_));

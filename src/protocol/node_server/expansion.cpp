@@ -50,10 +50,18 @@ class PathWalker {
   PathWalker(const NodeTree& tree, const Path& path, const ExpansionOptions& options, Blocking blocking)
       : tree_(tree), path_(path), options_(options), blocking_(blocking), is_merged_(is_merged_path(path)) {}
 
-  Result<Expansion> expand_root() && {
-    expansion_.memory = std::make_shared<MemoryReservation>(
-        tree_.budget, options_.mode == OpenMode::kRead ? MemoryUse::kRead : MemoryUse::kAny);
-    if (const Status status = visit_entry(tree_.root, tree_.root, 0); !status) return forward_error(status);
+  // The members of a group are in no merged tree, and each belongs to this node alone.
+  Result<Expansion> expand_members(std::span<const EntryPointer> members) && {
+    is_merged_ = false;
+    is_exclusive_ = true;
+    return std::move(*this).expand_roots(members);
+  }
+
+  Result<Expansion> expand_roots(std::span<const EntryPointer> roots) && {
+    expansion_.memory = std::make_shared<MemoryReservation>(tree_.budget, options_.memory_use);
+    for (const EntryPointer& root : roots) {
+      if (const Status status = visit_entry(root, root, 0); !status) return forward_error(status);
+    }
     if (expansion_.matches.empty() && !expansion_.record.undecided.empty())
       return tl::unexpected(expansion_.record.undecided.front().cause);
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
@@ -253,15 +261,17 @@ std::vector<ListingEntry> describe_matches(const Expansion& expansion, NodeId no
 
 Result<Expansion> expand_path(const NodeTree& tree, const Path& path, const ExpansionOptions& options,
                               Blocking blocking) {
-  return PathWalker(tree, path, options, blocking).expand_root();
+  return PathWalker(tree, path, options, blocking).expand_roots({&tree.root, 1});
 }
 
 Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tree, NodeId node,
                                                               const LookupOperation& operation,
-                                                              Blocking blocking) {
+                                                              Blocking blocking,
+                                                              const std::vector<EntryPointer>* members) {
   const auto path = parse_path(operation.path);
   if (!path) return forward_error(path);
-  const auto expansion = expand_path(tree, *path, {}, blocking);
+  const auto expansion = members != nullptr ? PathWalker(tree, *path, {}, blocking).expand_members(*members)
+                                            : expand_path(tree, *path, {}, blocking);
   if (!expansion) return forward_error(expansion);
   if (expansion->matches.empty()) return std::nullopt;
   if (!operation.is_listing) return describe_matches(*expansion, node);
@@ -270,7 +280,7 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
   std::map<Attributes, std::vector<NameRun>> names_by_attributes;
   std::unordered_set<std::string> listed_names;
   for (const EntryPointer& match : expansion->matches) {
-    const auto children = is_file(*match) && is_merged_path(*path)
+    const auto children = is_file(*match) && members == nullptr && is_merged_path(*path)
                               ? std::vector<DirectoryEntry>{{tree.node_name, match->get_attributes()}}
                               : match->list_children(blocking);
     if (!children) {

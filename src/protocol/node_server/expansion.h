@@ -21,6 +21,7 @@ struct NodeTree {
 struct ExpansionOptions {
   std::optional<OpenMode> mode;  // Empty matches both files and directories.
   std::string predicate_file_name;
+  MemoryUse memory_use = MemoryUse::kAny;
 
   bool operator==(const ExpansionOptions&) const = default;
 };
@@ -39,9 +40,10 @@ struct Expansion {
 Result<Expansion> expand_path(const NodeTree& tree, const Path& path, const ExpansionOptions& options,
                               Blocking blocking);
 
-// Returns the state of `operation` for node `node`, or nothing if the path has no match.
-Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tree, NodeId node,
-                                                              const LookupOperation& operation,
-                                                              Blocking blocking);
+// Returns the state of `operation` for node `node`, or nothing if the path has no match. `members` are those
+// of `operation.group`.
+Result<std::optional<std::vector<ListingEntry>>> look_up_path(
+    const NodeTree& tree, NodeId node, const LookupOperation& operation, Blocking blocking,
+    const std::vector<EntryPointer>* members = nullptr);
 
 }  // namespace tgfs

@@ -2,6 +2,17 @@
 
 namespace tgfs {
 
+WriteAccess get_write_access(std::span<const EntryPointer> files) {
+  WriteAccess access = WriteAccess::kNone;
+  for (const EntryPointer& file : files) {
+    if (!file->get_attributes().is_writable) continue;
+    // The only writable file of a process is `ctl`.
+    if (!file->is_shareable()) return WriteAccess::kData;
+    access = WriteAccess::kControlCommands;
+  }
+  return access;
+}
+
 uint64_t MemberCalls::get_ordering_key(size_t index) const {
   const EntryPointer& member = (*members_)[index];
   const uint64_t key = member->get_call_key(relative_path_);

@@ -7,8 +7,11 @@
 #include <vector>
 
 #include "protocol/node_server/query_client.h"
+#include "protocol/overlay/operation.h"
 
 namespace tgfs {
+
+WriteAccess get_write_access(std::span<const EntryPointer> files);
 
 // Reads `file` as the call `index` of a batch. Worker threads may call it.
 using MemberReader =

@@ -18,6 +18,9 @@ namespace {
 constexpr uint64_t kMaxEventLoopBytes = uint64_t{4} << 20;
 // On a saturated host the loop gets a small share of a core, and every other request waits for it.
 constexpr uint64_t kMaxEventLoopFileBytes = uint64_t{256} << 10;
+// A step of a regular expression takes a few nanoseconds, and nearly every search needs far fewer than its
+// bound.
+constexpr uint64_t kMaxEventLoopSearchSteps = uint64_t{16} << 20;
 // A larger content is shared by the members that have it.
 constexpr uint64_t kMaxSmallContentBytes = uint64_t{16} << 10;
 
@@ -29,6 +32,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
            std::shared_ptr<const Members> members, std::shared_ptr<Filter> filter)
       : resources_(resources),
         budget_(resources.budget),
+        device_budgets_(resources.device_budgets),
         context_(context),
         range_(operation.range),
         relative_path_(std::move(operation.files.relative_path)),
@@ -75,6 +79,10 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
                            : reads.read_file(call_index, file, range_, blocking);
   }
 
+  bool is_search_slow(uint64_t byte_count) const {
+    return byte_count * chain_.max_steps_per_byte > kMaxEventLoopSearchSteps;
+  }
+
   Result<Bytes> read_real_file(size_t index, Entry& file, Blocking blocking) {
     if (blocking == Blocking::kForbidden && event_loop_byte_count_ > kMaxEventLoopBytes) {
       return make_would_block_error();
@@ -87,12 +95,17 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   }
 
   Result<Bytes> stream_file(Entry& file, Blocking blocking) {
-    MemoryReservation part_memory(budget_);
-    if (const Status status = part_memory.resize(kMaxPartBytes); !status) return forward_error(status);
+    MemoryReservation part_memory(budget_, MemoryUse::kFileContent);
+    MemoryReservation device_memory(
+        device_budgets_->get_budget(file.get_version().value_or(FileVersion()).device_id));
+    for (MemoryReservation* memory : {&device_memory, &part_memory}) {
+      if (const Status status = memory->resize(kMaxPartBytes); !status) return forward_error(status);
+    }
     ContentStream stream(chain_, budget_);
     const auto add_part = [&](std::string_view part, uint64_t expected_size) -> Result<bool> {
       if (has_ended_) return make_error(ETIMEDOUT, "the read has ended");
-      if (blocking == Blocking::kForbidden) event_loop_byte_count_ += part.size();
+      if (blocking == Blocking::kForbidden && is_search_slow(event_loop_byte_count_ += part.size()))
+        return make_would_block_error();
       return stream.expect_size(expected_size).and_then([&] { return stream.add_part(part); }).map([&] {
         return !stream.is_done();
       });
@@ -148,14 +161,15 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     }
     uint64_t byte_count = 0;
     uint64_t file_byte_count = 0;
+    uint64_t generated_byte_count = 0;
     bool has_transformed_member = false;
     for (size_t index = 0; index < contents_.size(); ++index) {
       if (!contents_[index]) continue;
       byte_count += contents_[index]->owner ? contents_[index]->view.size() : 0;
-      if (is_transformed_[index] != 0) file_byte_count += contents_[index]->view.size();
+      (is_transformed_[index] != 0 ? file_byte_count : generated_byte_count) += contents_[index]->view.size();
       has_transformed_member |= is_transformed_[index] != 0;
     }
-    if (!filter_->may_block() && byte_count <= kMaxEventLoopBytes &&
+    if (!filter_->may_block() && byte_count <= kMaxEventLoopBytes && !is_search_slow(generated_byte_count) &&
         file_byte_count <= kMaxEventLoopFileBytes)
       return resources_.handler.finish_operation(context_,
                                                  apply_filter(/*is_whole=*/!has_transformed_member));
@@ -226,6 +240,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 
   NodeResources& resources_;  // For the event loop only.
   std::shared_ptr<MemoryBudget> budget_;
+  std::shared_ptr<DeviceBudgets> device_budgets_;
   OperationContext context_;
   ByteRange range_;
   std::vector<std::string> relative_path_;
@@ -246,6 +261,13 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 };
 
 }  // namespace
+
+std::shared_ptr<MemoryBudget> DeviceBudgets::get_budget(uint64_t device_id) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<MemoryBudget>& budget = budgets_[device_id];
+  if (!budget) budget = std::make_shared<MemoryBudget>("the node server for one file system", limit_bytes_);
+  return budget;
+}
 
 void start_node_read(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,
                      std::shared_ptr<const std::vector<EntryPointer>> members,

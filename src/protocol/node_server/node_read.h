@@ -1,13 +1,30 @@
 // One read of a node's members: passes their contents through the filter, within the node's memory budget.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 
 #include "protocol/node_server/node_result.h"
 #include "protocol/node_server/query_client.h"
 #include "protocol/overlay/filter_jobs.h"
 
 namespace tgfs {
+
+// Limits the read buffers of each file system to half of a node's budget, because a hung one keeps them.
+// Thread-safe.
+class DeviceBudgets {
+ public:
+  explicit DeviceBudgets(const MemoryBudget& budget)
+      : limit_bytes_(std::max(budget.get_limit_bytes() / 2, 4 * kMaxPartBytes)) {}
+
+  std::shared_ptr<MemoryBudget> get_budget(uint64_t device_id);
+
+ private:
+  uint64_t limit_bytes_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::shared_ptr<MemoryBudget>> budgets_;
+};
 
 // Shared by the operations of a node server, which it outlives.
 struct NodeResources {
@@ -16,6 +33,7 @@ struct NodeResources {
   QueryClient& queries;
   std::shared_ptr<MemoryBudget> budget;
   FilterJobs filter_jobs;
+  std::shared_ptr<DeviceBudgets> device_budgets = std::make_shared<DeviceBudgets>(*budget);
 };
 
 void start_node_read(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,

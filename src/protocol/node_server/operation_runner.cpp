@@ -6,6 +6,7 @@
 #include "protocol/node_server/direct_read.h"
 #include "protocol/node_server/member_calls.h"
 #include "protocol/node_server/node_survey.h"
+#include "protocol/node_server/pin_calls.h"
 #include "protocol/overlay/layout.h"
 #include "protocol/overlay/open_state.h"
 
@@ -49,6 +50,10 @@ void run_walk(CallScheduler& scheduler, uint64_t key, TimePoint deadline, Walk w
   });
 }
 
+tl::unexpected<Error> make_closed_group_error() {
+  return make_error(ESTALE, "the group was closed during its open");
+}
+
 void add_undecided_match(OpenRecord& record, std::string_view name, const Error& error) {
   const Error cause{error.code == kNotStartedCode ? ETIMEDOUT : error.code,
                     "where= could not be evaluated: " + error.message};
@@ -87,8 +92,7 @@ void apply_predicate(const Predicate& predicate, const CallScheduler::Results& c
 }
 
 std::string encode_members(NodeId node, const Entries& members, OpenRecord record) {
-  record.has_writable_member = std::ranges::any_of(
-      members, [](const EntryPointer& member) { return member->get_attributes().is_writable; });
+  record.write_access = get_write_access(members);
   return encode_open_state(node, std::move(record));
 }
 
@@ -103,12 +107,14 @@ OperationRunner::OperationRunner(CallScheduler& scheduler, NodeResources resourc
 
 void OperationRunner::run_operation(const OperationContext& context, LookupOperation operation) {
   using Listing = std::optional<std::vector<ListingEntry>>;
-  const uint64_t key = compute_digest(operation.path).low;
+  Result<std::shared_ptr<const Members>> members;
+  if (operation.group != 0) members = select_members(operation.group, context.argument);
+  if (!members) return resources_.handler.finish_operation(context, forward_error(members));
+  const uint64_t key = compute_digest(operation.path + std::string(context.argument)).low + operation.group;
   run_walk<Listing>(
       scheduler_, key, context.deadline,
-      [tree = tree_, node = context.node, operation = std::move(operation)](Blocking blocking) {
-        return look_up_path(*tree, node, operation, blocking);
-      },
+      [tree = tree_, node = context.node, operation = std::move(operation), members = *members](
+          Blocking blocking) { return look_up_path(*tree, node, operation, blocking, members.get()); },
       [this, context](const Result<Listing>& listing) {
         resources_.handler.finish_operation(context, listing.map([](const Listing& entries) {
           return entries ? NodeResult{.state = encode_value(*entries)} : NodeResult{};
@@ -121,7 +127,7 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
   if (!predicate) return resources_.handler.finish_operation(context, forward_error(predicate));
   if (operation.survey_kind == SurveyKind::kJobsAndStates) predicate->file_name = kSurveyFileName;
-  const ExpansionOptions options{operation.mode, predicate->file_name};
+  const ExpansionOptions options{operation.mode, predicate->file_name, operation.memory_use};
   using JobNames = std::vector<std::string>;
   const auto list_jobs = [survey_kind = operation.survey_kind](Entry& root, Blocking blocking) {
     return survey_kind == SurveyKind::kNone ? JobNames() : list_job_names(root, blocking);
@@ -153,8 +159,7 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
       [this, context, item, placeholder, predicate = std::move(*predicate)](Result<JobNames> names) {
         // The operation has ended if the group was closed or replaced meanwhile.
         const auto group = groups_.find(context.number);
-        if (group == groups_.end() || group->second.members != placeholder)
-          names = make_error(ESTALE, "the group was closed during its open");
+        if (group == groups_.end() || group->second.members != placeholder) names = make_closed_group_error();
         if (!names) return resources_.handler.finish_operation(context, forward_error(names));
         expansions_.add_item(item);
         finish_open(context, item, predicate, std::move(*names));
@@ -202,14 +207,38 @@ void OperationRunner::finish_open(const OperationContext& context, const Expansi
                                 }});
 }
 
-void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation) {
+void OperationRunner::run_operation(const OperationContext& context, PinOperation operation) {
+  constexpr uint64_t kBytesPerFile = 512;
   auto members = select_members(operation.files.group, context.argument);
+  if (!members) return resources_.handler.finish_operation(context, forward_error(members));
+  const auto memory =
+      reserve_memory(resources_.budget, (*members)->size() * kBytesPerFile, operation.memory_use);
+  if (!memory) return resources_.handler.finish_operation(context, forward_error(memory));
+  const auto calls = std::make_shared<PinCalls>(std::move(*members), std::move(operation));
+  const auto placeholder = std::make_shared<Members>();
+  groups_[context.number] = {placeholder};
+  scheduler_.run_batch(
+      calls, context.deadline,
+      [this, context, calls, memory = *memory, placeholder](const CallScheduler::Results& results) {
+        const auto group = groups_.find(context.number);
+        if (group == groups_.end() || group->second.members != placeholder)
+          return resources_.handler.finish_operation(context, make_closed_group_error());
+        group->second.members =
+            attach_reservation(std::make_shared<Members>(calls->get_files(results)), memory);
+        resources_.handler.finish_operation(
+            context,
+            NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/false),
+                       .state = std::string(1, static_cast<char>(get_write_access(*group->second.members)))});
+      });
+}
+
+void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation) {
+  auto members = select_files(operation.files, context.argument);
   if (!members) return resources_.handler.finish_operation(context, forward_error(members));
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return resources_.handler.finish_operation(context, forward_error(filter));
-  if (operation.files.file_group != 0) keep_generated_files(operation.files, *members);
-  const bool has_stacks =
-      groups_.at(operation.files.group).has_stacks && operation.files.relative_path.empty();
+  const bool has_stacks = operation.files.file_group == 0 && groups_.at(operation.files.group).has_stacks &&
+                          operation.files.relative_path.empty();
   if (has_stacks && were_stacks_at_hand_ &&
       try_direct_read(resources_, context, operation.range, **members, **filter)) {
     return;
@@ -219,11 +248,13 @@ void OperationRunner::run_operation(const OperationContext& context, ReadOperati
 }
 
 void OperationRunner::run_operation(const OperationContext& context, WriteOperation operation) {
-  auto members = select_members(operation.files.group, context.argument);
+  auto members = select_files(operation.files, context.argument);
   if (!members) return resources_.handler.finish_operation(context, forward_error(members));
   operation.request.arrival_time = resources_.environment.get_time();
   // A call that blocks keeps the data beyond the end of the operation.
-  auto memory = reserve_memory(resources_.budget, operation.request.data.size());
+  const size_t size = operation.request.data.size();
+  auto memory = reserve_memory(resources_.budget, size,
+                               size <= kMaxSmallWriteBytes ? MemoryUse::kAny : MemoryUse::kRead);
   if (!memory) return resources_.handler.finish_operation(context, forward_error(memory));
   auto calls = std::make_shared<MemberCalls>(std::move(*members), std::move(operation.files.relative_path),
                                              std::move(operation.request));
@@ -254,23 +285,13 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
   return selected;
 }
 
-void OperationRunner::keep_generated_files(MemberFiles& files, std::shared_ptr<const Members>& members) {
-  if (!groups_.contains(files.file_group)) {
-    constexpr uint64_t kBytesPerFile = 128;
-    auto memory = reserve_memory(resources_.budget, members->size() * kBytesPerFile);
-    if (!memory) return;  // Each read then finds the files anew.
-    auto entries = attach_reservation(std::make_shared<Members>(*members), std::move(*memory));
-    for (EntryPointer& entry : *entries) {
-      for (const std::string& name : files.relative_path) {
-        entry = entry->find_child(name, Blocking::kForbidden).value_or(nullptr);
-        if (!entry) return;
-      }
-      if (entry->get_size()) return;
-    }
-    groups_[files.file_group] = {std::move(entries)};
-  }
-  members = groups_[files.file_group].members;
+Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_files(
+    MemberFiles& files, std::string_view argument) const {
+  if (files.file_group == 0 || !groups_.contains(files.group)) return select_members(files.group, argument);
+  if (!has_members(files.file_group))
+    return make_error(ESTALE, "the node server missed or refused the open of this file; open it again");
   files.relative_path.clear();
+  return groups_.at(files.file_group).members;
 }
 
 bool OperationRunner::has_members(uint64_t group) const {

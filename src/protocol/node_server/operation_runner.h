@@ -21,6 +21,7 @@ class OperationRunner {
 
   void run_operation(const OperationContext& context, LookupOperation operation);
   void run_operation(const OperationContext& context, const OpenOperation& operation);
+  void run_operation(const OperationContext& context, PinOperation operation);
   void run_operation(const OperationContext& context, ReadOperation operation);
   void run_operation(const OperationContext& context, WriteOperation operation);
 
@@ -39,8 +40,8 @@ class OperationRunner {
 
   void finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
                    const Predicate& predicate, std::vector<std::string> job_names);
-  // Replaces `members` with the generated files that the first read of `files` found, if there are such.
-  void keep_generated_files(MemberFiles& files, std::shared_ptr<const Members>& members);
+  // Returns the entries below which `files.relative_path` applies. Clears that path if the files are pinned.
+  Result<std::shared_ptr<const Members>> select_files(MemberFiles& files, std::string_view argument) const;
   Result<std::shared_ptr<const Members>> select_members(uint64_t group, std::string_view argument) const;
 
   CallScheduler& scheduler_;

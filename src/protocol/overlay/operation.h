@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/common/file_types.h"
+#include "base/common/memory_budget.h"
 #include "base/selectors/options.h"
 #include "base/selectors/pruned_names.h"
 #include "base/sets/member_table.h"
@@ -58,8 +59,10 @@ struct SessionState {
 struct LookupOperation {
   std::string path;
   bool is_listing = false;
+  uint64_t group =
+      0;  // Unless it is 0, `path` starts at each member. A node's argument is as for MemberFiles.
 
-  TGFS_FIELDS(path, is_listing)
+  TGFS_FIELDS(path, is_listing, group)
 };
 
 struct ListingEntry {
@@ -95,7 +98,8 @@ struct OpenOperation {
   std::optional<FirstReadRequest> first_read;
 
   SurveyKind survey_kind = SurveyKind::kNone;
-  TGFS_FIELDS(path, mode, where, first_read, survey_kind)
+  MemoryUse memory_use = MemoryUse::kRead;  // Of the members.
+  TGFS_FIELDS(path, mode, where, first_read, survey_kind, memory_use)
 };
 
 // A directory in which a node evaluated a selector. The front end derives the missing members from these.
@@ -122,8 +126,11 @@ struct Absence {
   TGFS_FIELDS(names, cause)
 };
 
+// What the files of a group accept. The maximum over some files describes them together.
+enum class WriteAccess : uint8_t { kNone, kControlCommands, kData };
+
 struct OpenRecord {
-  bool has_writable_member = false;
+  WriteAccess write_access = WriteAccess::kNone;
   // The path reaches each match through the node's name or a job's rank, so no other node should have it.
   bool is_exclusive = true;
   std::vector<NameRun> members;
@@ -138,7 +145,7 @@ struct OpenRecord {
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
-  TGFS_FIELDS(has_writable_member, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
+  TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
               resolved_job_name, rank_depth, job_names, stopped_indexes)
 };
 
@@ -146,10 +153,20 @@ struct OpenRecord {
 struct MemberFiles {
   uint64_t group = 0;
   std::vector<std::string> relative_path;  // From each member to its file; empty if the members are files.
-  // Unless it is 0, a node keeps those files as the group with this number, since they may have a history.
+  // Unless it is 0, the number of the PinOperation that found those files. They are then not looked up again.
   uint64_t file_group = 0;
 
   TGFS_FIELDS(group, relative_path, file_group)
+};
+
+// State: one byte for each node, the WriteAccess of its files. A node keeps the files that it finds as the
+// group with this operation's number.
+struct PinOperation {
+  MemberFiles files;
+  OpenMode mode = OpenMode::kRead;
+  MemoryUse memory_use = MemoryUse::kRead;
+
+  TGFS_FIELDS(files, mode, memory_use)
 };
 
 // State: the filter's.
@@ -160,6 +177,10 @@ struct ReadOperation {
 
   TGFS_FIELDS(files, range, filter)
 };
+
+// A write of at most this size, as a `ctl` command is, never waits for other writes, and may use a budget's
+// reserve.
+inline constexpr uint64_t kMaxSmallWriteBytes = 4 << 10;
 
 // No state: a covered member without a failure applied the write.
 struct WriteOperation {
@@ -200,8 +221,9 @@ struct ShutdownOperation {
 // No state. Finds out whether nodes that the front end skips have recovered.
 struct HealthCheckOperation {};
 
-using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
-                                   FetchOperation, ShutdownOperation, ResolveOperation, HealthCheckOperation>;
+using OperationBody =
+    std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation, FetchOperation,
+                 ShutdownOperation, ResolveOperation, HealthCheckOperation, PinOperation>;
 
 struct Operation {
   SessionState session;

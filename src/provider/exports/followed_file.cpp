@@ -112,7 +112,7 @@ class FollowedFile final : public ExportedEntry {
     const Status pinned = pin_successor(blocking);
     if (pending_ && (pinned || pinned.error().code != EWOULDBLOCK)) return pending_->content;
     if (!pinned) return forward_error(pinned);
-    const auto memory = std::make_shared<MemoryReservation>(get_process_budget());
+    const auto memory = std::make_shared<MemoryReservation>(get_process_budget(), MemoryUse::kRead);
     const Result<Batch> batch =
         reserve_batch(*memory).and_then([&](uint64_t size) { return read_next_batch(size, blocking); });
     // The line waits until other batches are acknowledged.

@@ -18,6 +18,7 @@ namespace {
 
 // The last close of a removed file frees its blocks, which takes long above this size.
 constexpr off_t kMaxInlineReleaseBytes = off_t{16} << 20;
+constexpr int kMaxReservedDescriptorCount = 4096;
 constexpr uint64_t kPageBytes = 4096;
 
 // Opens `path` from the kernel's directory cache alone. Before Linux 5.12, this always would block.
@@ -57,6 +58,14 @@ Result<InodePointer> Inode::pin_path(int directory_descriptor, const std::string
   Result<FileDescriptor> descriptor =
       open_path(directory_descriptor, path, flags | O_PATH | O_CLOEXEC, blocking);
   if (!descriptor) return forward_error(descriptor);
+  // Linux allocates the lowest free number, so the highest ones stay free for `resume` and for links.
+  const int limit = getdtablesize();
+  if (descriptor->get() >= limit - std::min(limit / 4, kMaxReservedDescriptorCount)) {
+    return make_error(EMFILE,
+                      "{}: open files use their share of the node server's {} descriptors; close files, or "
+                      "raise `ulimit -Hn`",
+                      path, limit);
+  }
   const bool is_local = is_on_local_mount(descriptor->get());
   if (!is_local && blocking == Blocking::kForbidden) return make_would_block_error();
   struct stat status {};

@@ -32,12 +32,10 @@ struct CallerDescriptor {
 };
 
 // readlink sends no request to a file system.
-std::vector<CallerDescriptor> list_descriptors(fuse_req_t request) {
+std::vector<CallerDescriptor> list_descriptors(pid_t thread) {
   std::vector<CallerDescriptor> descriptors;
   std::error_code error;
-  for (std::filesystem::directory_iterator
-           entry(fmt::format("/proc/{}/fd", fuse_req_ctx(request)->pid), error),
-       end;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread), error), end;
        entry != end; entry.increment(error)) {
     std::string target = std::filesystem::read_symlink(entry->path(), error);
     if (target.starts_with('/')) descriptors.push_back({entry->path(), std::move(target)});
@@ -69,7 +67,7 @@ std::optional<FileVersion> find_version(const MountState& state, const CallerDes
 
 std::vector<FileVersion> find_source_files(fuse_req_t request, const std::string& path) {
   std::vector<FileVersion> versions;
-  for (const CallerDescriptor& descriptor : list_descriptors(request)) {
+  for (const CallerDescriptor& descriptor : list_descriptors(fuse_req_ctx(request)->pid)) {
     if (descriptor.has_path(path) || descriptor.read_position() != uint64_t{0}) continue;
     if ((descriptor.read_field("flags:\t", 8).value_or(O_PATH) & (O_ACCMODE | O_PATH | O_DIRECTORY)) != 0)
       continue;
@@ -79,8 +77,13 @@ std::vector<FileVersion> find_source_files(fuse_req_t request, const std::string
   return versions;
 }
 
+bool has_descriptor(pid_t thread, const std::string& path) {
+  return std::ranges::any_of(list_descriptors(thread),
+                             [&](const CallerDescriptor& descriptor) { return descriptor.has_path(path); });
+}
+
 bool may_have_position(fuse_req_t request, const std::string& path, uint64_t position) {
-  std::vector<CallerDescriptor> descriptors = list_descriptors(request);
+  std::vector<CallerDescriptor> descriptors = list_descriptors(fuse_req_ctx(request)->pid);
   std::erase_if(descriptors, [&](const CallerDescriptor& descriptor) { return !descriptor.has_path(path); });
   return descriptors.empty() || std::ranges::any_of(descriptors, [&](const CallerDescriptor& descriptor) {
            return descriptor.read_position().value_or(position) == position;

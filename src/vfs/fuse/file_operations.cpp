@@ -9,27 +9,35 @@
 namespace tgfs::fuse {
 namespace {
 
-fuse_file_info add_file(MountState& state, const InodePointer& inode, int flags, OpenFilePointer file) {
+fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags, OpenFilePointer file) {
+  MountState& state = get_state(request);
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  ++state.file_counts[thread];
   ++inode->open_count;
   fuse_file_info info{};
   info.fh = ++state.last_handle;
   info.direct_io = 1;
   // In older kernels, a close that flushes waits for a pending write of another thread.
   info.noflush = file->needs_flush(flags) ? 0 : 1;
-  state.files[info.fh] = {std::move(file), inode};
+  state.files[info.fh] = {std::move(file), inode, thread};
   return info;
 }
 
 void remove_file(MountState& state, uint64_t handle) {
-  --state.files.extract(handle).mapped().inode->open_count;
+  const auto entry = state.files.extract(handle);
+  --entry.mapped().inode->open_count;
+  if (--state.file_counts.at(entry.mapped().thread) == 0) state.file_counts.erase(entry.mapped().thread);
 }
 
 void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t permissions,
                 std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
   state.listed_lookup = {};
-  const Duration lookup_duration =
-      state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  const OpenCaller caller{
+      .lookup_duration = state.walk_timer.take_duration(thread, path, Clock::now()),
+      .open_file_count = state.file_counts.contains(thread) ? state.file_counts.at(thread) : 0,
+      .will_apply_open_flags = true};
   const auto apply_flags = [&state, request, path, flags, permissions,
                             reply = std::move(reply)](const OpenFilePointer& file) {
     OpenSettings settings{flags, permissions};
@@ -43,7 +51,7 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
   const int access_flag = (flags & O_CREAT) != 0 && !is_opened_for_writing(flags) ? O_RDWR : 0;
   state.file_system.open_file(path, (flags & ~O_EXCL) | access_flag,
                               make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags),
-                              lookup_duration);
+                              caller);
 }
 
 void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
@@ -51,7 +59,7 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
   // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
   const int flags = info->flags | ((info->flags & (O_TRUNC | O_APPEND)) != 0 ? O_CREAT : 0);
   const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
-    const fuse_file_info opened = add_file(state, inode, flags, std::move(file));
+    const fuse_file_info opened = add_file(request, inode, flags, std::move(file));
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
   start_open(request, inode->path, flags, kDefaultPermissions, reply);
@@ -64,7 +72,8 @@ void create_file(fuse_req_t request, const InodePointer& parent, const char* nam
   const int flags = info->flags;
   const auto reply = [&state, request, parent, path, flags](OpenFilePointer file) {
     const fuse_entry_param entry = add_entry(state, parent, path, {{FileType::kFile, true}, 0});
-    const fuse_file_info opened = add_file(state, state.inodes.get_inode(entry.ino), flags, std::move(file));
+    const fuse_file_info opened =
+        add_file(request, state.inodes.get_inode(entry.ino), flags, std::move(file));
     if (fuse_reply_create(request, &entry, &opened) == 0) return;
     remove_file(state, opened.fh);
     state.inodes.forget_lookups(entry.ino, 1);
@@ -138,6 +147,11 @@ void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   const FileHandle& handle = get_state(request).files.at(info->fh);
   if (const auto failure = handle.file->get_read_failure(); failure && !handle.has_reported_failure)
     return reply_status(request, tl::unexpected(*failure));
+  // A child closes its duplicate, and a shell does after each redirection, while the input goes on.
+  if (handle.file->has_unfinished_input() &&
+      (has_descriptor(fuse_req_ctx(request)->pid, handle.inode->path) ||
+       has_descriptor(handle.thread, handle.inode->path)))
+    return reply_status(request, {});
   handle.file->flush(make_status_callback(request));
 }
 
@@ -148,6 +162,7 @@ void sync_file(fuse_req_t request, fuse_ino_t /*id*/, int /*is_data_only*/, fuse
 // close has returned already, so only `results/` reports a failure here.
 void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   MountState& state = get_state(request);
+  state.files.at(info->fh).file->abandon_reads();
   state.files.at(info->fh).file->finish([](const Status&) {});
   remove_file(state, info->fh);
   fuse_reply_err(request, 0);

@@ -13,6 +13,7 @@ namespace tgfs::fuse {
 struct FileHandle {
   OpenFilePointer file;
   InodePointer inode;
+  pid_t thread = 0;  // That opened it.
   WritePosition write_position;
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
@@ -50,6 +51,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   WalkTimer walk_timer;
   ListedLookup listed_lookup;  // The latest by a thread that is listing the file's directory.
   absl::flat_hash_map<uint64_t, FileHandle> files;
+  absl::flat_hash_map<pid_t, size_t> file_counts;  // By FileHandle::thread.
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;
 };

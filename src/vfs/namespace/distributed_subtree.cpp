@@ -5,12 +5,6 @@
 namespace tgfs {
 namespace {
 
-OpenMode get_open_mode(const MemberFileTraits& traits) {
-  if (!is_opened_for_writing(traits.flags)) return OpenMode::kRead;
-  const bool can_create = (traits.flags & O_CREAT) != 0 && traits.may_create;
-  return can_create ? OpenMode::kCreate : OpenMode::kWrite;
-}
-
 class DistributedSubtree final : public Subtree {
  public:
   explicit DistributedSubtree(const std::shared_ptr<FileContext>& context)

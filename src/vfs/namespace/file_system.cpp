@@ -13,6 +13,8 @@ namespace tgfs {
 namespace {
 
 constexpr size_t kMaxLoggedPathBytes = 512;
+// Only this many open files of a client may use the last of a budget.
+constexpr size_t kMaxReserveFileCount = 4;
 
 // The root, and its file `log`: the front end's own log.
 class RootDirectory final : public Subtree {
@@ -64,7 +66,7 @@ Callback<OpenFilePointer> pass_reservation(SharedReservation memory, Callback<Op
 struct FileSystem::Route {
   Subtree* subtree = nullptr;
   Path path;
-  SharedReservation memory;  // Counts `path`, and then the open file or the listing.
+  SharedReservation memory;  // Counts `path`, and then the open file.
 };
 
 FileSystem::FileSystem(GroupService& service)
@@ -121,19 +123,22 @@ void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done
   const Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   route->subtree->list_directory(
-      route->path, [memory = route->memory, on_done = std::move(on_done)](Result<Listing> listing) {
+      route->path, [path_memory = route->memory, on_done = std::move(on_done)](Result<Listing> listing) {
         if (!listing) return on_done(std::move(listing));
-        if (const Status status = memory->grow(listing->count_storage_bytes()); !status)
-          return on_done(forward_error(status));
-        listing->memory = memory;
+        // An open directory keeps its listing.
+        auto memory =
+            reserve_memory(path_memory->get_budget(), path_memory->size() + listing->count_storage_bytes(),
+                           MemoryUse::kLongLivedControl);
+        if (!memory) return on_done(forward_error(memory));
+        listing->memory = std::move(*memory);
         listing->escape_names();
         on_done(std::move(listing));
       });
 }
 
 void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
-                           Duration lookup_duration, pid_t caller_pid) {
-  const ClientId client_id = caller_pid > 0 ? std::max(getsid(caller_pid), 0) : 0;
+                           const OpenCaller& caller) {
+  const ClientId client_id = caller.pid > 0 ? std::max(getsid(caller.pid), 0) : 0;
   on_done = [client_id, excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
              report = std::move(on_done)](Result<OpenFilePointer> file) {
     if (!file && file.error().code != ENOENT)
@@ -154,7 +159,19 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
       route->path.components[1].text = std::to_string(*operation);
   }
   // The nodes keep at least half of the timeout.
-  route->path.options.add_lookup_duration(lookup_duration);
+  route->path.options.add_lookup_duration(caller.lookup_duration);
+  route->path.options.will_apply_open_flags = caller.will_apply_open_flags && is_opened_for_writing(flags) &&
+                                              (flags & (O_CREAT | O_TRUNC)) != 0 &&
+                                              !route->subtree->predict_attributes(route->path);
+  route->path.options.has_many_open_files = caller.open_file_count >= kMaxReserveFileCount;
+  if (route->path.options.has_many_open_files) {
+    const MemoryUse use =
+        choose_memory_use(route->path, is_opened_for_writing(flags) ? OpenMode::kWrite : OpenMode::kRead);
+    route->memory.reset();
+    auto memory = reserve_memory(get_budget(), estimate_path_bytes(path), use);
+    if (!memory) return on_done(forward_error(memory));
+    route->memory = std::move(*memory);
+  }
   route->path.options.is_read_at_open = (flags & kReadAtOpenFlag) != 0;
   if ((flags & (kSurveyJobsFlag | kSurveyStatesFlag)) != 0 && route->path.options.where.empty())
     route->path.options.survey_kind =

@@ -14,6 +14,14 @@ class Subtree;
 class GroupsSubtree;
 struct FileContext;
 
+// What an open needs to know about its caller.
+struct OpenCaller {
+  Duration lookup_duration{};  // How long it has already waited.
+  pid_t pid = 0;               // 0 if unknown.
+  size_t open_file_count = 0;
+  bool will_apply_open_flags = false;  // It calls OpenFile::apply_open_flags within the open's timeout.
+};
+
 // Single-threaded, with callbacks as in GroupService. Paths are relative to the root. The front end destroys
 // its parts in this order, after its event loop has stopped: FuseMount, ClientServer, FileSystem,
 // GroupService.
@@ -28,9 +36,9 @@ class FileSystem {
   void stat_path(std::string_view path, Callback<FileStatus> on_done);
   // The names are path components: a leading `@` is doubled.
   void list_directory(std::string_view path, Callback<Listing> on_done);
-  // `flags` are those of open(2). The caller has already waited for `lookup_duration`.
+  // `flags` are those of open(2).
   void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
-                 Duration lookup_duration = {}, pid_t caller_pid = 0);
+                 const OpenCaller& caller = {});
   // See GroupService.
   void guess_jobs(Callback<Listing> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const;

@@ -3,6 +3,9 @@
 namespace tgfs {
 namespace {
 
+// The report of a `resume` stays readable when results have filled the budget.
+constexpr uint64_t kMaxReportBytes = 4 << 10;
+
 class FunctionFile final : public GeneratedFile {
  public:
   explicit FunctionFile(std::function<Result<Chunks>()> generate) : generate_(std::move(generate)) {}
@@ -10,9 +13,11 @@ class FunctionFile final : public GeneratedFile {
  private:
   void generate_content(Callback<ChunkedContent> on_done) override {
     on_done(generate_().and_then([this](Chunks chunks) {
-      return reserve_bytes(count_bytes(chunks)).map([&](SharedReservation memory) {
-        return ChunkedContent(make_parts(std::move(chunks)), std::move(memory));
-      });
+      const uint64_t size = count_bytes(chunks);
+      return reserve_bytes(size, size <= kMaxReportBytes ? MemoryUse::kLongLivedControl : MemoryUse::kRead)
+          .map([&](SharedReservation memory) {
+            return ChunkedContent(make_parts(std::move(chunks)), std::move(memory));
+          });
     }));
   }
 

@@ -39,6 +39,28 @@ Result<Listing> list_group(NamedGroup& group) {
   return listing;
 }
 
+void open_member_files(GroupService& service, const NamedGroup& group, const Path& member_path,
+                       MemberFileTraits traits, const Callback<OpenFilePointer>& on_done) {
+  const OpenMode mode = get_open_mode(traits);
+  Result<ScopedGroup> opened = group.open_subgroup(member_path, mode);
+  if (!opened) return on_done(forward_error(opened));
+  const auto subgroup = std::make_shared<ScopedGroup>(std::move(*opened));
+  service.pin_files(subgroup->get_handle(), mode, traits.is_group,
+                    [subgroup, traits, on_done](const Result<std::optional<Error>>& pin_error) mutable {
+                      if (!pin_error) return on_done(forward_error(pin_error));
+                      traits.pin_error = *pin_error;
+                      on_done(create_member_file(std::move(*subgroup), traits));
+                    });
+}
+
+// Returns a callback that keeps the members of `group` on their nodes, even after its removal.
+template <typename Value>
+Callback<Value> hold_group(std::shared_ptr<NamedGroup> group, Callback<Value> on_done) {
+  return [group = std::move(group), on_done = std::move(on_done)](Result<Value> result) {
+    on_done(std::move(result));
+  };
+}
+
 }  // namespace
 
 struct GroupsSubtree::Target {
@@ -82,7 +104,7 @@ Status GroupsSubtree::add_group(const Path& path) {
   const std::string& name = path.components[1].text;
   if (name.size() > NAME_MAX) return make_path_error(ENAMETOOLONG, path);
   if (groups_.contains(name)) return make_path_error(EEXIST, path);
-  auto memory = reserve_memory(service_.get_budget(), kNamedGroupBytes);
+  auto memory = reserve_memory(service_.get_budget(), kNamedGroupBytes, MemoryUse::kRead);
   if (!memory) return forward_error(memory);
   groups_.emplace(name, std::make_shared<NamedGroup>(context_, std::move(*memory)));
   return {};
@@ -105,14 +127,16 @@ void GroupsSubtree::stat_path(const Path& path, Callback<FileStatus> on_done) {
   if (target->kind != TargetKind::kMemberPath) return on_done(FileStatus{get_attributes(target->kind)});
   // A member stays in its group after it has exited.
   if (target->member_path.components.size() == 1) return on_done(FileStatus{kDirectoryAttributes});
-  service_.stat_path(target->get_source_path(), std::move(on_done));
+  service_.stat_member_path(target->group->get_handle(), target->member_path,
+                            hold_group(target->group, std::move(on_done)));
 }
 
 void GroupsSubtree::list_directory(const Path& path, Callback<Listing> on_done) {
   const Result<Target> target = resolve_path(path);
   if (!target) return on_done(forward_error(target));
   if (target->kind == TargetKind::kMemberPath)
-    return service_.list_directory(target->get_source_path(), std::move(on_done));
+    return service_.list_member_directory(target->group->get_handle(), target->member_path,
+                                          hold_group(target->group, std::move(on_done)));
   if (target->kind == TargetKind::kGroup) return on_done(list_group(*target->group));
   if (target->kind != TargetKind::kRoot) return on_done(make_path_error(ENOTDIR, path));
   Listing listing;
@@ -130,17 +154,16 @@ void GroupsSubtree::open_file(const Path& path, int flags, Callback<OpenFilePoin
         [group = target->group] { return make_line_content(group->format_members()); }));
   }
   if (target->member_path.components.size() < 2) return on_done(make_path_error(EISDIR, path));
-  auto open_members = [target, on_done = std::move(on_done)](Result<MemberFileTraits> traits) {
+  auto open_members = [this, target = *target, start = std::chrono::steady_clock::now(),
+                       on_done = std::move(on_done)](const Result<MemberFileTraits>& traits) mutable {
     if (!traits) return on_done(forward_error(traits));
-    traits->has_pinned_files = false;
-    Result<ScopedGroup> subgroup = target->group->open_subgroup(target->member_path);
-    if (!subgroup) return on_done(forward_error(subgroup));
-    on_done(create_member_file(std::move(*subgroup), *traits));
+    target.member_path.options.add_lookup_duration(std::chrono::steady_clock::now() - start);
+    open_member_files(service_, *target.group, target.member_path, *traits, on_done);
   };
   service_.check_options(
       target->member_path.options,
       [this, source_path = target->get_source_path(), flags, is_group = path.get_selector_count() > 0,
-       open_members = std::move(open_members)](const Status& status) {
+       open_members = std::move(open_members)](const Status& status) mutable {
         if (!status) return open_members(forward_error(status));
         resolve_file_traits(service_, source_path, flags, is_group, open_members);
       });

@@ -108,6 +108,7 @@ class MemberFile final : public GeneratedFile {
     write(0, {}, std::move(on_done));
   }
 
+  void abandon_reads() override { group_.get_service().abandon_reads(group_.get_handle()); }
   const ScopedGroup* find_group() const override { return &group_; }
   bool is_complete() const override { return is_complete_; }
   std::optional<Error> get_read_failure() const override { return read_failure_; }
@@ -184,11 +185,6 @@ class MemberFile final : public GeneratedFile {
     // Files that the open has already truncated take any size, because a refusal would leave them empty.
     if (size > kMaxWriteBytes && !is_single_real_file() && !(is_in_place_ && may_be_real()))
       return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, size);
-    if (has_real_file_flag(kStagedWritesFlag) && !traits_.has_pinned_files) {
-      return make_error(EFBIG,
-                        "through a named group, a replacement takes at most {} bytes; use nodes/NODE/files",
-                        kMaxWriteBytes);
-    }
     open_status_ = {};
     return {};
   }
@@ -198,18 +194,15 @@ class MemberFile final : public GeneratedFile {
     const bool is_append = has_real_file_flag(O_APPEND);
     // Members that missed the first write can catch up only with one that covers all writes so far.
     const bool is_start = !report_ || (offset == 0 && size >= written_end_);
-    const bool can_stage = size <= kMaxWriteBytes || traits_.has_pinned_files;
-    if (is_truncation_pending_ && !is_in_place_ && is_start && can_stage) return WriteMode::kReplace;
+    if (is_truncation_pending_ && !is_in_place_ && is_start) return WriteMode::kReplace;
     return is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
   }
 
   WriteRequest make_request(WriteMode mode, uint64_t offset, std::string_view data = {}) const {
     WriteRequest request{std::string(data), mode, offset, creation_permissions_};
-    // Only a node that has pinned the file knows whether it has truncated it. Otherwise a repetition would
-    // remove the earlier writes from the members that applied them.
-    request.should_truncate = is_truncation_pending_ && (traits_.has_pinned_files || !report_);
+    request.should_truncate = is_truncation_pending_;  // A node applies it once.
     request.should_sync = has_real_file_flag(O_DSYNC);
-    request.needs_replacement = is_truncation_pending_ && !is_in_place_ && traits_.has_pinned_files &&
+    request.needs_replacement = is_truncation_pending_ && !is_in_place_ &&
                                 (mode == WriteMode::kAtOffset || mode == WriteMode::kAppend);
     return request;
   }
@@ -231,15 +224,13 @@ class MemberFile final : public GeneratedFile {
     data.view.remove_prefix(part.size());
     const bool is_staged_part = mode == WriteMode::kReplace && !data.view.empty();
     WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
-    if (traits_.has_pinned_files) {
-      request.sequence_number = ++last_sequence_number_;
-      request.is_continuation = is_continuation;
-      request.remaining_size = data.view.size();
-    }
+    request.sequence_number = ++last_sequence_number_;
+    request.is_continuation = is_continuation;
+    request.remaining_size = data.view.size();
     send_request(std::move(request), [this, mode, end = offset + part.size(), data,
                                       on_done = std::move(on_done)](const Result<Report>& report) {
       if (!report) return on_done(forward_error(report));
-      if (!data.view.empty() && (!report->member_error || (traits_.is_group && traits_.has_pinned_files))) {
+      if (!data.view.empty() && (!report->member_error || traits_.is_group)) {
         if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
         return write_parts(mode, end, data, /*is_continuation=*/true, on_done);
       }
@@ -251,7 +242,7 @@ class MemberFile final : public GeneratedFile {
   // Refuses an O_TRUNC that would lose content for certain. Only the nodes know which members are real files.
   void check_truncation(const std::vector<FileVersion>& source_files, const Callback<void>& on_done) {
     const Undecided undecided = group_.get_service().get_undecided(group_.get_handle());
-    const bool will_write_fail = !undecided.empty() && !traits_.has_explicit_quorum;
+    const bool will_write_fail = (!undecided.empty() || traits_.pin_error) && !traits_.has_explicit_quorum;
     if (!is_truncation_pending_ || (!will_write_fail && source_files.empty())) return on_done({});
     WriteRequest request{.mode = WriteMode::kRefuse};
     if (!will_write_fail) request.refused_files = source_files;
@@ -260,8 +251,9 @@ class MemberFile final : public GeneratedFile {
       if (!report->member_error) return on_done({});
       store_report(*report);
       if (!will_write_fail) return on_done(tl::unexpected(*report->member_error));
-      on_done(make_error(EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; {}",
-                         format_undecided(report->undecided)));
+      on_done(
+          make_error(EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; {}",
+                     traits_.pin_error ? traits_.pin_error->message : format_undecided(report->undecided)));
     });
   }
 
@@ -269,7 +261,7 @@ class MemberFile final : public GeneratedFile {
   // token, and the third removes that.
   void create_exclusively(const Callback<void>& on_done) {
     WriteRequest request = make_request(WriteMode::kOpenExclusively, 0);
-    if (!traits_.is_group || !traits_.has_pinned_files) return send_open_request(request, on_done);
+    if (!traits_.is_group) return send_open_request(request, on_done);
     request.creation_token = generate_creation_token();
     send_request(request, [this, request, on_done](const Result<Report>& report) {
       if (!report) return on_done(forward_error(report));
@@ -344,6 +336,12 @@ class MemberFile final : public GeneratedFile {
 
 }  // namespace
 
+OpenMode get_open_mode(const MemberFileTraits& traits) {
+  if (!is_opened_for_writing(traits.flags)) return OpenMode::kRead;
+  const bool can_create = (traits.flags & O_CREAT) != 0 && traits.may_create;
+  return can_create ? OpenMode::kCreate : OpenMode::kWrite;
+}
+
 void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
                          Callback<MemberFileTraits> on_done) {
   const PathKind kind = classify_path(path);
@@ -366,7 +364,8 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
       });
 }
 
-OpenFilePointer create_member_file(ScopedGroup group, const MemberFileTraits& traits) {
+OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits) {
+  if (group.get_service().is_control_group(group.get_handle())) traits.kind = PathKind::kControlFile;
   return std::make_shared<MemberFile>(std::move(group), traits);
 }
 

@@ -10,16 +10,18 @@ struct MemberFileTraits {
   int flags = 0;          // Those of open(2).
   bool is_group = false;  // Reads return a rendered result instead of the only member's bytes.
   PathKind kind = PathKind::kUnknown;
-  bool has_pinned_files = true;  // False in a named group, whose nodes look the file up for each operation.
-  bool may_create = true;        // False if O_CREAT must not add members.
+  bool may_create = true;  // False if O_CREAT must not add members.
   bool has_explicit_quorum = false;
+  std::optional<Error> pin_error;  // In a named group, why a member's file was not opened.
 };
+
+OpenMode get_open_mode(const MemberFileTraits& traits);
 
 // Returns the traits of the file at the distributed path `path`. Only for a single file of a view does it ask
 // a node, which knows whether the file is real.
 void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
                          Callback<MemberFileTraits> on_done);
 
-OpenFilePointer create_member_file(ScopedGroup group, const MemberFileTraits& traits);
+OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits);
 
 }  // namespace tgfs

@@ -11,7 +11,7 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
   if (is_selected() || is_selecting_) {
     return on_done(make_error(EEXIST, "the group's membership is already fixed; create another group"));
   }
-  const auto memory = reserve_memory(memory_->get_budget(), estimate_path_bytes(line));
+  const auto memory = reserve_memory(memory_->get_budget(), estimate_path_bytes(line), MemoryUse::kRead);
   const Result<Path> selection = memory ? parse_path(line) : forward_error(memory);
   if (!selection) return on_done(forward_error(selection));
   if (!is_distributed_path(*selection) || selection->get_selector_count() == 0) {
@@ -41,9 +41,11 @@ Result<NameSet> NamedGroup::get_members() {
   if (members_) return *members_;
   constexpr uint64_t kBytesPerRange = 64;
   const std::string text = format_members();
-  if (const Status status = memory_->grow(text.size() + kBytesPerRange * std::ranges::count(text, ','));
-      !status)
-    return forward_error(status);
+  auto memory =
+      reserve_memory(memory_->get_budget(), text.size() + kBytesPerRange * std::ranges::count(text, ','),
+                     MemoryUse::kLongLivedControl);
+  if (!memory) return forward_error(memory);
+  members_memory_ = std::move(*memory);
   members_ = NameSet::parse(text);
   return *members_;
 }
@@ -64,8 +66,9 @@ Path NamedGroup::get_source_path(const Path& member_path) const {
   return path;
 }
 
-Result<ScopedGroup> NamedGroup::open_subgroup(const Path& member_path) const {
-  const Result<GroupHandle> handle = group_->get_service().open_subgroup(group_->get_handle(), member_path);
+Result<ScopedGroup> NamedGroup::open_subgroup(const Path& member_path, OpenMode mode) const {
+  const Result<GroupHandle> handle =
+      group_->get_service().open_subgroup(group_->get_handle(), member_path, mode);
   if (!handle) return forward_error(handle);
   return ScopedGroup(context_, *handle);
 }

@@ -23,11 +23,13 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   Undecided get_undecided() const { return group_->get_service().get_undecided(group_->get_handle()); }
   // Returns the distributed path that `member_path` stands for. A selector stands for the whole selection.
   Path get_source_path(const Path& member_path) const;
-  Result<ScopedGroup> open_subgroup(const Path& member_path) const;
+  Result<ScopedGroup> open_subgroup(const Path& member_path, OpenMode mode) const;
+  GroupHandle get_handle() const { return group_->get_handle(); }
 
  private:
   std::weak_ptr<FileContext> context_;
-  SharedReservation memory_;  // Counts the group and `members_`.
+  SharedReservation memory_;
+  SharedReservation members_memory_;
   SharedReservation selection_memory_;
   bool is_selecting_ = false;
   std::string line_;

@@ -39,6 +39,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void set_write_flags(int /*flags*/) {}
   // Sends no further part of a pending write.
   virtual void cancel_writes() {}
+  // Declares that no client awaits the pending reads, so that they delay no other operation.
+  virtual void abandon_reads() {}
   // Flushes a real file to storage.
   virtual void sync(Callback<void> on_done) { on_done({}); }
   // Returns the current state of a single real file.
@@ -49,6 +51,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void truncate(uint64_t /*size*/, Callback<void> on_done) { on_done({}); }
   // Called at each close of a descriptor, whose duplicates may still be open.
   virtual void flush(Callback<void> on_done) { on_done({}); }
+  // True if `flush` would end an input that a write through another duplicate could continue.
+  virtual bool has_unfinished_input() const { return false; }
   // False if `flush` will do nothing, for a file that was opened with `flags`.
   virtual bool needs_flush(int flags) const { return (flags & O_ACCMODE) != O_RDONLY; }
   // Called after the last close. Includes the work of `flush`.
@@ -70,8 +74,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
 
  protected:
   ClientId get_client_id() const { return client_id_; }
-  Result<SharedReservation> reserve_bytes(uint64_t size) const {
-    return reserve_memory(memory_->get_budget(), size);
+  Result<SharedReservation> reserve_bytes(uint64_t size, MemoryUse use = MemoryUse::kAny) const {
+    return reserve_memory(memory_->get_budget(), size, use);
   }
 
  private:

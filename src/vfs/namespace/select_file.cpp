@@ -14,9 +14,8 @@ class SelectFile final : public GeneratedFile {
     if (!status_) return on_done(status_);
     // A string that grows holds its bytes twice, and so does `flush`.
     input_memory_.reset();
-    status_ = reserve_bytes(2 * (input_.size() + data.size())).map([this](SharedReservation memory) {
-      input_memory_ = std::move(memory);
-    });
+    status_ = reserve_bytes(2 * (input_.size() + data.size()), MemoryUse::kRead)
+                  .map([this](SharedReservation memory) { input_memory_ = std::move(memory); });
     if (!status_) {
       std::string().swap(input_);
       return on_done(status_);
@@ -40,6 +39,9 @@ class SelectFile final : public GeneratedFile {
       return on_done(make_error(EINVAL, "a selection is one line, got several"));
     group_->select_members(line, std::move(on_done));
   }
+
+  bool has_unfinished_input() const override { return !input_.empty(); }
+  bool is_complete() const override { return !group_->is_selected() || group_->get_undecided().empty(); }
 
  private:
   void generate_content(Callback<ChunkedContent> on_done) override {

@@ -19,11 +19,12 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
           [this](const Result<std::string_view>& body) {
             body ? dispatch_request(*body) : send_status(forward_error(body));
           },
-          std::move(on_closed)) {}
+          std::bind_front(&ClientConnection::get_max_wait, this), std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
   // The rest of a large write would overwrite what other clients write from now on.
   for (const auto& [id, file] : files_) file->cancel_writes();
+  for (const auto& [id, file] : files_) file->abandon_reads();
   // Another client may have removed a group already.
   for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);
 }
@@ -54,6 +55,21 @@ Callback<Value> ClientConnection::make_callback(Handler on_value) {
     if (!result) return send_status(forward_error(result));
     on_value(std::move(*result));
   };
+}
+
+// A write keeps a quarter of its timeout. The timeout of a path is not known before all of it has arrived.
+Duration ClientConnection::get_max_wait(std::string_view body_prefix) const {
+  const auto id = catch_decode_error([body_prefix]() -> Result<protocol::FileId> {
+    uint64_t request_index = 0;
+    protocol::FileId file_id = 0;
+    ByteReader(body_prefix).read(request_index, file_id);
+    return request_index == protocol::Request(protocol::WriteFileRequest{}).index() ? file_id : 0;
+  });
+  if (const auto found = files_.find(id.value_or(0)); found != files_.end()) {
+    if (const ScopedGroup* group = found->second->find_group())
+      return group->get_service().get_timeout(group->get_handle()) * 3 / 4;
+  }
+  return std::chrono::seconds(1);
 }
 
 void ClientConnection::dispatch_request(std::string_view body) {
@@ -91,8 +107,9 @@ void ClientConnection::handle_request(const protocol::OpenRequest& request) {
     files_.emplace(++last_file_id_, std::move(file));
     send_reply(last_file_id_);
   };
-  context_.file_system.open_file(request.path, request.flags, make_callback<OpenFilePointer>(add_file), {},
-                                 client_pid_);
+  context_.file_system.open_file(
+      request.path, request.flags, make_callback<OpenFilePointer>(add_file),
+      {.lookup_duration = stream_.get_wait_duration(), .pid = client_pid_, .open_file_count = files_.size()});
 }
 
 void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {
@@ -104,6 +121,8 @@ void ClientConnection::handle_request(const protocol::ReadRequest& request, cons
 
 void ClientConnection::handle_request(const protocol::WriteFileRequest& request,
                                       const OpenFilePointer& file) {
+  if (const ScopedGroup* group = file->find_group())
+    group->get_service().set_write_wait(group->get_handle(), stream_.get_wait_duration());
   file->write(request.offset, request.data, [this, self = weak_from_this(), file](const Status& status) {
     if (self.expired()) return;
     send_reply(protocol::WriteFileRequest::Reply{status ? std::nullopt : std::optional(status.error()),

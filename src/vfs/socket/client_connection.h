@@ -26,6 +26,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ~ClientConnection();
 
  private:
+  Duration get_max_wait(std::string_view body_prefix) const;
   void dispatch_request(std::string_view body);
   void handle_request(const client_protocol::StatRequest& request);
   void handle_request(const client_protocol::ListRequest& request);

@@ -20,9 +20,11 @@ constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
 
 FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
                          std::function<void(Result<std::string_view>)> on_request,
+                         std::function<Duration(std::string_view)> get_max_wait,
                          std::function<void()> on_closed)
     : socket_(std::move(socket)),
       on_request_(std::move(on_request)),
+      get_max_wait_(std::move(get_max_wait)),
       admission_(std::move(admission)),
       memory_(admission_->budget),
       retry_timer_(loop.create_timer([this] { watch_->set_interest(true, !output_.empty()); })) {
@@ -73,20 +75,24 @@ bool FrameStream::admit_request() {
   // A write copies its data, and then needs room in the write window. So further requests wait in their
   // sockets, where they cost nothing, long before the budget would refuse them.
   const MemoryBudget& budget = *admission_->budget;
-  if (admission_->large_request_count > 0 &&
-      budget.get_used_bytes() + 2 * size > budget.get_limit_bytes() / 2)
+  if (!wait_start_) wait_start_ = Clock::now();
+  wait_duration_ = Clock::now() - *wait_start_;
+  if (admission_->large_request_bytes > budget.get_limit_bytes() / 32 &&
+      budget.get_used_bytes() + 2 * size > budget.get_limit_bytes() / 2 &&
+      wait_duration_ < get_max_wait_(std::string_view(input_).substr(sizeof header)))
     return false;
   admission_status_ = memory_.resize(2 * size);
   if (!*admission_status_) return true;
-  is_request_large_ = true;
-  ++admission_->large_request_count;
+  admission_->large_request_bytes += large_request_size_ = size;
   input_.reserve(sizeof header + size);
   return true;
 }
 
 void FrameStream::end_request() {
   is_request_pending_ = false;
-  if (std::exchange(is_request_large_, false)) --admission_->large_request_count;
+  wait_start_.reset();
+  wait_duration_ = {};
+  admission_->large_request_bytes -= std::exchange(large_request_size_, 0);
 }
 
 bool FrameStream::deliver_request() {

@@ -14,16 +14,18 @@ namespace tgfs {
 // What the streams of one server share.
 struct RequestAdmission {
   std::shared_ptr<MemoryBudget> budget;
-  size_t large_request_count = 0;  // Those that have been admitted and have no reply.
+  uint64_t large_request_bytes = 0;  // Of those that have been admitted and have no reply.
 };
 
 class FrameStream {
  public:
   // `on_request` gets a request's body, or the error of the budget that refused it, and must not destroy the
   // stream. `on_closed` must destroy it. A client that sends a request before it has the previous reply is
-  // disconnected.
+  // disconnected. `get_max_wait` gets the start of a large request's body, and returns how long it may wait
+  // in the socket.
   FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
-              std::function<void(Result<std::string_view>)> on_request, std::function<void()> on_closed);
+              std::function<void(Result<std::string_view>)> on_request,
+              std::function<Duration(std::string_view)> get_max_wait, std::function<void()> on_closed);
   FrameStream(const FrameStream&) = delete;
   FrameStream& operator=(const FrameStream&) = delete;
   ~FrameStream() { end_request(); }
@@ -31,6 +33,8 @@ class FrameStream {
   // Sends the reply to the pending request: the output of `encode_frame`, then the payload, which is not
   // copied.
   void send_reply(std::string frame, const ChunkedContent& payload = {});
+  // Returns how long the pending request waited in the socket.
+  Duration get_wait_duration() const { return wait_duration_; }
 
  private:
   // Both return false if the connection has ended.
@@ -45,12 +49,15 @@ class FrameStream {
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
   std::function<void(Result<std::string_view>)> on_request_;
+  std::function<Duration(std::string_view)> get_max_wait_;
   std::shared_ptr<RequestAdmission> admission_;
   MemoryReservation memory_;  // Counts the request until it is delivered, and then the frame of its reply.
   std::optional<Status>
       admission_status_;  // Of the request in `input_`. The body of a refused one is discarded.
   uint64_t discarded_size_ = 0;
-  bool is_request_large_ = false;
+  uint64_t large_request_size_ = 0;
+  std::optional<TimePoint> wait_start_;
+  Duration wait_duration_{};
   std::unique_ptr<Timer> retry_timer_;
   std::string input_;
   std::deque<Bytes> output_;

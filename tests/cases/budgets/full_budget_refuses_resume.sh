@@ -1,9 +1,6 @@
 #!/bin/bash
-# Reads and open files never take the last of a budget, so `resume` always works. A client leaks descriptors of `ctl`,
-# descriptors of `log` that it has read, or named groups, until it is refused. The first two use the whole budget of the
-# front end, and the last that of the node servers. Another client's `resume` then fails with ENOMEM. With trigger=0 the
-# client leaks descriptors of `stack`.
-# expected_failure: strict
+# A client leaks descriptors of `ctl`, descriptors of `log` that it has read, or named groups, until it is refused.
+# Another client's `resume` still works. With trigger=0 the client leaks descriptors of `stack`.
 trigger=1
 . "$CASE_COMMON"
 cat > client.py << 'END'

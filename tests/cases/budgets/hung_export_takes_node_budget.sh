@@ -1,18 +1,17 @@
 #!/bin/bash
-# A client has 1,500 logs of a shared file system open, and reads them while its server hangs. Each blocked member keeps
-# 128 KiB of the node server's budget after the read has returned, until nothing is left. Every read of `status` or
-# `stack` then fails with ENOMEM until the server returns. A hung file system must cost only the members on it. With
-# trigger=0 there are 100 logs.
+# A client reads 1,500 logs while their file server hangs. `status`, `stack`, another export and `resume` still work
+# afterward. With trigger=0 there are 100 logs.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_file_server
 for ((rank = 0; rank < (trigger ? 1500 : 100); rank++)); do echo started > "storage/rank$rank.log"; done
 start_job 2 ./program
 wait_until_idle
-start_session --export logs=remote
+mkdir local
+head -c 1M /dev/zero > local/data
+start_session --export logs=remote --export local=local
 run_tgfs write jobs/job/@all/ctl stop
 expect_status 0
 
@@ -34,6 +33,8 @@ trap resume_file_server EXIT
 run_tgfs read jobs/job/@all:field=state/status
 expect_status 0
 run_tgfs read jobs/job/@all/stack
+expect_status 0
+run_tgfs read nodes/@all:filter=count/files/local/data
 expect_status 0
 run_tgfs write jobs/job/@all/ctl resume
 expect_status 0

@@ -1,8 +1,6 @@
 #!/bin/bash
-# One client repeats a read of 2,000 distinct logs of 100 KB, which exceeds the node server's budget. Their contents may
-# use the part of the budget that other reads must leave free, so another client's reads of 32 stacks fail with ENOMEM.
-# A client that repeats reads beyond the budget blocks no other read. With trigger=0 there are 200 logs.
-# expected_failure: race
+# One client repeats a read of 2,000 distinct logs of 100 KB, which exceeds the node server's budget. Another client's
+# reads of 32 stacks stay complete. With trigger=0 there are 200 logs.
 trigger=1
 . "$CASE_COMMON"
 mkdir logs

@@ -1,9 +1,6 @@
 #!/bin/bash
-# Each member of an open group of exported files takes a descriptor of its node server, and nothing limits them below
-# RLIMIT_NOFILE (here the kernel's default hard limit, 4096). A client opens groups of logs until it is refused. The
-# node server then can't open /proc, so another client's `resume` fails with EMFILE and the job stays stopped. Open
-# files must never take what a `resume` needs. With trigger=0 the client closes its groups first.
-# expected_failure: strict
+# A client opens groups of logs until a node server with 4,096 descriptors refuses it. Another client's `resume` still
+# works. With trigger=0 the client closes its groups first.
 trigger=1
 . "$CASE_COMMON"
 mkdir logs

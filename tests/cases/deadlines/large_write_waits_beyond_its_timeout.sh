@@ -1,10 +1,8 @@
 #!/bin/bash
 # Open results take over half of the front end's budget, and one client's large write waits for a hung export. Another
-# client's write of 100 KB to a healthy export is then not even read from its socket. It fails 2 s after its timeout
-# with "the front end did not answer", without a report, and loses its connection.
+# client's write of 100 KB to a healthy export gets its report.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote local

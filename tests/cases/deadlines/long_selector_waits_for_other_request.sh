@@ -1,8 +1,6 @@
 #!/bin/bash
-# Open results hold half of the front end's budget, and one open with a selector of 90 KB waits for a stuck rank. The
-# front end then reads no other request above 64 KiB, without a deadline. Another client's `resume` of 16,000 scattered
-# ranks gets no answer, and loses its connection after 7 s. With trigger=0 the results are closed first.
-# expected_failure: strict
+# Open results hold half of the front end's budget, and one open with a selector of 90 KB waits for a stuck rank.
+# Another client's `resume` of 16,000 scattered ranks does not wait for it. With trigger=0 the results are closed first.
 trigger=1
 . "$CASE_COMMON"
 mkdir data

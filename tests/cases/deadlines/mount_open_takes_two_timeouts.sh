@@ -1,10 +1,8 @@
 #!/bin/bash
-# On the mount, an open with O_APPEND or O_TRUNC is two operations, and each gets the whole timeout. With one node
-# server that hangs before the open and another during it, an open with timeout=1s takes 1.8 s. Expected: every open
-# returns within its timeout.
+# On the mount, an open with O_APPEND or O_TRUNC is two operations. They share one timeout, also if one node server
+# hangs before the open and another during it.
 # user: root
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 

@@ -1,10 +1,7 @@
 #!/bin/bash
-# One client searches four logs of 1 MB on each node with a pattern that takes RE2 about 2 s for each MB. A node server
-# filters cached files of up to 1 MiB on its event loop, so it stops answering, and every node is given up. Another
-# client's `resume` fails, and so does the search in spite of its timeout of 40 s. With trigger=0 the same lines are in
-# one log of 4 MB, which a worker thread filters.
+# One client searches four cached logs of 1 MB on each node with a pattern that takes RE2 about 2 s for each MB. The
+# search and another client's `resume` both succeed. With trigger=0 the same lines are in one log of 4 MB.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 mkdir logs

@@ -1,10 +1,8 @@
 #!/bin/bash
-# One node server hangs. `cat mnt/views/logs/syslog/@all:timeout=300ms` takes over 1.2 s, because the lookup of `syslog`
-# precedes the selector and waits with the default timeout, although three nodes have shown that it is a directory.
-# Expected: an open and a read each return within their timeout, also on the mount.
+# One node server hangs. `cat mnt/views/logs/syslog/@all:timeout=300ms` keeps its timeout, because the lookup of
+# `syslog` ends when two nodes have shown that it is a directory.
 # user: root
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 

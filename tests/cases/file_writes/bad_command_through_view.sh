@@ -1,7 +1,5 @@
 #!/bin/bash
-# A bad `ctl` command through a view is sent to every member and fails with EIO, not EINVAL. Like any failed write, it
-# then blocks its descriptor, which refuses the next `resume`. Expected: a bad command (EINVAL) reaches no member.
-# expected_failure: strict
+# A bad `ctl` command through a view fails with EINVAL, reaches no member, and does not block the descriptor.
 . "$CASE_COMMON"
 trigger=1
 

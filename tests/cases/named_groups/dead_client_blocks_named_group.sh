@@ -1,8 +1,6 @@
 #!/bin/bash
-# A client reads a named group with `timeout=10m`, waits for a stuck rank, and is killed. Its read keeps the group's
-# queue for the 10 minutes, so a `resume` of healthy ranks through the group fails for all of them. A client's death
-# closes its files, and `resume` never waits for a read. With trigger=0 the read goes through `jobs/`.
-# expected_failure: strict
+# A client reads a named group with `timeout=10m`, waits for a stuck rank, and is killed. A `resume` of healthy ranks
+# through the group must not wait for that read. With trigger=0 the read goes through `jobs/`.
 trigger=1
 . "$CASE_COMMON"
 cat > workload.json << 'END'

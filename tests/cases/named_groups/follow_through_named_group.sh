@@ -1,8 +1,5 @@
 #!/bin/bash
-# A client follows a log through a named group of nodes. Its acknowledgement is `complete`, but goes to a new cursor
-# that is then discarded. The next read returns the acknowledged line again, and no later line ever arrives. Expected:
-# `ok` members applied the write; a batch repeats only until it is acknowledged.
-# expected_failure: strict
+# A client follows a log through a named group of nodes. Each acknowledgement advances the cursor.
 . "$CASE_COMMON"
 trigger=1
 

@@ -1,9 +1,6 @@
 #!/bin/bash
-# A descriptor that is opened through a named group looks the exported file up again for each call. After a rename, one
-# sequential read returns a mixture of two files, and a write overwrites the file that now has the name. Expected: an
-# open pins each file; readers of an atomic replacement.
+# A descriptor that is opened through a named group keeps its exported files across a rename and a replacement.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..1}

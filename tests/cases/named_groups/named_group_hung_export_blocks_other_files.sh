@@ -1,9 +1,8 @@
 #!/bin/bash
-# One export of a node hangs, and is read once through a named group of nodes. From then on, that node's healthy exports
-# and `ctl` files fail through every named group of nodes, `resume` included.
+# One export of a node hangs, and is read through a named group of nodes. The node's other exports and `ctl` files still
+# work through named groups.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote local

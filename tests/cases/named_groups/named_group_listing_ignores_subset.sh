@@ -1,8 +1,6 @@
 #!/bin/bash
-# A listing below `groups/NAME/@SET/` ignores SET and the group's membership, and evaluates the group's selection again.
-# It has the files of members outside SET, and of a node that joined after the selection. With trigger=0 only sim0 has a
-# file.
-# expected_failure: strict
+# A listing below `groups/NAME/@SET/` has only the files of the members in SET, and none of a node that joined after the
+# selection. With trigger=0 only sim0 has a file.
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0..2}

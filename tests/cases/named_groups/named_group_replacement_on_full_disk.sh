@@ -1,8 +1,7 @@
 #!/bin/bash
-# A library write of over 512 KiB with O_TRUNC to one member of a named group is not staged: it truncates the file in
-# place. On a full disk the node has neither the old file nor the new one.
+# A library write of over 512 KiB with O_TRUNC to one member of a named group is staged, so a full disk leaves the old
+# file.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

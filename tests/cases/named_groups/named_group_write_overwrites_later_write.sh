@@ -1,9 +1,8 @@
 #!/bin/bash
-# The storage pauses. A write through a named group returns as `unknown`. A later write to the same file through nodes/
-# is `ok` once the storage is back, and then the earlier write overwrites it.
+# The storage pauses, and a write through a named group returns as `unknown`. It must not overwrite a later write to the
+# same file through nodes/.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage/run/etc remote

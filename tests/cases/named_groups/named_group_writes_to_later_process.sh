@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank's `ctl` is opened through a named group of nodes. The rank exits, and a new process takes its number. A write
-# on the old descriptor stops the new process, because the path is looked up again for each write.
-# expected_failure: strict
+# on the old descriptor must not stop the new process.
 . "$CASE_COMMON"
 trigger=1
 start_job 2 sleep 600

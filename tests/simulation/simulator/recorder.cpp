@@ -46,8 +46,8 @@ Operation& Recorder::open_group(const GroupSpec& spec) {
 Group& Recorder::open_subgroup(const Group& parent, const GroupSpec& spec) {
   history_.groups.push_back({spec, parent.epoch, parent.membership});
   Group& subgroup = history_.groups.back();
-  const auto handle =
-      get_service().open_subgroup(parent.handle.value(), parse_path(format_relative_path(spec)).value());
+  const auto handle = get_service().open_subgroup(
+      parent.handle.value(), parse_path(format_relative_path(spec)).value(), OpenMode::kWrite);
   checker_.check_subgroup(subgroup, parent, record_handle(subgroup, handle));
   return subgroup;
 }

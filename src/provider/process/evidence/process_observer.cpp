@@ -102,7 +102,8 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
   exceeds_heartbeat_rate_ =
       socket_byte_count > kMaxHeartbeatBytesPerSecond * (1 + duration / std::chrono::seconds(1));
 
-  if (!reservation_) reservation_ = std::make_unique<MemoryReservation>(get_process_budget());
+  if (!reservation_)
+    reservation_ = std::make_unique<MemoryReservation>(get_process_budget(), MemoryUse::kRead);
   size_t byte_count = (pages_ ? pages_->count_bytes() : 0) + (verifier_ ? verifier_->count_bytes() : 0);
   for (const auto& [thread_id, observed] : threads_)
     byte_count += sizeof(observed) + observed.tracker.count_bytes();

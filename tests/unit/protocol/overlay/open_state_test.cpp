@@ -42,7 +42,8 @@ TEST(OpenStateTest, MergingPreservesEveryRecord) {
     const auto is_irregular = [&] { return random() % (2 + seed % 20) == 0; };
     Records records;
     for (NodeId node = 0; node < 60; node += is_irregular() ? 2 : 1) {
-      OpenRecord& record = records[node] = {.has_writable_member = is_irregular()};
+      OpenRecord& record =
+          records[node] = {.write_access = is_irregular() ? WriteAccess::kData : WriteAccess::kNone};
       if (is_irregular()) continue;
       record.members.push_back(
           {.first = is_irregular() ? random() % 100 : node * 4, .count = is_irregular() ? 3U : 4U});

@@ -31,7 +31,20 @@ class FakeGroupService final : public GroupService {
   void open_group(const Path&, OpenMode, Callback<GroupHandle> on_done) override {
     run_or_defer([this, on_done] { on_done(add_handle()); });
   }
-  Result<GroupHandle> open_subgroup(GroupHandle, const Path&) override { return add_handle(); }
+  Result<GroupHandle> open_subgroup(GroupHandle, const Path&, OpenMode) override { return add_handle(); }
+  void pin_files(GroupHandle, OpenMode, bool, Callback<std::optional<Error>> on_done) override {
+    on_done(std::nullopt);
+  }
+  void stat_member_path(GroupHandle, const Path& path, Callback<FileStatus> on_done) override {
+    stat_path(path, on_done);
+  }
+  void list_member_directory(GroupHandle, const Path& path, Callback<Listing> on_done) override {
+    list_directory(path, on_done);
+  }
+  bool is_control_group(GroupHandle) override { return false; }
+  void abandon_reads(GroupHandle) override {}
+  Duration get_timeout(GroupHandle) override { return {}; }
+  void set_write_wait(GroupHandle, Duration) override {}
   void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
   std::string format_members(GroupHandle) override { return "0-3"; }
   Undecided get_undecided(GroupHandle) override { return undecided; }

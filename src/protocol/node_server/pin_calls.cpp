@@ -1,0 +1,67 @@
+#include "protocol/node_server/pin_calls.h"
+
+#include <absl/strings/str_join.h>
+
+namespace tgfs {
+namespace {
+
+class FailedFile final : public Entry {
+ public:
+  explicit FailedFile(Error error) : error_(std::move(error)) {
+    // No write reaches the file, so none has an unknown outcome.
+    if (error_.code == ETIMEDOUT) error_.code = kNotStartedCode;
+  }
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  // A file without a size would confirm a truncation.
+  std::optional<uint64_t> get_size() const override { return 0; }
+  Result<Bytes> read(const ByteRange& /*range*/, Blocking /*blocking*/) override {
+    return tl::unexpected(error_);
+  }
+  Status write(const WriteRequest& request, Blocking /*blocking*/) override {
+    if (request.mode == WriteMode::kRefuse) return {};  // No truncation can reach this file.
+    return tl::unexpected(error_);
+  }
+
+ private:
+  Error error_;
+};
+
+}  // namespace
+
+PinCalls::PinCalls(std::shared_ptr<const Entries> members, PinOperation operation)
+    : members_(std::move(members)),
+      operation_(std::move(operation)),
+      path_text_(absl::StrJoin(operation_.files.relative_path, "/")),
+      files_(members_->size()) {}
+
+// Lookups of one path run in order, so a hung mount holds one thread for each member, and delays no other
+// path.
+uint64_t PinCalls::get_ordering_key(size_t index) const {
+  const EntryPointer& member = (*members_)[index];
+  const uint64_t key = member->get_ordering_key();
+  return compute_digest(path_text_).high + (key != 0 ? key : std::hash<EntryPointer>{}(member));
+}
+
+Result<Bytes> PinCalls::run_call(size_t index, Blocking blocking) {
+  const std::vector<std::string>& names = operation_.files.relative_path;
+  Result<EntryPointer> file = (*members_)[index];
+  for (const std::string& name : names) {
+    const bool may_create = operation_.mode == OpenMode::kCreate && &name == &names.back();
+    file = may_create ? (*file)->prepare_child(name, blocking) : (*file)->find_child(name, blocking);
+    if (!file) return forward_error(file);
+  }
+  if ((*file)->get_attributes().type != FileType::kFile)
+    return make_error(EISDIR, "'{}' is a directory", path_text_);
+  files_[index] = std::move(*file);
+  return Bytes{};
+}
+
+PinCalls::Entries PinCalls::get_files(const CallScheduler::Results& results) const {
+  Entries files;
+  for (size_t index = 0; index < results.size(); ++index)
+    files.push_back(results[index] ? files_[index] : std::make_shared<FailedFile>(results[index].error()));
+  return files;
+}
+
+}  // namespace tgfs

@@ -1,0 +1,29 @@
+// The lookups that pin one file below each member of a named group.
+#pragma once
+
+#include "protocol/node_server/member_calls.h"
+#include "protocol/overlay/operation.h"
+
+namespace tgfs {
+
+class PinCalls final : public CallBatch {
+ public:
+  using Entries = MemberCalls::Entries;
+
+  PinCalls(std::shared_ptr<const Entries> members, PinOperation operation);
+
+  size_t get_count() const override { return members_->size(); }
+  uint64_t get_ordering_key(size_t index) const override;
+  Result<Bytes> run_call(size_t index, Blocking blocking) override;
+
+  // Returns one entry for each member. That of a failed lookup returns its error from every call.
+  Entries get_files(const CallScheduler::Results& results) const;
+
+ private:
+  std::shared_ptr<const Entries> members_;
+  PinOperation operation_;
+  std::string path_text_;
+  Entries files_;  // An element is written by its call, and read only after that call has succeeded.
+};
+
+}  // namespace tgfs
