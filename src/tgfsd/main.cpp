@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "base/common/event_log.h"
+#include "base/common/isolated_fork.h"
 #include "provider/process/provider.h"
 #include "provider/process/stop_record.h"
 #include "tgfsd/anchored_start.h"
@@ -61,6 +62,7 @@ Status run_daemon(const DaemonOptions& options) {
   };
   enable_compact_heap(settings->config.identity.role);
   if (options.mode == DaemonMode::kRelay) run_relay(*settings, report_readiness);
+  std::ignore = prepare_isolated_forks();  // After a failure, the first fork tries again.
   request_prompt_wakeups();
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);

@@ -1,5 +1,6 @@
 #include "base/common/text.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <utf8/unchecked.h>
 
@@ -118,6 +119,13 @@ void append_escaped_text(std::string& output, std::string_view text) {
   scan_text(
       text, [&](std::string_view plain) { output += plain; },
       [&](const Character& character) { append_terminal_character(output, character); });
+}
+
+std::string escape_json_controls(const std::string& document) {
+  std::vector<std::pair<std::string, std::string>> escapes = {{"\x7f", "\\u007f"}};
+  for (int code = 0x80; code < 0xa0; ++code)
+    escapes.emplace_back(std::string{'\xc2', static_cast<char>(code)}, fmt::format("\\u{:04x}", code));
+  return absl::StrReplaceAll(document, escapes);
 }
 
 std::string escape_control_characters(std::string_view text) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "base/common/text.h"
 #include "filter/builtin/class_state.h"
 #include "filter/factory.h"
 #include "filter/output.h"
@@ -123,11 +124,12 @@ class PluginCollector final : public Collector {
     auto text = insert_member_names(reply, members_);
     if (!text) return forward_error(text);
     if (format == Format::kJson) {
-      // The parser takes a NUL as the end of its input.
-      if (text->find('\0') != std::string::npos || !nlohmann::json::accept(*text)) {
+      // The parser takes a NUL as the end of its input, and skips a byte order mark.
+      if (text->find('\0') != std::string::npos || text->starts_with("\xef\xbb\xbf") ||
+          !nlohmann::json::accept(*text)) {
         return make_error(EBADMSG, "render did not write one JSON value");
       }
-      return Chunks{make_bytes(std::move(*text))};
+      return Chunks{make_bytes(escape_json_controls(*text))};
     }
     Output output;
     output.append_indented_lines(*text);

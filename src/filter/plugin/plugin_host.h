@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/common/file_version.h"
 #include "base/common/time.h"
 #include "filter/plugin/plugin_process.h"
 
@@ -24,11 +25,12 @@ class PluginHost {
   void stop_if_idle(TimePoint now);
 
  private:
-  std::unique_ptr<PluginProcess> take_process();
+  std::unique_ptr<PluginProcess> take_process(const FileVersion& version);
 
   std::string path_;
   std::mutex mutex_;  // Never held during a request.
   std::vector<std::unique_ptr<PluginProcess>> idle_processes_;
+  FileVersion version_;  // Of the file that the idle processes have loaded.
   std::optional<TimePoint> idle_since_;
 };
 

@@ -10,7 +10,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "base/common/child_process.h"
+#include "base/common/isolated_fork.h"
 #include "base/common/socket_message.h"
 #include "filter/plugin/plugin_library.h"
 
@@ -19,6 +19,10 @@ namespace {
 
 // For a plug-in that blocks SIGALRM or stops its process.
 constexpr timeval kSocketTimeout{3 * kPluginTimeout.count(), 0};
+
+// In the child.
+constexpr int kSocketDescriptor = STDERR_FILENO + 1;
+constexpr int kPipeDescriptor = kSocketDescriptor + 1;
 
 constexpr size_t kMaxIdleBufferBytes = size_t{2} << 20;
 
@@ -38,8 +42,7 @@ void serve_plugin(const std::string& path, int socket) noexcept {
   }
 }
 
-// Makes the kernel kill this process when the write end of `pipe` closes. PR_SET_PDEATHSIG would do so when
-// the worker thread that called fork(2) ends.
+// Makes the kernel kill this process when the write end of `pipe` closes.
 void arm_lifetime_pipe(int pipe) {
   ::fcntl(pipe, F_SETOWN, ::getpid());
   ::fcntl(pipe, F_SETSIG, SIGKILL);
@@ -48,14 +51,8 @@ void arm_lifetime_pipe(int pipe) {
 
 // Runs after fork(2). glibc reinitializes the locks of malloc, stdio and the dynamic loader in the child, so
 // this is safe in a daemon that has other threads.
-[[noreturn]] void run_child(const std::string& path, int socket, int lifetime_pipe) {
-  constexpr int kSocketDescriptor = STDERR_FILENO + 1;
-  constexpr int kPipeDescriptor = kSocketDescriptor + 1;
-  const int pipe_copy = ::fcntl(lifetime_pipe, F_DUPFD, kPipeDescriptor);
-  ::dup2(socket, kSocketDescriptor);
-  ::dup2(pipe_copy, kPipeDescriptor);
+[[noreturn]] void run_child(const std::string& path) {
   for (const int descriptor : {kSocketDescriptor, kPipeDescriptor}) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
-  ::closefrom(kPipeDescriptor + 1);
   arm_lifetime_pipe(kPipeDescriptor);
   ::prctl(PR_SET_NAME, "tgfs-filter");
   const rlimit no_core_files{};  // Every node would write one.
@@ -113,10 +110,13 @@ Status PluginProcess::start_process(const std::string& path) {
   auto pipe = create_pipe();
   if (!pipe) return forward_error(pipe);
   auto& [read_end, write_end] = *pipe;
-  const Result<pid_t> pid = fork_child({});
+  const auto descriptors = std::to_array<PassedDescriptor>({{STDOUT_FILENO, STDOUT_FILENO},
+                                                            {STDERR_FILENO, STDERR_FILENO},
+                                                            {child_socket.get(), kSocketDescriptor},
+                                                            {read_end.get(), kPipeDescriptor}});
+  const Result<pid_t> pid = fork_isolated_child({}, descriptors, [&] { run_child(path); });
   if (!pid) return pid.error().code == EAGAIN ? make_pid_limit_error("process") : forward_error(pid);
   pid_ = *pid;
-  if (pid_ == 0) run_child(path, child_socket.get(), read_end.get());
   lifetime_pipe_ = std::move(write_end);
   socket_ = std::move(parent_socket);
   return {};

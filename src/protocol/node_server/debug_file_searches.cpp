@@ -12,6 +12,8 @@ constexpr Duration kMinSearchTimeout = 4s;
 // A resolver sees a new debug file on a shared file system, so the other nodes rarely need to look.
 constexpr Duration kResolverRepeatInterval = 2s;
 constexpr Duration kRepeatInterval = 60s;
+// Bounds the worker threads that repeats can lose to hung file systems.
+constexpr size_t kMaxRepeatCount = 16;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ std::optional<Result<bool>> DebugFileSearches::poll_search(const Digest& key,
   if (!search || (has_failed && now >= search->end_time + kResolverRepeatInterval)) {
     search = std::make_shared<Search>(
         Search{.question = question, .deadline = std::max(deadline, now + kMinSearchTimeout)});
-    run_searches({search}, /*is_repeat=*/false);
+    run_search(search, /*is_repeat=*/false);
   }
   if (search->result || now < search->deadline) return search->result;
   return make_error(ETIMEDOUT, "the search for the debug file has not returned");
@@ -35,41 +37,46 @@ std::optional<Result<bool>> DebugFileSearches::poll_search(const Digest& key,
 void DebugFileSearches::repeat_searches() {
   const TimePoint now = environment_.get_time();
   if (now < repeat_time_) return;
-  std::vector<SearchPointer> due_searches;
+  repeat_time_ = now + kResolverRepeatInterval / 2;
+  // A search that is late leaves its place to the others, because its file system may hang.
+  if (now < repeat_deadline_) return;
   for (const auto& [key, search] : searches_) {
     const Duration interval =
         resolver_.is_resolver(search->question.subject) ? kResolverRepeatInterval : kRepeatInterval;
-    if (search->result && !search->result->value_or(true) && now >= search->end_time + interval)
-      due_searches.push_back(search);
+    if (!search->is_running && search->result && !search->result->value_or(true) &&
+        now >= search->end_time + interval)
+      due_searches_.insert(key);
   }
-  repeat_time_ = due_searches.empty() ? now + kResolverRepeatInterval / 2 : kNever;
-  if (!due_searches.empty()) run_searches(std::move(due_searches), /*is_repeat=*/true);
+  repeat_next_search();
 }
 
-void DebugFileSearches::run_searches(std::vector<SearchPointer> searches, bool is_repeat) {
-  struct Call {
-    SearchPointer search;
-    bool may_download = false;
-    Result<bool> result;
-  };
-  const auto calls = std::make_shared<std::vector<Call>>();
-  for (SearchPointer& search : searches) {
-    const bool may_download = is_repeat && resolver_.is_resolver(search->question.subject);
-    calls->push_back({std::move(search), may_download});
+void DebugFileSearches::repeat_next_search() {
+  repeat_deadline_ = {};
+  while (!due_searches_.empty() && repeat_count_ < kMaxRepeatCount) {
+    const auto entry = searches_.find(due_searches_.extract(due_searches_.begin()).value());
+    if (entry == searches_.end() || entry->second->is_running) continue;
+    repeat_deadline_ = environment_.get_time() + kResolverRepeatInterval;
+    ++repeat_count_;
+    return run_search(entry->second, /*is_repeat=*/true);
   }
+}
+
+void DebugFileSearches::run_search(const SearchPointer& search, bool is_repeat) {
+  const bool may_download = is_repeat && resolver_.is_resolver(search->question.subject);
+  const auto result = std::make_shared<Result<bool>>();
+  search->is_running = true;
   environment_.run_blocking(
-      [calls] {
-        for (auto& [search, may_download, result] : *calls)
-          result = search->question.searched_file->has_debug_file(search->question.question, may_download);
+      [search, may_download, result] {
+        *result = search->question.searched_file->has_debug_file(search->question.question, may_download);
       },
-      [this, calls, is_repeat] {
-        for (auto& [search, may_download, result] : *calls) {
-          if (is_repeat && result.value_or(false)) cache_.clear();
-          // A repeat that fails is no evidence against the earlier result.
-          if (!is_repeat || result.has_value()) search->result = std::move(result);
-          search->end_time = environment_.get_time();
-        }
-        if (is_repeat) repeat_time_ = environment_.get_time();
+      [this, search, is_repeat, result, deadline = repeat_deadline_] {
+        if (is_repeat && result->value_or(false)) cache_.clear();
+        // A repeat that fails is no evidence against the earlier result.
+        if (!is_repeat || result->has_value()) search->result = std::move(*result);
+        search->is_running = false;
+        search->end_time = environment_.get_time();
+        if (is_repeat) --repeat_count_;
+        if (is_repeat && deadline == repeat_deadline_) repeat_next_search();
         on_worker_done_();
       });
 }

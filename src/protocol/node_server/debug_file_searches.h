@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "protocol/node_server/query_resolver.h"
 
@@ -36,17 +37,22 @@ class DebugFileSearches {
     std::optional<Result<bool>> result;
     TimePoint deadline;
     TimePoint end_time;
+    bool is_running = false;
   };
   using SearchPointer = std::shared_ptr<Search>;
 
-  void run_searches(std::vector<SearchPointer> searches, bool is_repeat);
+  void repeat_next_search();
+  void run_search(const SearchPointer& search, bool is_repeat);
 
   Environment& environment_;
   const QueryResolver& resolver_;
   AnswerCache& cache_;
   std::function<void()> on_worker_done_;
   std::map<Digest, SearchPointer> searches_;
-  TimePoint repeat_time_;  // kNever while a repeat runs.
+  TimePoint repeat_time_;
+  std::set<Digest> due_searches_;
+  size_t repeat_count_ = 0;    // Of those that run.
+  TimePoint repeat_deadline_;  // Of the latest one.
 };
 
 }  // namespace tgfs

@@ -25,7 +25,9 @@ class DebugUnits::Table final : public FileTable {
               *file, link.substr(0, end), format_build_id(&link[end + 1], link.size() - end - 1)))
         add_file(shared, readers);
     }
-    process_.emplace(std::move(readers), std::bind_front(&Table::open_units, this));
+    std::vector<const FileDescriptor*> descriptors;
+    for (const DebugFile& debug_file : files_) descriptors.push_back(&debug_file.file->get_descriptor());
+    process_.emplace(std::move(readers), std::bind_front(&Table::open_units, this), std::move(descriptors));
   }
 
   bool has_debug_file() const { return process_.has_value(); }

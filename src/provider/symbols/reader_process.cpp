@@ -4,15 +4,14 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <future>
 #include <thread>
 
-#include "base/common/child_process.h"
-#include "base/common/parsing.h"
+#include "base/common/isolated_fork.h"
 #include "base/common/socket_message.h"
 #include "provider/symbols/paged_section.h"
 
@@ -28,18 +27,11 @@ constexpr int kIdleTimeFactor = 100;
 constexpr Duration kMinIdleTimeout = milliseconds(2000);
 constexpr Duration kMaxIdleTimeout = milliseconds(300'000);
 
-// The daemon's peers and leases must notice when it closes a descriptor. But closing a file blocks if its
-// file system hangs, and libdw needs the debug file's descriptor, so those that only read a file stay open.
-void close_inherited_descriptors(int socket) {
-  std::vector<int> descriptors;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    const auto descriptor = static_cast<int>(parse_leading_number(entry.path().filename().native()));
-    const std::string path = std::filesystem::read_symlink(entry);
-    const bool reads_file = path.starts_with('/') && !path.starts_with("/proc/") &&
-                            (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY;
-    if (descriptor > STDERR_FILENO && descriptor != socket && !reads_file) descriptors.push_back(descriptor);
-  }
-  for (const int descriptor : descriptors) close(descriptor);
+// A stopped child would block its table for good, so it is ended, and the next question starts another.
+void reap_child(pid_t pid) {
+  int status = 0;
+  while (TEMP_FAILURE_RETRY(waitpid(pid, &status, WUNTRACED)) == pid && WIFSTOPPED(status))
+    kill(pid, SIGKILL);
 }
 
 }  // namespace
@@ -48,7 +40,6 @@ void ReaderProcess::run_child(int socket) const noexcept try {
   prctl(PR_SET_NAME, "tgfs-dwarf");
   const rlimit no_core_files{};
   setrlimit(RLIMIT_CORE, &no_core_files);
-  close_inherited_descriptors(socket);
   Answerer answer_question;
   std::string buffer;
   Duration idle_timeout = kMinIdleTimeout;
@@ -70,19 +61,25 @@ void ReaderProcess::run_child(int socket) const noexcept try {
   _exit(EXIT_FAILURE);
 }
 
-// The child's parent is a thread that lives as long as the daemon or the child, and that reaps it.
 Status ReaderProcess::start_process() try {
   auto sockets = create_socket_pair(SOCK_STREAM);
   if (!sockets) return forward_error(sockets);
-  std::promise<Status> promise;
-  std::future<Status> started = promise.get_future();
-  std::thread([this, socket = sockets->second.get(), promise = std::move(promise)]() mutable {
-    const Result<pid_t> pid = fork_child({.parent_death_signal = SIGKILL});
-    if (pid == 0) run_child(socket);
-    promise.set_value(pid ? Status() : forward_error(pid));
-    if (pid) wait_for_child(*pid);
+  const int socket = sockets->second.get();
+  std::vector<PassedDescriptor> descriptors{{socket, socket}};
+  std::vector<FileDescriptor> paths;
+  for (const FileDescriptor* file : files_) {
+    paths.emplace_back(open(get_descriptor_path(*file).c_str(), O_PATH | O_CLOEXEC));
+    if (*file && !paths.back()) return make_system_error("cannot reopen the debug file");
+    descriptors.push_back({paths.back().get(), file->get()});
+  }
+  std::promise<pid_t> started;
+  std::thread([pid = started.get_future()]() mutable {
+    if (const pid_t child = pid.get(); child > 0) reap_child(child);
   }).detach();
-  return started.get().map([&] { socket_ = std::move(sockets->first); });
+  const Result<pid_t> pid =
+      fork_isolated_child({.parent_death_signal = SIGKILL}, descriptors, [&] { run_child(socket); });
+  started.set_value(pid.value_or(0));
+  return pid.map([&](pid_t /*pid*/) { socket_ = std::move(sockets->first); });
 } catch (const std::system_error&) {
   return make_pid_limit_error("thread");
 }

@@ -16,8 +16,11 @@ class ReaderProcess {
   // contents of each section.
   using Initializer = std::function<Answerer(std::span<const std::span<char>> contents)>;
 
-  ReaderProcess(std::vector<std::unique_ptr<SectionReader>> sections, Initializer initialize)
-      : sections_(std::move(sections)), initialize_(std::move(initialize)) {}
+  // The process has O_PATH descriptors with the numbers of `files`, which outlive this object, and no other
+  // file.
+  ReaderProcess(std::vector<std::unique_ptr<SectionReader>> sections, Initializer initialize,
+                std::vector<const FileDescriptor*> files = {})
+      : sections_(std::move(sections)), initialize_(std::move(initialize)), files_(std::move(files)) {}
 
   // The answers are valid only if the sections' files are intact afterward.
   Result<std::vector<std::string>> answer_questions(std::span<const std::string> questions);
@@ -29,6 +32,7 @@ class ReaderProcess {
 
   std::vector<std::unique_ptr<SectionReader>> sections_;
   Initializer initialize_;
+  std::vector<const FileDescriptor*> files_;
   FileDescriptor socket_;
 };
 

@@ -87,12 +87,8 @@ std::string format_dot_label(std::span<const std::string> lines) {
 }  // namespace
 
 std::string serialize_json(const Json& value, int indent) {
-  // The library escapes neither DEL nor the C1 control characters.
-  std::vector<std::pair<std::string, std::string>> escapes = {{"\x7f", "\\u007f"}};
-  for (int code = 0x80; code < 0xa0; ++code)
-    escapes.emplace_back(std::string{'\xc2', static_cast<char>(code)}, fmt::format("\\u{:04x}", code));
-  return absl::StrReplaceAll(value.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace),
-                             escapes) +
+  return escape_json_controls(
+             value.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace)) +
          '\n';
 }
 

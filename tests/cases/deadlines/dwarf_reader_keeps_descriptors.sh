@@ -1,8 +1,6 @@
 #!/bin/bash
-# A read of source lines forks `tgfs-dwarf`, which keeps every read-only descriptor of the node server. It thus holds
-# the deleted program of a job that has ended, and a deleted exported file that its client has closed, for as long as it
-# lives. A file is closed 2 s after its process has exited, and a client's death closes its files.
-# expected_failure: strict
+# A read of source lines forks `tgfs-dwarf`, which holds neither the deleted program of a job that has ended, nor a
+# deleted exported file that its client has closed.
 . "$CASE_COMMON"
 trigger=1
 { echo 'int main(void) {'; yes 'usleep(100000);' | head -2000; echo '}'; } | compile_c solver -g

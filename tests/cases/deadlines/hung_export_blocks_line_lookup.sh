@@ -1,10 +1,8 @@
 #!/bin/bash
 # A `tgfs cp` into an export is in progress when the export's file server hangs. The job and its debug information are
-# on a healthy file system, yet `tgfs stacks --lines` times out: the forked DWARF reader closes the inherited descriptor
-# of the upload, and close(2) flushes on FUSE and NFS. Expected: a hung file system costs only what depends on it.
+# on a healthy file system, so `tgfs stacks --lines` succeeds.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_file_server

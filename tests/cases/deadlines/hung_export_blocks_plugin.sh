@@ -1,10 +1,8 @@
 #!/bin/bash
 # A `tgfs cp` into an export is in progress when the export's file server hangs. A read of the ranks' `status` with a
-# plug-in filter then times out for every member: the forked plug-in process closes the inherited descriptor of the
-# upload, and close(2) flushes on FUSE and NFS. Expected: a hung file system costs only what depends on it.
+# plug-in filter succeeds.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_file_server

@@ -1,11 +1,9 @@
 #!/bin/bash
 # Two jobs have stripped programs. The first is on a file system that hangs, so the repeated search for its debug file
-# never returns, and no search is repeated afterwards. The debug file that is then installed beside the second program,
-# on a healthy disk, is not found.
+# never returns. The debug file that is then installed beside the second program, on a healthy disk, is found.
 # user: root
 # packages: bindfs
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_file_server

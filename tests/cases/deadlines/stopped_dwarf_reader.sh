@@ -1,8 +1,6 @@
 #!/bin/bash
-# A `stop` that selects the node server's child `tgfs-dwarf` is accepted. The node server waits for that child without a
+# After a `stop` that selects the node server's child `tgfs-dwarf`, a later read of new source lines succeeds.
 # timeout and never replaces it, so every later read of new source lines is partial. The stop must be refused, or a
-# later read must succeed.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 { echo 'int main(void) {'; yes 'usleep(100000);' | head -2000; echo '}'; } | compile_c solver -g
