@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rank that runs short commands with `ThreadPoolExecutor.map(subprocess.run, ...)` is not `hung`.
 # packages: openmpi-bin python3-mpi4py
-# timeout: 600
+# timeout: 300
 . "$CASE_COMMON"
 trigger=1
 head -c 2M /dev/urandom > input
@@ -24,8 +24,14 @@ mpirun.openmpi -n 2 python3 compress.py $trigger > log &
 launcher_pid=$!
 wait_until has_lines 1 log
 start_session
-tgfs watch --after 4s || exit_status=$?  # The duration of the job depends on the load.
-echo "completed commands when the watch ended: $(wc -l < log)"
+node_server_pid=$(get_daemon_pid login)
+tgfs watch --after 4s &
+watch_pid=$!
 wait $launcher_pid
+# The duration of the job depends on the load, so the time limit starts at its end.
+has_watch_ended() { [[ ! -e /proc/$watch_pid ]]; }
+poll_until 10 has_watch_ended || fail_case "the watch still runs 10 s after the end of the job"
+wait $watch_pid || exit_status=$?
+kill -0 "$node_server_pid"
 expect_equal 'completed commands' 400 "$(wc -l < log)"
 expect_status 0

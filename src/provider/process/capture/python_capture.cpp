@@ -79,7 +79,8 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
 
 bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
   const auto entry = stacks_.find(thread.snapshot.thread_id);
-  if (entry == stacks_.end()) return false;
+  // An execve since the snapshot can have removed the interpreter.
+  if (entry == stacks_.end() || !installation_) return false;
   if (!entry->second) return true;
   // The thread may have created its thread state after the list was read.
   return entry->second->frames.empty() &&
