@@ -39,10 +39,13 @@ std::optional<int64_t> read_integer(const MpiCall& call, size_t index) {
 }
 
 void merge_collectives(std::vector<Request>& requests) {
-  std::set<std::pair<GroupPointer, bool>> collectives;
+  std::set<std::pair<GroupPointer, std::optional<int64_t>>> collectives;
   std::erase_if(requests, [&](const Request& request) {
     return request.kind == OperationKind::kCollective &&
-           !collectives.emplace(request.group, request.is_nonblocking).second;
+           !collectives
+                .emplace(request.group,
+                         request.is_nonblocking ? std::optional(request.internal_tag) : std::nullopt)
+                .second;
   });
   for (Request& request : requests) {
     if (request.kind == OperationKind::kCollective && request.unknown_reason.empty())
@@ -113,6 +116,8 @@ evidence::Communication read_one_pass(MpiLibrary& library, const std::optional<M
   Result<State> state = is_open_mpi(library) ? read_open_mpi_state(library) : read_mpich_state(library);
   const bool is_readable = state.has_value();
   if (!is_readable) state = State{.unknown_reason = state.error().message};
+  if (state->requests.size() >= kMaxRequestCount)
+    state->unknown_reason = fmt::format("only the first {} operations were read", kMaxRequestCount);
   apply_call(*state, call);
   for (Request& request : state->requests) {
     if (!is_readable) request.unknown_reason = state->unknown_reason;

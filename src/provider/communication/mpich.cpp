@@ -160,6 +160,7 @@ class MpichReader {
       return;
     if (is_internal)
       request = {.is_nonblocking = request.tag >= kFirstNonblockingTag,
+                 .internal_tag = request.tag.value_or(0),
                  .awaited_peer = request.kind == OperationKind::kReceive ? request.peer : std::nullopt};
     request.group = get_group(context);
     if (!request.group) request.unknown_reason = kForeignGroupReason;

@@ -180,7 +180,8 @@ class OpenMpiReader {
     if ((is_internal && kind == OperationKind::kUnmatched) || state_.requests.size() == kMaxRequestCount)
       return;
     Request request = is_internal ? Request{.is_nonblocking = tag <= layout_->first_nonblocking_tag &&
-                                                              tag >= kLastNonblockingTag}
+                                                              tag >= kLastNonblockingTag,
+                                            .internal_tag = tag}
                                   : Request{kind, nullptr, peer, tag, byte_count};
     if (is_internal && kind == OperationKind::kReceive) request.awaited_peer = peer;
     request.group = get_group(communicator);

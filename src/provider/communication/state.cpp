@@ -71,8 +71,6 @@ std::optional<uint32_t> Group::find_world_rank(int64_t rank) const {
 evidence::Communication describe_state(const State& state) {
   evidence::Communication result{state.library, state.world_size, state.total_collective_count,
                                  state.unknown_reason};
-  if (state.requests.size() >= kMaxRequestCount)
-    result.unknown_reason = fmt::format("only the first {} operations were read", kMaxRequestCount);
   std::map<GroupPointer, evidence::Communicator> communicators;
   for (const Request& request : state.requests) {
     evidence::Operation& operation = result.operations.emplace_back(describe_request(state, request));

@@ -32,6 +32,7 @@ struct Request {
   std::string call;
   std::optional<int64_t> collective_count;
   bool is_nonblocking = false;          // Of a collective.
+  int64_t internal_tag = 0;             // The messages of one nonblocking collective share it.
   std::optional<int64_t> awaited_peer;  // Of a collective, the source of one of its pending receives.
 };
 

@@ -2,7 +2,6 @@
 # Rank 0 has started three MPI_Iallreduce on one communicator, and rank 1 none. `communication` lists all three, or says
 # that `pending_count` is unknown. With trigger=0 each has its own communicator.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DUSES_ONE_COMMUNICATOR=$trigger << 'END'

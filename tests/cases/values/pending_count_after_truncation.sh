@@ -1,9 +1,7 @@
 #!/bin/bash
-# A rank has 6,000 pending requests, of which 4,096 are read. Two of them belong to collectives on one communicator and
-# are merged, so the list is below the limit when the truncation is checked, and the file says `pending_count: 4095`.
-# The count of a list that may be incomplete is `unknown`.
+# A rank has 6,000 pending requests, of which 4,096 are read and some are merged. Its `pending_count` is `unknown`. With
+# trigger=0 none belongs to a collective.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O1 -DBARRIER_COUNT=$((2 * trigger)) << 'END'
