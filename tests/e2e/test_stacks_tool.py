@@ -179,11 +179,25 @@ def test_frames_stay_text_in_each_format(start_jobs):
     assert ESCAPED_FRAME in html.unescape(subprocess.check_output(["dot", "-Tsvg"], input=graph, text=True))
 
 
+def test_html_page_has_no_control_characters(start_jobs, tmp_path):
+    cluster = start_jobs()
+    report = read_report(cluster, "--samples", 2, "--interval", "1ms")
+    controls = "\x1b\x07\x7f\x85\x9b"
+    report["job"] += controls
+    report["diagnosis"]["summary"] += controls
+    report["classes"][0]["frames"][-1] += controls
+    report["classes"][0]["representative"]["host"] += controls
+    (tmp_path / "report.json").write_text(json.dumps(report))
+    page = cluster.run("stacks", "--load", tmp_path / "report.json", "--format", "html").stdout
+    assert re.findall(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", page) == []
+
+
 # Uses the page, and replaces it with the visible text after each action.
 PAGE_DRIVER = """<script>
 const observations = {imageCount: document.images.length};
 const readTree = () => document.querySelector("#tree").innerText.split("\\n");
-for (const query of ["1", "66", "HALO", "no such function", "rank 1", "0-2", "pmpi_", "5", "128", ""]) {
+for (const query of ["1", "66", "HALO", "no such function", "rank 1", "0-2", "pmpi_", "5", "128",
+                     "1 66", "2-0", ""]) {
   document.querySelector("input").value = query;
   document.querySelector("input").dispatchEvent(new Event("input"));
   observations[query] = [...document.querySelectorAll("td:first-child")].map(cell => cell.textContent);
@@ -193,7 +207,14 @@ for (const query of ["1", "66", "HALO", "no such function", "rank 1", "0-2", "pm
 observations.problems = document.querySelector("#problems").textContent;
 document.querySelector("summary").click();
 observations.collapsed = readTree();
-document.body.textContent = JSON.stringify(observations);
+const enterKey = new KeyboardEvent("keydown", {key: "Enter", cancelable: true});
+observations.hasEnterDefault = document.querySelector("summary [tabindex]")?.dispatchEvent(enterKey);
+// As the browser does after Back.
+document.querySelector("input").value = "66";
+addEventListener("pageshow", () => setTimeout(() => {
+  observations.restored = [...document.querySelectorAll("td:first-child")].map(cell => cell.textContent);
+  document.body.textContent = JSON.stringify(observations);
+}));
 </script>"""
 
 
@@ -204,6 +225,7 @@ def observe_page(page, tmp_path):
         "--headless",
         "--disable-gpu",
         "--no-first-run",
+        "--virtual-time-budget=1000",
         f"--user-data-dir={tmp_path}/profile",
     ]
     command += [
@@ -233,7 +255,10 @@ def test_html_page_searches_and_collapses_in_chromium(start_jobs, tmp_path):
     assert observations["summary pmpi_"] == "Ranks with a matching frame: 3-127"
     assert observations["imageCount"] == 0
     assert observations[""] == [ESCAPED_FRAME, "halo", "PMPI_Recv", "PMPI_Barrier"]
-    assert observations["66"] == ["PMPI_Recv"]
+    assert observations["66"] == observations["restored"] == ["PMPI_Recv"]
+    assert observations["1 66"] == [ESCAPED_FRAME, "PMPI_Recv"]
+    assert observations["2-0"] == observations["0-2"]
+    assert observations["hasEnterDefault"] is False
     assert observations["HALO"] == [ESCAPED_FRAME, "halo"]
     assert observations["no such function"] == []
     assert observations["tree 1"] == [

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <optional>
 
 #include "base/common/file_descriptor.h"
 #include "runtime/session/trusted_path.h"
@@ -28,6 +29,15 @@ bool sync_parent_directory(std::filesystem::path path) {
 Status write_to_stream(int descriptor, const std::string& path, std::string_view content) {
   if (descriptor < 0 || !write_all(descriptor, content)) return make_system_error("cannot write " + path);
   return {};
+}
+
+std::optional<int> find_standard_stream(const struct stat& status) {
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat output {};
+    if (fstat(stream, &output) == 0 && output.st_dev == status.st_dev && output.st_ino == status.st_ino)
+      return stream;
+  }
+  return std::nullopt;
 }
 
 // Follows the symbolic links of the last component. The result need not exist.
@@ -70,17 +80,29 @@ Status write_output_file(const std::string& path, std::string_view content) {
   if (!target) return forward_error(target);
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) return write_private_file(*target, content, IfExists::kReplace);
-  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
-    struct stat output {};
-    if (fstat(stream, &output) == 0 && output.st_dev == status.st_dev && output.st_ino == status.st_ino)
-      return write_to_stream(stream, path, content);
-  }
+  if (const auto stream = find_standard_stream(status)) return write_to_stream(*stream, path, content);
   if (!S_ISCHR(status.st_mode) && !S_ISFIFO(status.st_mode))
     return write_private_file(*target, content, IfExists::kReplace);
   // With O_NONBLOCK, the open of a FIFO without a reader fails instead of blocking.
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
   if (file) fcntl(file.get(), F_SETFL, 0);
   return write_to_stream(file.get(), path, content);
+}
+
+Status check_output_file(const std::string& path) {
+  const Result<std::string> target = resolve_output_path(path);
+  if (!target) return forward_error(target);
+  std::filesystem::path written_path = std::filesystem::path(*target).replace_filename(".");
+  if (struct stat status{}; stat(path.c_str(), &status) == 0) {
+    if (find_standard_stream(status)) return {};
+    if (S_ISCHR(status.st_mode) || S_ISFIFO(status.st_mode)) {
+      written_path = path;
+    } else if (!S_ISREG(status.st_mode)) {
+      return make_error(EEXIST, "cannot replace {}: not a regular file", path);
+    }
+  }
+  if (access(written_path.c_str(), W_OK) != 0) return make_system_error("cannot write " + path);
+  return {};
 }
 
 }  // namespace tgfs

@@ -1,5 +1,8 @@
 #include "tgfs/stacks/comparison.h"
 
+#include <re2/re2.h>
+
+#include "base/common/stack_formats.h"
 #include "tgfs/stacks/range_union.h"
 #include "tgfs/stacks/render.h"
 
@@ -9,15 +12,47 @@ namespace {
 struct StackChange {
   RangeSet earlier_ranks;
   RangeSet later_ranks;
+  // Only ranks that have moved, and not those that one report lacks.
+  RangeSet left_ranks;
+  RangeSet entered_ranks;
 };
 
+using StackChanges = std::map<std::vector<std::string>, StackChange>;
+
 struct Comparison {
-  std::map<std::vector<std::string>, StackChange> stacks;
-  RangeSet moved_ranks;  // They are in both reports, with different stacks.
+  StackChanges stacks;
+  RangeSet moved_ranks;  // They are in both reports, with different stacks in any two samples.
   RangeSet unmoved_ranks;
+  RangeSet undecided_ranks;  // They missed a sample, or only the numbers of two sessions' labels differ.
   RangeSet only_earlier_ranks;
   RangeSet only_later_ranks;
 };
+
+RangeSet list_changed_ranks(const StackChanges& stacks) {
+  RangeUnion ranks;
+  for (const auto& [frames, change] : stacks) {
+    ranks.add_set(change.earlier_ranks - change.later_ranks);
+    ranks.add_set(change.later_ranks - change.earlier_ranks);
+  }
+  return ranks.take_set();
+}
+
+StackChanges remove_ordinals(const StackChanges& stacks) {
+  const RE2 pattern(fmt::format(R"((?:{}\d+)+( at |$))", kOrdinalPrefix));
+  StackChanges result;
+  for (const auto& [frames, change] : stacks) {
+    std::vector<std::string> names = frames;
+    for (std::string& name : names) RE2::Replace(&name, pattern, "\\1");
+    StackChange& merged = result[std::move(names)];
+    merged.earlier_ranks |= change.earlier_ranks;
+    merged.later_ranks |= change.later_ranks;
+  }
+  return result;
+}
+
+const RangeSet& get_unmoved_ranks(const Report& report) {
+  return report.sample_count > 1 ? report.unmoved_ranks : report.sampled_ranks;
+}
 
 // The sets use the rank names of `later`.
 Comparison compare_reports(const Report& earlier, Report& later) {
@@ -25,22 +60,28 @@ Comparison compare_reports(const Report& earlier, Report& later) {
     return later.rank_names.parse_set(earlier.rank_names.format_set(ranks));
   };
   Comparison comparison;
+  StackChanges& stacks = comparison.stacks;
   for (const StackClass& stack_class : earlier.classes)
-    comparison.stacks[stack_class.frames].earlier_ranks |= convert_ranks(stack_class.ranks.get_values());
+    stacks[stack_class.frames].earlier_ranks |= convert_ranks(stack_class.ranks.get_values());
   for (const StackClass& stack_class : later.classes)
-    comparison.stacks[stack_class.frames].later_ranks |= stack_class.ranks.get_values();
+    stacks[stack_class.frames].later_ranks |= stack_class.ranks.get_values();
 
-  RangeUnion changed_ranks;
-  for (const auto& [frames, change] : comparison.stacks) {
-    changed_ranks.add_set(change.earlier_ranks - change.later_ranks);
-    changed_ranks.add_set(change.later_ranks - change.earlier_ranks);
-  }
   const RangeSet earlier_ranks = convert_ranks(earlier.sampled_ranks);
   const RangeSet common_ranks = earlier_ranks & later.sampled_ranks;
-  comparison.moved_ranks = changed_ranks.take_set() & common_ranks;
-  comparison.unmoved_ranks = common_ranks - comparison.moved_ranks;
+  const RangeSet unmoved_ranks =
+      (convert_ranks(get_unmoved_ranks(earlier)) & get_unmoved_ranks(later)) - list_changed_ranks(stacks);
+  // Each session numbers equally named functions in the order in which it sees them.
+  if (earlier.session_id.empty() || earlier.session_id != later.session_id) stacks = remove_ordinals(stacks);
+  comparison.moved_ranks =
+      (list_changed_ranks(stacks) | convert_ranks(earlier.moved_ranks) | later.moved_ranks) & common_ranks;
+  comparison.unmoved_ranks = (unmoved_ranks & common_ranks) - comparison.moved_ranks;
+  comparison.undecided_ranks = common_ranks - comparison.moved_ranks - comparison.unmoved_ranks;
   comparison.only_earlier_ranks = earlier_ranks - common_ranks;
   comparison.only_later_ranks = later.sampled_ranks - common_ranks;
+  for (auto& [frames, change] : stacks) {
+    change.left_ranks = (change.earlier_ranks - change.later_ranks) & common_ranks;
+    change.entered_ranks = (change.later_ranks - change.earlier_ranks) & common_ranks;
+  }
   return comparison;
 }
 
@@ -56,13 +97,14 @@ std::string render_as_text(const Comparison& comparison, const Report& earlier, 
   text += '\n';
   append_set("Moved:", comparison.moved_ranks);
   append_set("Did not move:", comparison.unmoved_ranks);
+  append_set("May have moved:", comparison.undecided_ranks);
   append_set("Only in the earlier report:", comparison.only_earlier_ranks);
   append_set("Only in the later report:", comparison.only_later_ranks);
   for (const auto& [frames, change] : comparison.stacks) {
-    if (change.earlier_ranks == change.later_ranks) continue;
+    if (change.left_ranks.empty() && change.entered_ranks.empty()) continue;
     text += '\n';
-    append_set("-", change.earlier_ranks - change.later_ranks);
-    append_set("+", change.later_ranks - change.earlier_ranks);
+    append_set("-", change.left_ranks);
+    append_set("+", change.entered_ranks);
     text += fmt::format("  {}\n", fmt::join(frames, "\n  "));
   }
   return text;
@@ -72,14 +114,15 @@ std::string render_as_json(const Comparison& comparison, const Report& earlier, 
   const auto format_set = [&](const RangeSet& ranks) { return later.rank_names.format_set(ranks); };
   auto stacks = nlohmann::ordered_json::array();
   for (const auto& [frames, change] : comparison.stacks) {
-    if (change.earlier_ranks == change.later_ranks) continue;
-    stacks.push_back({{"left", format_set(change.earlier_ranks - change.later_ranks)},
-                      {"entered", format_set(change.later_ranks - change.earlier_ranks)},
+    if (change.left_ranks.empty() && change.entered_ranks.empty()) continue;
+    stacks.push_back({{"left", format_set(change.left_ranks)},
+                      {"entered", format_set(change.entered_ranks)},
                       {"frames", frames}});
   }
   return serialize_json({{"status", earlier.is_complete() && later.is_complete() ? "complete" : "partial"},
                          {"moved", format_set(comparison.moved_ranks)},
                          {"unmoved", format_set(comparison.unmoved_ranks)},
+                         {"undecided", format_set(comparison.undecided_ranks)},
                          {"only_earlier", format_set(comparison.only_earlier_ranks)},
                          {"only_later", format_set(comparison.only_later_ranks)},
                          {"stacks", std::move(stacks)}},

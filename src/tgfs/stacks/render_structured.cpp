@@ -101,6 +101,7 @@ std::string fold_frames(const std::vector<std::string>& frames) {
 
 std::string render_json(const Report& report) {
   Json document = {{"version", kReportVersion}, {"job", report.job}};
+  if (!report.session_id.empty()) document["session_id"] = report.session_id;
   if (report.diagnosis) document["diagnosis"] = describe_diagnosis(report);
   document.update(Json(report.accounting.document));
   document["stopped"] = report.rank_names.format_set(report.stopped_ranks);

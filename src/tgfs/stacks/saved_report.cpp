@@ -56,6 +56,7 @@ JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
 Report parse_saved_report(Json document) {
   Report report;
   document.at("job").get_to(report.job);
+  report.session_id = document.value("session_id", "");
   document.at("samples").at("count").get_to(report.sample_count);
   RangeUnion sampled_ranks;
   for (const Json& item : document.at("classes")) {
@@ -76,7 +77,7 @@ Report parse_saved_report(Json document) {
   if (document.contains("diagnosis")) report.diagnosis = parse_diagnosis(report, document.at("diagnosis"));
 
   for (const char* key :
-       {"version", "job", "diagnosis", "stopped", "unstopped", "samples", "classes", "tree"})
+       {"version", "job", "session_id", "diagnosis", "stopped", "unstopped", "samples", "classes", "tree"})
     document.erase(key);
   if (!document.at("status").is_string()) throw std::runtime_error("status is not a string");
   report.accounting = tools::make_report(std::move(document));

@@ -96,6 +96,7 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
   if (!is_control_complete) return forward_error(is_control_complete);
   if (!report) return forward_error(report);
 
+  report->session_id = read_session_id(session_directory);
   complete_report(session, options, file.value(), *report);
   if (options.format != "text" && !report->unstopped_ranks.empty())
     print_diagnostic(report->rank_names.format_set(report->unstopped_ranks) +

@@ -1,5 +1,6 @@
 #include "tgfs/stacks/temporary_session.h"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 
 #include "base/common/child_process.h"
 #include "base/common/file_descriptor.h"
+#include "runtime/session/session_directory.h"
 #include "tgfs/stacks/cleanup_process.h"
 
 namespace tgfs::stacks {
@@ -67,6 +69,14 @@ Result<ExitStatus> run_in_session(const CommandContext& context, std::vector<std
   auto session = client::Session::connect(temporary->directory);
   if (!session) return forward_error(session);
   return action(*session, temporary->directory);
+}
+
+std::string read_session_id(const std::string& session_directory) {
+  // Each front end creates the socket anew.
+  const auto directory = SessionDirectory::open(session_directory);
+  struct stat status {};
+  if (!directory || stat(directory->get_socket_path().c_str(), &status) != 0) return "";
+  return fmt::format("{:x}-{:x}-{:x}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
 void add_launch_options(CLI::App& command, std::vector<std::string>& launch_arguments) {

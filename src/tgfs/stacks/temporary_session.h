@@ -18,4 +18,7 @@ Result<ExitStatus> run_in_session(const CommandContext& context, std::vector<std
 // Adds the options that become `launch_arguments`.
 void add_launch_options(CLI::App& command, std::vector<std::string>& launch_arguments);
 
+// Identifies the front end that runs in `session_directory`. Returns an empty string if there is none.
+std::string read_session_id(const std::string& session_directory);
+
 }  // namespace tgfs::stacks

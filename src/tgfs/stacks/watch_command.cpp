@@ -1,7 +1,6 @@
 // `tgfs watch`, which waits beside a job until it hangs.
 #include <re2/re2.h>
 
-#include <filesystem>
 #include <thread>
 
 #include "runtime/session/private_file.h"
@@ -57,12 +56,13 @@ Status check_slurm_job(const WatchOptions& options, TimePoint answer_time) {
   return {};
 }
 
-Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& options,
-                               JobDiagnosis diagnosis) {
+Result<ExitStatus> report_hang(client::Session& session, const std::string& session_directory,
+                               const WatchOptions& options, JobDiagnosis diagnosis) {
   auto file = open_stacks(session, options);
   auto report = file ? sample_job(session, options, *file) : forward_error(file);
   if (!report) return forward_error(report);
   report->diagnosis = std::move(diagnosis);
+  report->session_id = read_session_id(session_directory);
   complete_report(session, options, *file, *report);
   // The job is hung whether or not the report can be saved, and the text then is all that remains of it.
   const Status saved = write_output_file(options.output_path, render_json(*report));
@@ -72,7 +72,8 @@ Result<ExitStatus> report_hang(client::Session& session, const WatchOptions& opt
   return ExitStatus::kHung;
 }
 
-Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
+Result<ExitStatus> watch_job(client::Session& session, const std::string& session_directory,
+                             WatchOptions options) {
   if (options.selects_group()) {
     if (const Status status = select_group(session, options); !status) return forward_error(status);
   }
@@ -159,20 +160,21 @@ Result<ExitStatus> watch_job(client::Session& session, WatchOptions options) {
       continue;
     }
     if (diagnosis->verdict == diagnosis::Verdict::kHung)
-      return report_hang(session, options, std::move(*diagnosis));
+      return report_hang(session, session_directory, options, std::move(*diagnosis));
     if (diagnosis->verdict == diagnosis::Verdict::kUndetermined)
       log_summary(format_verdict(*diagnosis), diagnosis->summary);
   }
 }
 
 Result<ExitStatus> run_watch(const CommandContext& context, const WatchOptions& options) {
-  const std::filesystem::path directory = std::filesystem::absolute(options.output_path).parent_path();
-  if (access(directory.c_str(), W_OK) != 0) return make_system_error("--output " + options.output_path);
+  if (const Status status = check_output_file(options.output_path); !status)
+    return make_error(status.error().code, "--output: {}", status.error().message);
   if (options.hang_timeout < std::chrono::seconds(1))
     return make_error(EINVAL, "--after must be at least 1s, got {}", format_duration(options.hang_timeout));
-  return run_in_session(context, options.launch_arguments, [&](client::Session& session, const std::string&) {
-    return watch_job(session, options);
-  });
+  return run_in_session(context, options.launch_arguments,
+                        [&](client::Session& session, const std::string& session_directory) {
+                          return watch_job(session, session_directory, options);
+                        });
 }
 
 }  // namespace

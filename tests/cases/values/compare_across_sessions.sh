@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two ranks sleep in two static functions named `run_step`, and never move. One session first reads rank 0 and saves a
 # report, and the next one first reads rank 1. `--compare` reports no moved rank (docs/stacks.md, Saved reports).
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 echo 'static void run_step(void) { pause(); } void write_output(void) { run_step(); }' > output.c

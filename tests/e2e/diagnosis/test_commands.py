@@ -118,6 +118,23 @@ def test_comparison_names_the_ranks_that_moved(simulation, tmp_path):
     assert f"Moved: [1 rank: {SPINNING_RANK}]" in simulation.run("stacks", "--compare", earlier).stdout
 
 
+@pytest.mark.parametrize(("later_session_id", "expected"), [("a", ("0", "")), ("b", ("", "0"))])
+def test_label_numbers_are_compared_only_within_a_session(simulation, tmp_path, later_session_id, expected):
+    report = simulation.run_json("stacks", "--ranks", "0", "--format", "json")
+    assert report["session_id"] == simulation.run_json("stacks", "--format", "json")["session_id"]
+    for name, session_id, frame in (
+        ("earlier", "a", "step at a.c:1"),
+        ("later", later_session_id, "step #2 at a.c:1"),
+    ):
+        report["session_id"] = session_id
+        report["classes"][0]["frames"] = ["main", frame]
+        (tmp_path / name).write_text(json.dumps(report))
+    changes = simulation.run_json(
+        "stacks", "--load", tmp_path / "later", "--compare", tmp_path / "earlier", "--format", "json"
+    )
+    assert (changes["moved"], changes["undecided"], changes["unmoved"]) == (*expected, "")
+
+
 def start_watch(session, report_path):
     command = [session.program, "watch", "--after", "1s", "--output", report_path]
     return subprocess.Popen(
