@@ -9,5 +9,5 @@
 **Fix.** A wake-up is no transfer if the call was restarted, if a timer may have caused it on a socket, or if the writer
 is throttled and has dirtied no page.
 
-**Test.** `ThreadTrackerTest.WakesOfAThrottledWriterAreNoTransfer`. A real writer is no stable test: on a busy host it
-still dirties a few pages now and then.
+**Test.** `tests/cases/missed_hangs/throttled_writer_is_progressing.sh` and
+`ThreadTrackerTest.WakesOfAThrottledWriterAreNoTransfer`.

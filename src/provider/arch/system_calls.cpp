@@ -17,6 +17,8 @@ constexpr auto kResumableSystemCalls = std::to_array<uint64_t>({
 #endif
     SYS_clock_nanosleep, SYS_futex, SYS_nanosleep, SYS_restart_syscall, SYS_wait4, SYS_waitid});
 
+constexpr uint64_t kMinAddress = 65536;
+
 }  // namespace
 
 bool is_exactly_resumable(uint64_t system_call, const Registers& registers) {
@@ -27,7 +29,6 @@ bool is_exactly_resumable(uint64_t system_call, const Registers& registers) {
 }
 
 uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
-  constexpr uint64_t kMinAddress = 65536;
   if (arguments[0] < kMinAddress && arguments[2] >= kMinAddress) return SYS_clock_nanosleep;
   const uint64_t command = arguments[1] & FUTEX_CMD_MASK;
   if ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 ? command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET
@@ -41,6 +42,10 @@ uint64_t find_restarted_call(const std::array<uint64_t, 6>& arguments) {
   if (arguments[0] == 0 || (arguments[1] > 0 && arguments[1] < kMinAddress)) return SYS_poll;
 #endif
   return SYS_nanosleep;
+}
+
+uint64_t find_restarted_sleep(uint64_t first_argument) {
+  return first_argument < kMinAddress ? SYS_clock_nanosleep : SYS_nanosleep;
 }
 
 std::vector<size_t> get_descriptor_arguments(uint64_t system_call) {

@@ -39,6 +39,11 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   const auto main_thread = read_untraced_status(process, process.get_pid());
   const auto state_name = main_thread.and_then(std::bind_front(read_state_name, std::cref(process)));
   if (!state_name) return forward_error(state_name);
+  ProcessStat memory = *stat;
+  if (main_thread->has_exited())
+    memory = process.read_file(find_memory_directory(process) + "stat")
+                 .and_then(parse_process_stat)
+                 .value_or(*stat);
   std::string text;
   const auto append_field = [&](std::string_view name, const auto& value) {
     text += fmt::format("{}: {}\n", name, value);
@@ -54,15 +59,16 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   append_field("command", escape_control_characters(stat->command));
   append_field("parent_pid", stat->parent_pid);
   append_field("thread_count", stat->thread_count);
-  append_field("rss_kb", stat->resident_pages * sysconf(_SC_PAGESIZE) / 1024);
-  append_field("virtual_kb", stat->virtual_bytes / 1024);
+  append_field("rss_kb", memory.resident_pages * sysconf(_SC_PAGESIZE) / 1024);
+  append_field("virtual_kb", memory.virtual_bytes / 1024);
   append_field("cpu_time_ms", stat->cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
   append_field("cpu_percent", fmt::format("{:.1f}", cpu_usage.measure_percent(process.get_key(), *stat)));
   return text;
 }
 
 Result<std::string> read_command_line(const Process& process) {
-  const auto arguments = process.read_file("cmdline");
+  auto arguments = process.read_file("cmdline");
+  if (arguments == "") arguments = process.read_file(find_memory_directory(process) + "cmdline");
   if (!arguments) return forward_error(arguments);
   return escape_control_characters(fmt::format("{}", fmt::join(split_fields(*arguments, '\0'), " "))) + '\n';
 }

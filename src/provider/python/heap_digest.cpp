@@ -10,8 +10,8 @@ namespace tgfs::python {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr size_t kMinPoolBytes = 4096;     // Before 3.10.
-constexpr uint64_t kTypeDictOffset = 264;  // Of `tp_dict`, with the GIL.
+constexpr size_t kMinPoolBytes = 4096;       // Before 3.10.
+constexpr uint64_t kTypeDictDistance = 256;  // From `ob_type` to `tp_dict`.
 // Mappings and position-independent executables are between these addresses.
 constexpr uint64_t kMinHeapAddress = uint64_t{0x55} << 40;
 constexpr uint64_t kMaxHeapAddress = uint64_t{1} << 48;
@@ -36,23 +36,29 @@ uint64_t digest_words(std::span<const uint64_t> words) {
 
 HeapDigester::HeapDigester(const Interpreter& interpreter, unwind::Memory& memory)
     : interpreter_(interpreter) {
+  // From 3.12 on, `tp_dict` of a built-in type is null.
+  const uint64_t type_offset = interpreter.layout.object_type;
   const uint64_t dict =
-      memory.read_value<uint64_t>(interpreter.code_type_address + kTypeDictOffset).value_or(0);
-  dict_type_address_ =
-      memory.read_value<uint64_t>(dict + interpreter.layout.object_type).value_or(UINT64_MAX);
+      memory.read_value<uint64_t>(interpreter.code_type_address + type_offset + kTypeDictDistance)
+          .value_or(0);
+  if (dict != 0) dict_type_address_ = memory.read_value<uint64_t>(dict + type_offset).value_or(0);
 }
 
 void HeapDigester::mask_words(std::span<uint64_t> words) const {
   for (size_t index = 0; index < words.size(); ++index) {
     const uint64_t word = words[index];
-    const std::span fields = words.subspan(index + 1);                   // If `word` is an object's type.
+    if (word == 0) continue;                            // An address that is unknown is 0 as well.
+    const std::span fields = words.subspan(index + 1);  // If `word` is an object's type.
     if (word == dict_type_address_ && fields.size() > 1) fields[1] = 0;  // `ma_version_tag`.
     if (word == interpreter_.code_type_address && !fields.empty()) {
       // From 3.11 on, the length counts the instructions and their caches, which have 2 bytes each.
       const uint64_t size =
           interpreter_.layout.code_bytecode + 2 * std::min<uint64_t>(fields[0], kPrefixBytes);
+      const uint64_t header_bytes = interpreter_.layout.object_type + kWordBytes;
       std::fill_n(fields.begin(),
-                  std::min(fields.size(), (std::max(size, 2 * kWordBytes) - 1) / kWordBytes - 1), 0);
+                  std::min(fields.size(),
+                           (std::max(size, header_bytes) - header_bytes + kWordBytes - 1) / kWordBytes),
+                  0);
     }
     const bool is_static = word >= interpreter_.file_start_address && word < interpreter_.file_end_address;
     if (word >= kMinHeapAddress && word < kMaxHeapAddress && !is_static) words[index] = kMinHeapAddress;

@@ -45,9 +45,21 @@ std::vector<uint64_t> read_name_objects(ObjectReader& reader, const Frame& frame
   return names;
 }
 
+bool has_several_owners(ObjectReader& reader, uint64_t object) {
+  // Without the GIL, `ob_ref_local` and `ob_ref_shared` precede the type. The latter has two flag bits.
+  constexpr uint64_t kLocalCountOffset = 12;
+  constexpr uint64_t kSharedCountOffset = 16;
+  const int64_t count = reader.get_interpreter().version.is_free_threaded
+                            ? reader.read_value<uint32_t>(object + kLocalCountOffset) +
+                                  (reader.read_value<int64_t>(object + kSharedCountOffset) >> 2)
+                            : reader.read_value<uint32_t>(object);
+  return !reader.take_failure() && count > 1;
+}
+
 class LeafCollector {
  public:
-  explicit LeafCollector(ObjectReader& reader) : reader_(reader) {}
+  LeafCollector(ObjectReader& reader, std::vector<StateLeaf>* references)
+      : reader_(reader), references_(references) {}
 
   void add_roots(const Frame& frame) {
     const Locals locals = read_locals(reader_, frame);
@@ -92,6 +104,9 @@ class LeafCollector {
 
   void visit_node(const Node& node) {
     const Value value = read_value(reader_, node.object);
+    if (references_ != nullptr && value.kind >= Kind::kSized && has_several_owners(reader_, node.object))
+      references_->push_back(
+          {make_key(node.key, "@"), compute_digest(std::to_string(node.object)).low, value.kind});
     if (value.kind == Kind::kUnreadable || value.kind == Kind::kDefinition) return;
     if (value.kind != Kind::kOther) {
       leaves_.push_back({node.key, encode_value(value), value.kind});
@@ -121,6 +136,7 @@ class LeafCollector {
   }
 
   ObjectReader& reader_;
+  std::vector<StateLeaf>* references_;
   std::vector<Node> nodes_;  // The queue of the search.
   std::unordered_set<uint64_t> expanded_objects_;
   std::vector<StateLeaf> leaves_;
@@ -128,8 +144,9 @@ class LeafCollector {
 
 }  // namespace
 
-std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame) {
-  LeafCollector collector(reader);
+std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame,
+                                         std::vector<StateLeaf>* references) {
+  LeafCollector collector(reader, references);
   collector.add_roots(frame);
   return collector.collect_leaves();
 }

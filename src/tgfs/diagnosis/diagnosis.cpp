@@ -22,6 +22,8 @@ std::string explain_missing_proof(const Finding& finding) {
     return ", which may end by itself. An observation that outlasts this wait would decide it.";
   if (state == State::kAwaitsDevice)
     return ". The work of a device is not visible, so its vendor's tools would decide it.";
+  if (thread.moved_data == evidence::Volume::kUnknown && thread.wait.kind != evidence::WaitKind::kSocket)
+    return ", and whether its call moves data is not visible. The job's output would decide it.";
   if (thread.moved_data == evidence::Volume::kUnknown)
     return ", and the bytes on its socket are not visible. The kernel module tcp_diag, and a node server in "
            "its network namespace, would decide it.";

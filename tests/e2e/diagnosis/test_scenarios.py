@@ -34,6 +34,7 @@ MPI_SCENARIOS = {
     "stopped_rank": ("hung", "2"),
     "tested_request": ("hung", "1"),
     "sleeping_pollers": ("undetermined", None),
+    "sleeping_pollers_beside_stop": ("hung", "1"),
     "request_array": ("hung", "2"),
     "counted_request_array": ("hung", "2"),
     "read_beside_heartbeat": ("hung", "2"),
@@ -102,6 +103,7 @@ BREAKPOINT_SCENARIOS = {
     "rare_file_tests",
     "read_beside_heartbeat",
     "sleeping_calls",
+    "sleeping_pollers_beside_stop",
     "spinning_calls",
     "timed_waits",
 }

@@ -67,7 +67,8 @@ bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadSt
   std::ranges::transform(arch::kArgumentRegisters, arguments.begin(),
                          [&](size_t number) { return context.registers[number].value_or(0); });
   uint64_t call = context.system_call.value_or(0);
-  if (call == SYS_restart_syscall) call = arch::find_restarted_call(arguments);
+  if (call == SYS_restart_syscall)
+    call = read_restarted_call(process, thread_id, context).value_or(arch::find_restarted_call(arguments));
   bool has_timeout = call == SYS_nanosleep || call == SYS_clock_nanosleep;
   bool is_poll = call == SYS_ppoll;
 #ifdef SYS_poll

@@ -1,5 +1,7 @@
 #include "provider/process/capture/thread_state.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 
 #include "provider/arch/system_calls.h"
@@ -50,6 +52,15 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
   return status;
 }
 
+std::string find_memory_directory(const Process& process) {
+  for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
+    const auto status = read_thread_status(process, thread_id);
+    if (status && !status->has_exited())
+      return thread_id == process.get_pid() ? "" : fmt::format("task/{}/", thread_id);
+  }
+  return "";
+}
+
 SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id) {
   const std::string text = process.read_thread_file(thread_id, ThreadFile::kSchedulerCounters).value_or("");
   if (const uint64_t nanoseconds = parse_leading_number(text))
@@ -79,6 +90,19 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
     }
   }
   return context;
+}
+
+std::optional<uint64_t> read_restarted_call(const Process& process, pid_t thread_id,
+                                            const BlockedContext& context) {
+  const std::string function = process.read_thread_file(thread_id, "wchan").value_or("0");
+  if (function == "0" || !is_in_context(process, thread_id, context)) return std::nullopt;
+  if (function.find("futex") != function.npos) return SYS_futex;
+#ifdef SYS_poll
+  if (function.find("poll") != function.npos) return SYS_poll;
+#endif
+  // The kernel skips the functions of a sleep, and names their caller.
+  if (function.find("sleep") == function.npos && function.find("sys") == function.npos) return std::nullopt;
+  return arch::find_restarted_sleep(context.registers[arch::kArgumentRegisters[0]].value_or(0));
 }
 
 bool is_in_context(const Process& process, pid_t thread_id, const std::optional<BlockedContext>& context) {

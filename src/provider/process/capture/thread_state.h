@@ -26,6 +26,10 @@ struct ThreadStatus {
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id);
 
+// Returns the prefix of the process's files that describe its memory: an empty string, or `task/TID/` once
+// the main thread has exited.
+std::string find_memory_directory(const Process& process);
+
 // Both are 0 for a thread that has exited.
 struct SchedulerCounters {
   std::chrono::nanoseconds cpu_time{};  // Advances at each scheduler tick at least.
@@ -52,6 +56,11 @@ struct BlockedContext {
 // Returns nothing if the thread is running. With `polling_time`, spins for that long until the thread sleeps.
 std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
                                                    Duration polling_time = {});
+
+// For a thread in restart_syscall, returns the call that it continues, or nothing if the kernel does not name
+// the function in which the thread sleeps.
+std::optional<uint64_t> read_restarted_call(const Process& process, pid_t thread_id,
+                                            const BlockedContext& context);
 
 // An empty `context` stands for a running thread. False if the thread has exited.
 bool is_in_context(const Process& process, pid_t thread_id, const std::optional<BlockedContext>& context);

@@ -1,49 +1,115 @@
 #include "provider/process/evidence/clock_scan.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <set>
 
 #include "provider/arch/instruction.h"
-#include "provider/process/evidence/loop_probe.h"
+#include "provider/process/evidence/thread_sampler.h"
 
 namespace tgfs::process {
+namespace {
 
-bool can_reach_clock_read(AddressSpace& address_space, const std::vector<uint64_t>& addresses) {
-  using Kind = arch::InstructionKind;
-  constexpr size_t kMaxInstructionCount = 16384;  // The nearest ones.
-  const Functions clocks = find_functions(
-      address_space,
+using Kind = arch::InstructionKind;
+
+// These read the cycle counter for their own timers.
+const re2::LazyRE2 kMpiLibraryPath{"/(lib(mpi|open-pal|uc[mpst])|mca_\\w+_\\w+\\.so)[^/]*$"};
+constexpr size_t kMaxInstructionCount = 16384;
+constexpr uint64_t kMaxDataBytes = 1 << 20;  // Of one segment.
+
+// Returns the next instruction of each native frame outside the system's libraries and a communication call.
+std::vector<uint64_t> list_program_addresses(const ThreadSample& sample) {
+  const auto call = evidence::find_waiting_call(sample.lines);
+  std::vector<uint64_t> addresses;
+  for (const FrameSample& frame :
+       std::span(sample.frames)
+           .first(call ? sample.frame_indexes[call->frame_index] : sample.frames.size())) {
+    if (!frame.is_interpreted && frame.origin < CodeOrigin::kSystem) addresses.push_back(frame.instruction);
+  }
+  return addresses;
+}
+
+void add_variables(RemoteMemory& memory, const unwind::LoadedFile& file, std::set<uint64_t>& words) {
+  for (const Elf64_Phdr& segment : file.code->get_image().segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+    const uint64_t start = (file.load_bias + segment.p_vaddr) & -8;
+    for (const uint64_t word :
+         read_resident_words(memory, start, start + std::min(segment.p_memsz, kMaxDataBytes)))
+      words.insert(word);
+  }
+}
+
+bool is_program_code(AddressSpace& address_space, uint64_t address) {
+  const auto file = address_space.is_code(address) ? address_space.find_file(address) : nullptr;
+  return file && classify_native_file(*file) < CodeOrigin::kSystem &&
+         !RE2::PartialMatch(file->path, *kMpiLibraryPath);
+}
+
+class ClockScanner {
+ public:
+  explicit ClockScanner(AddressSpace& address_space) : address_space_(address_space) {}
+
+  // Returns whether one of the instructions nearest to those in `queue` reads a clock.
+  bool scan_paths(std::vector<uint64_t> queue) {
+    visited_.insert(queue.begin(), queue.end());
+    const auto add_address = [&](uint64_t address) {
+      if (visited_.insert(address).second) queue.push_back(address);
+    };
+    for (size_t index = 0; index < std::min(queue.size(), kMaxInstructionCount); ++index) {
+      const uint64_t address = queue[index];
+      std::array<uint8_t, arch::kMaxInstructionBytes> code{};
+      address_space_.get_code_memory().read_bytes(address, std::as_writable_bytes(std::span(code)));
+      if (arch::is_cycle_counter_read(code)) return true;
+      const auto instruction = arch::decode_instruction(code, address);
+      if (!instruction) continue;
+      const Kind kind = instruction->kind;
+      const bool is_jump = kind == Kind::kJump || kind == Kind::kJumpSlot;
+      if (instruction->is_call() || kind == Kind::kJumpSlot) {
+        const auto target = address_space_.find_call_target(
+            {is_jump ? Kind::kCallSlot : kind, instruction->size, instruction->value});
+        if (target && std::ranges::count(clocks_, *target, &Functions::value_type::second) > 0) return true;
+        if (target && !visited_.contains(*target) && is_program_code(address_space_, *target))
+          add_address(*target);
+      }
+      if (kind == Kind::kCallIndirect || kind == Kind::kJumpIndirect) {
+        if (auto file = address_space_.find_file(address)) files_with_computed_calls_.insert(std::move(file));
+      }
+      if (kind == Kind::kJump || kind == Kind::kBranch) add_address(instruction->value);
+      if (!is_jump && kind != Kind::kJumpIndirect && kind != Kind::kReturn && kind != Kind::kTrap)
+        add_address(address + instruction->size);
+    }
+    return false;
+  }
+
+  const std::set<unwind::LoadedFilePointer>& get_files_with_computed_calls() const {
+    return files_with_computed_calls_;
+  }
+
+ private:
+  AddressSpace& address_space_;
+  const Functions clocks_ = find_functions(
+      address_space_,
       [](std::string_view path) {
         return path.find("/libc.so") != path.npos || path.find("/libc-") != path.npos;
       },
       "times getrusage getitimer timer_gettime timerfd_gettime sysinfo");
-  std::set<unwind::LoadedFilePointer> files;
-  for (const uint64_t address : addresses) files.insert(address_space.find_file(address));
-  std::vector<uint64_t> queue = addresses;
-  std::set<uint64_t> visited(queue.begin(), queue.end());
-  const auto add_address = [&](uint64_t address) {
-    if (visited.insert(address).second) queue.push_back(address);
-  };
-  for (size_t index = 0; index < std::min(queue.size(), kMaxInstructionCount); ++index) {
-    const uint64_t address = queue[index];
-    std::array<uint8_t, arch::kMaxInstructionBytes> code{};
-    address_space.get_code_memory().read_bytes(address, std::as_writable_bytes(std::span(code)));
-    if (arch::is_cycle_counter_read(code)) return true;
-    const auto instruction = arch::decode_instruction(code, address);
-    if (!instruction) continue;
-    const Kind kind = instruction->kind;
-    const bool is_jump = kind == Kind::kJump || kind == Kind::kJumpSlot;
-    if (instruction->is_call() || kind == Kind::kJumpSlot) {
-      const auto target = address_space.find_call_target(
-          {is_jump ? Kind::kCallSlot : kind, instruction->size, instruction->value});
-      if (target && std::ranges::count(clocks, *target, &Functions::value_type::second) > 0) return true;
-      if (target && files.contains(address_space.find_file(*target))) add_address(*target);
-    }
-    if (kind == Kind::kJump || kind == Kind::kBranch) add_address(instruction->value);
-    if (!is_jump && kind != Kind::kJumpIndirect && kind != Kind::kReturn && kind != Kind::kTrap)
-      add_address(address + instruction->size);
-  }
-  return false;
+  std::set<uint64_t> visited_;
+  std::set<unwind::LoadedFilePointer> files_with_computed_calls_;
+};
+
+}  // namespace
+
+bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sample) {
+  ClockScanner scanner(address_space);
+  if (scanner.scan_paths(list_program_addresses(sample))) return true;
+  std::set<uint64_t> pointers(sample.registers.begin(), sample.registers.end());
+  pointers.insert(sample.stack_words.begin(), sample.stack_words.end());
+  const auto& files = scanner.get_files_with_computed_calls();
+  if (files.empty()) return false;
+  for (const auto& file : files) add_variables(address_space.get_memory(), *file, pointers);
+  std::erase_if(pointers, [&](uint64_t pointer) { return !is_program_code(address_space, pointer); });
+  return scanner.scan_paths({pointers.begin(), pointers.end()});
 }
 
 }  // namespace tgfs::process

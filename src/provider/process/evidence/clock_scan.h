@@ -2,11 +2,13 @@
 #pragma once
 
 #include "provider/process/capture/address_space.h"
+#include "provider/process/evidence/thread_tracker.h"
 
 namespace tgfs::process {
 
-// Whether a path from one of `addresses`, or a function that it calls, reads the cycle counter, the CPU time
-// or a timer. Follows no computed call, and enters no library that has none of `addresses`.
-bool can_reach_clock_read(AddressSpace& address_space, const std::vector<uint64_t>& addresses);
+// Whether a path from the program's frames in `sample`, or a function that it calls, reads the cycle counter,
+// the CPU time or a timer. Enters neither the system's libraries nor those of MPI. A computed call may reach
+// any function whose address is in the sample, or in the variables of the caller's file.
+bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sample);
 
 }  // namespace tgfs::process

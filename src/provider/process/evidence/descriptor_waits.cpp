@@ -1,9 +1,7 @@
 #include "provider/process/evidence/descriptor_waits.h"
 
 #include <absl/strings/str_split.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -81,15 +79,16 @@ MeasuredWait describe_socket(pid_t pid, const SocketInfo& info, const EvidenceSo
           info.byte_count};
 }
 
-MeasuredWait describe_descriptor(const Process& process, int number, const EvidenceSources& sources) {
-  const Descriptor descriptor{process.get_pid(), number};
-  const std::string target = process.read_link(fmt::format("fd/{}", number));
+MeasuredWait describe_descriptor(const Process& process, pid_t thread_id, int number,
+                                 const EvidenceSources& sources) {
+  const Descriptor descriptor{thread_id, number};
+  const std::string target = read_descriptor_link(process, thread_id, number);
   if (target.empty() || target.starts_with("anon_inode:")) return {{.kind = WaitKind::kEvent}};
   if (target.starts_with("/dev/pts/") || target.starts_with("/dev/tty"))
     return {{.kind = WaitKind::kTerminal}};
   if (target.starts_with("socket:")) {
     const auto sockets = sources.get_sockets();
-    if (sockets->contains(target)) return describe_socket(descriptor.pid, sockets->at(target), sources);
+    if (sockets->contains(target)) return describe_socket(process.get_pid(), sockets->at(target), sources);
     std::string protocol(32, '\0');
     getxattr(descriptor.get_path("fd").c_str(), "system.sockprotoname", protocol.data(), protocol.size());
     return {{.kind = WaitKind::kSocket}, 0, protocol.starts_with("TCP")};
@@ -102,7 +101,7 @@ MeasuredWait describe_descriptor(const Process& process, int number, const Evide
   if (wait.kind == WaitKind::kFile) return {wait, status.stx_size};
   // A holder of a FIFO that can both read and write is no evidence of a writer.
   const mode_t other_access = read_access(descriptor) == S_IWUSR ? S_IRUSR : S_IWUSR;
-  wait.peer = find_holder(descriptor.pid, target, sources,
+  wait.peer = find_holder(process.get_pid(), target, sources,
                           [&](const Descriptor& holder) { return read_access(holder) == other_access; });
   if (number <= STDERR_FILENO && wait.object.empty())
     wait.object = std::array{"stdin", "stdout", "stderr"}[number];
@@ -111,7 +110,7 @@ MeasuredWait describe_descriptor(const Process& process, int number, const Evide
 
 }  // namespace
 
-MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbers,
+MeasuredWait describe_descriptors(const Process& process, pid_t thread_id, std::vector<int> numbers,
                                   const EvidenceSources& sources) {
   Wait wait{.kind = numbers.empty() ? WaitKind::kSleep : WaitKind::kEvent};
   uint64_t byte_count = 0;
@@ -121,13 +120,14 @@ MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbe
   EvidenceSources part_sources = sources;
   for (size_t index = 0; index < std::min(numbers.size(), kMaxDescriptorCount); ++index) {
     part_sources.finds_holders &= index < kMaxPeerLookupCount;
-    const MeasuredWait part = describe_descriptor(process, numbers[index], part_sources);
+    const MeasuredWait part = describe_descriptor(process, thread_id, numbers[index], part_sources);
     byte_count += part.byte_count;
     has_unknown_count |= part.has_unknown_count;
     if (get_relevance(part) > get_relevance(wait)) wait = part;
     if (part.kind != WaitKind::kEvent) continue;
     // The targets of an epoll descriptor, the signals of a signalfd, or the remaining time of a timerfd.
-    const std::string text = process.read_file(fmt::format("fdinfo/{}", numbers[index])).value_or("");
+    const std::string text =
+        process.read_thread_file(thread_id, fmt::format("fdinfo/{}", numbers[index])).value_or("");
     for (std::string_view line : split_fields(text, '\n')) {
       if (consume_prefix(line, "tfd:"))
         numbers.push_back(static_cast<int>(parse_leading_number(trim_text(line))));
@@ -141,21 +141,13 @@ MeasuredWait describe_descriptors(const Process& process, std::vector<int> numbe
   return {wait, byte_count, has_unknown_count, awaits_alarm || numbers.size() > kMaxDescriptorCount};
 }
 
-Result<std::optional<uint64_t>> read_socket_timeout_ms(const Process& process, int number, int option) {
-  const FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process.get_pid(), 0)));
-  if (process.has_exited()) return make_exited_error();  // `pidfd` may be of a later process.
-  const FileDescriptor socket(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd.get(), number, 0)));
-  timeval timeout{};
-  socklen_t size = sizeof(timeout);
-  if (!socket || getsockopt(socket.get(), SOL_SOCKET, option, &timeout, &size) != 0)
-    return make_system_error("the timeout of a socket");
-  if (timeout.tv_sec == 0 && timeout.tv_usec == 0) return std::nullopt;
-  return 1000 * static_cast<uint64_t>(timeout.tv_sec) + (timeout.tv_usec + 999) / 1000;
+std::string read_descriptor_link(const Process& process, pid_t thread_id, int number) {
+  return process.read_link(fmt::format("task/{}/fd/{}", thread_id, number));
 }
 
-Wait describe_file_lock(const Process& process, int number, bool is_ofd_lock,
+Wait describe_file_lock(const Process& process, pid_t thread_id, int number, bool is_ofd_lock,
                         const EvidenceSources& sources) {
-  const std::string target = process.read_link(fmt::format("fd/{}", number));
+  const std::string target = read_descriptor_link(process, thread_id, number);
   const auto locks = list_awaited_locks(is_ofd_lock ? -1 : process.get_pid());
   std::set<std::string> held_locks;
   // /proc/locks names the process that took the lock. The holders are those that have its descriptor now.

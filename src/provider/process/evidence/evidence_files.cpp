@@ -92,6 +92,7 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
 Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSources sources,
                                             const ByteRange& range, QueryContext& queries) {
   sources.min_scan_time = std::min(sources.read_time, queries.get_times().start_time);
+  sources.reads_socket_timeouts = true;
   const std::lock_guard lock(*mutex_);
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);

@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include <utility>
+
 #include "provider/arch/instruction.h"
 #include "provider/communication/mpi.h"
 #include "provider/unwind/dynamic_symbols.h"
@@ -23,6 +25,15 @@ constexpr std::string_view kClockNames =
 constexpr std::string_view kPollNames =
     "PMPI_Test PMPI_Iprobe PMPI_Testall PMPI_Testany PMPI_Testsome PMPI_Improbe PMPI_Request_get_status "
     "PMPI_Win_test PMPI_Win_sync";
+
+perf_event_attr make_breakpoint(uint64_t address) {
+  perf_event_attr attributes{.type = PERF_TYPE_BREAKPOINT, .size = PERF_ATTR_SIZE_VER1};
+  attributes.disabled = attributes.exclude_kernel = attributes.exclude_hv = 1;
+  attributes.bp_type = HW_BREAKPOINT_X;
+  attributes.bp_addr = address;
+  attributes.bp_len = sizeof(void*);
+  return attributes;
+}
 
 uint64_t read_hit_count(const FileDescriptor& event) {
   uint64_t count = 0;
@@ -53,12 +64,9 @@ struct LoopProbe::Breakpoints {
           address_space, [](std::string_view path) { return path == "[vdso]"; }, kClockNames);
     events.clear();
     for (size_t index = 0; index <= std::min(functions.size(), kMaxFunctionCount); ++index) {
-      perf_event_attr attributes{.type = PERF_TYPE_BREAKPOINT, .size = PERF_ATTR_SIZE_VER1};
+      perf_event_attr attributes =
+          make_breakpoint(index == 0 ? request.address : functions[index - 1].second);
       attributes.sample_period = index == 0 ? kMaxIterationCount : kMaxCallCount;
-      attributes.disabled = attributes.exclude_kernel = attributes.exclude_hv = 1;
-      attributes.bp_type = HW_BREAKPOINT_X;
-      attributes.bp_addr = index == 0 ? request.address : functions[index - 1].second;
-      attributes.bp_len = sizeof(void*);
       // A group stops with its leader, so its counts are comparable. An inner loop that computes would stop
       // it too early.
       const int leader = index == 0 || request.kind == Kind::kBusyLoop ? -1 : events[0].get();
@@ -92,11 +100,16 @@ struct LoopProbe::Breakpoints {
   std::vector<FileDescriptor> events;  // At `request.address`, and then at the functions.
   Functions poll_functions;            // That the loop may still turn out to call.
   LoopCounts counts;
+  // It precedes `events`, which take all debug registers.
+  std::optional<RegisterSampler> register_sampler;
+  RegisterChange register_change = RegisterChange::kPending;
 };
 
 LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id,
                                     const std::optional<ProbeRequest>& request) {
-  const bool is_new = request && !counts_.is_refused && (!breakpoints_ || request->kind > kind_);
+  const bool starts_sampler = request && request->needs_registers && !std::exchange(needs_registers_, true);
+  const bool is_new =
+      request && !counts_.is_refused && (!breakpoints_ || request->kind > kind_ || starts_sampler);
   if (is_new) {
     kind_ = request->kind;
     counts_ = {};
@@ -122,9 +135,20 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
             ? find_functions(address_space, communication::is_mpi_library, kPollNames)
             : Functions();
   }
-  if (is_new || (!breakpoints.counts.is_refused && breakpoints.read_counts()))
+  if (is_new && starts_sampler && breakpoints.request.address != 0) {
+    breakpoints.events.clear();
+    breakpoints.register_sampler.emplace(thread_id, make_breakpoint(breakpoints.request.address));
+  }
+  const bool was_sampling = breakpoints.register_sampler.has_value();
+  if (was_sampling) {
+    breakpoints.register_change = breakpoints.register_sampler->compare_samples();
+    if (breakpoints.register_change == RegisterChange::kPending) return counts_;
+    breakpoints.register_sampler.reset();
+  }
+  if (is_new || was_sampling || (!breakpoints.counts.is_refused && breakpoints.read_counts()))
     breakpoints.set_next(address_space, thread_id);
   if (breakpoints.counts.iteration_count >= counts_.iteration_count) counts_ = breakpoints.counts;
+  counts_.register_change = breakpoints.register_change;
   return counts_;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "provider/process/capture/address_space.h"
+#include "provider/process/evidence/register_sampler.h"
 
 namespace tgfs::process {
 
@@ -18,6 +19,7 @@ struct LoopCounts {
   uint64_t iteration_count = 0;
   uint64_t clock_read_count = 0;
   std::string_view poll_function;  // An MPI function that the loop has called to test for a message.
+  RegisterChange register_change = RegisterChange::kPending;  // After a request with `needs_registers`.
 };
 
 struct ProbeRequest {
@@ -26,6 +28,7 @@ struct ProbeRequest {
   Kind kind = Kind::kCall;
   uint64_t address =
       0;  // Of an instruction that runs once in each iteration, such as a call's return address.
+  bool needs_registers = false;
 };
 
 class LoopProbe {
@@ -39,6 +42,7 @@ class LoopProbe {
 
   std::shared_ptr<Breakpoints> breakpoints_;
   ProbeRequest::Kind kind_ = ProbeRequest::Kind::kCall;
+  bool needs_registers_ = false;
   LoopCounts counts_;
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "provider/process/capture/memory_map.h"
+#include "provider/process/capture/thread_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -29,6 +30,19 @@ const re2::LazyRE2 kRuntimePath{
     "/(lib(mpi|mpich|mpi_\\w+|open-pal|uc[mpst]|fabric)\\.so|mca_\\w+_\\w+\\.so|(lib)?python3\\.)[^/]*$"};
 // A read of a device's mapping can have an effect.
 const re2::LazyRE2 kMemoryDevicePath{"^/dev/(shm/|zero|hugepages/)"};
+// Communication libraries leave most of these untouched.
+const re2::LazyRE2 kSharedMemoryPath{"^$|^/(dev/|SYSV|memfd:)|^\\[|/(vader|sm)_segment| \\(deleted\\)$"};
+
+// Whether the range has a page with data that is not resident.
+bool has_hidden_page(RemoteMemory& memory, uint64_t start, uint64_t end, bool is_file_content) {
+  while (start < end) {
+    size_t size = memory.count_resident_bytes(start, end - start);
+    if (size == 0 && !is_file_content) size = memory.count_untouched_bytes(start, end - start);
+    if (size == 0) return true;
+    start += size;
+  }
+  return false;
+}
 
 uint64_t digest_page(RemoteMemory& memory, const MemoryBlock& page) {
   const std::vector<uint64_t> words = read_resident_words(memory, page.start, page.end);
@@ -38,10 +52,11 @@ uint64_t digest_page(RemoteMemory& memory, const MemoryBlock& page) {
 }  // namespace
 
 std::vector<MemoryBlock> list_writable_memory(const Process& process, const ThreadMemory& thread_memory) {
-  const std::string executable_path = process.read_link("exe");
+  const std::string directory = find_memory_directory(process);
+  const std::string executable_path = process.read_link(directory + "exe");
   std::vector<MemoryBlock> regions;
   Mapping previous;
-  for (const Mapping& mapping : parse_mappings(process.read_file("maps").value_or(""))) {
+  for (const Mapping& mapping : parse_mappings(process.read_file(directory + "maps").value_or(""))) {
     // Zero-initialized variables follow their file, and the kernel merges them with the next anonymous
     // mapping.
     const bool is_bss =
@@ -60,7 +75,9 @@ std::vector<MemoryBlock> list_writable_memory(const Process& process, const Thre
     const auto pointer = thread_memory.stack_pointers.lower_bound(mapping.start);
     if (pointer != thread_memory.stack_pointers.end() && *pointer < mapping.end)
       addresses -= RangeSet::from_range(*pointer - std::min(*pointer, kUnusedStackBytes), *pointer);
-    for (const Range& range : addresses.get_ranges()) regions.push_back({range.begin, range.end, owner});
+    const bool is_file_content = mapping.is_shared && !RE2::PartialMatch(path, *kSharedMemoryPath);
+    for (const Range& range : addresses.get_ranges())
+      regions.push_back({range.begin, range.end, owner, 0, is_file_content});
   }
   return regions;
 }
@@ -127,11 +144,14 @@ uint64_t MemoryVerifier::get_min_block_bytes() const {
   return digester_ ? python::HeapDigester::kAlignmentBytes : kPageBytes;
 }
 
-uint64_t MemoryVerifier::digest_block(RemoteMemory& memory, const MemoryBlock& block) const {
+uint64_t MemoryVerifier::digest_block(RemoteMemory& memory, const MemoryBlock& block) {
   uint64_t sum = 1;
   for (uint64_t start = block.start, end = 0; start < block.end; start = end) {
     end = std::min((start / kChunkBytes + 1) * kChunkBytes, block.end);
-    if (memory.count_untouched_bytes(start, end - start) == end - start) continue;
+    const bool is_untouched = memory.count_untouched_bytes(start, end - start) == end - start;
+    if (!has_hidden_page_ && (!is_untouched || block.is_file_content))
+      has_hidden_page_ = has_hidden_page(memory, start, end, block.is_file_content);
+    if (is_untouched) continue;
     auto words =
         read_resident_words(memory, start - (digester_ ? python::HeapDigester::kPrefixBytes : 0), end);
     // Zeros must equal untouched memory, because khugepaged populates it without an action of the process.
@@ -147,7 +167,8 @@ void MemoryVerifier::append_parts(const MemoryBlock& block) {
   const uint64_t size =
       std::clamp((block.end - block.start) / kPartCount / unit * unit, unit, kMaxBlockBytes);
   for (uint64_t start = block.start; start < block.end; start = blocks_.back().end)
-    blocks_.push_back({start, std::min((start / size + 1) * size, block.end), block.owner});
+    blocks_.push_back(
+        {start, std::min((start / size + 1) * size, block.end), block.owner, 0, block.is_file_content});
 }
 
 void MemoryVerifier::continue_pass(RemoteMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,

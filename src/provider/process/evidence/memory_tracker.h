@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/sets/range_set.h"
@@ -20,6 +21,7 @@ struct MemoryBlock {
   uint64_t end = 0;
   Owner owner = Owner::kProgram;
   uint64_t digest = 0;
+  bool is_file_content = false;  // A page that is not resident still has its data.
 
   bool operator==(const MemoryBlock&) const = default;
 };
@@ -66,10 +68,15 @@ class MemoryVerifier {
   // Starts or continues a pass, before the samples of `round`, and pauses it at `deadline`.
   void continue_pass(RemoteMemory& memory, std::vector<MemoryBlock> regions, uint32_t round,
                      TimePoint deadline);
+  // A page that is never resident during a pass can change between two passes, but only after a page fault.
+  // `fault_count` is that of the process, after each call of `continue_pass`.
+  void check_page_faults(uint64_t fault_count) {
+    has_new_fault_ |= std::exchange(fault_count_, fault_count).value_or(fault_count) != fault_count;
+  }
   std::vector<StateWord> read_volatile_words(RemoteMemory& memory) const;
 
-  // Whether more memory has changed than can be volatile, or the memory is unreadable.
-  bool has_overflowed() const { return has_overflowed_; }
+  // Whether more memory has changed than can be volatile, or memory that may have changed is unreadable.
+  bool has_overflowed() const { return has_overflowed_ || (has_hidden_page_ && has_new_fault_); }
   // Returns the first round of the current epoch, or nothing during the first pass.
   std::optional<uint32_t> get_epoch() const { return epoch_; }
   // Only volatile blocks have changed from the start of the epoch to the start of this round.
@@ -77,7 +84,7 @@ class MemoryVerifier {
   size_t count_bytes() const { return (regions_.size() + 2 * blocks_.size()) * sizeof(MemoryBlock); }
 
  private:
-  uint64_t digest_block(RemoteMemory& memory, const MemoryBlock& block) const;
+  uint64_t digest_block(RemoteMemory& memory, const MemoryBlock& block);
   void append_parts(const MemoryBlock& block);
   uint64_t get_min_block_bytes() const;
 
@@ -90,6 +97,9 @@ class MemoryVerifier {
   uint32_t verified_round_ = 0;
   uint32_t epoch_count_ = 0;
   std::optional<uint32_t> epoch_;
+  std::optional<uint64_t> fault_count_;
+  bool has_new_fault_ = false;  // Since the first pass began.
+  bool has_hidden_page_ = false;
   bool has_overflowed_ = false;
 };
 

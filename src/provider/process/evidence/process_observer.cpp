@@ -66,18 +66,6 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, boo
               process.read_thread_file(thread_id, "wchan").value_or("").starts_with("balance_dirty_pages")};
 }
 
-// Returns the next instruction of each native frame outside the system's libraries and a communication call.
-std::vector<uint64_t> list_program_addresses(const ThreadSample& sample) {
-  const auto call = evidence::find_waiting_call(sample.lines);
-  std::vector<uint64_t> addresses;
-  for (const FrameSample& frame :
-       std::span(sample.frames)
-           .first(call ? sample.frame_indexes[call->frame_index] : sample.frames.size())) {
-    if (!frame.is_interpreted && frame.origin < CodeOrigin::kSystem) addresses.push_back(frame.instruction);
-  }
-  return addresses;
-}
-
 }  // namespace
 
 Status ProcessObserver::start_round(const Process& process, const EvidenceSources& sources,
@@ -88,6 +76,13 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
     for (auto& [thread_id, observed] : threads_) observed.tracker.add_idle_round();
   } else if (Status status = sample_process(process, sources, queries); !status) {
     return status;
+  }
+  for (auto& [thread_id, observed] : threads_) {
+    for (ThreadSample& sample : observed.pending_samples) {
+      if (sources.reads_socket_timeouts)
+        observed.socket_timeouts.add_timeout(process, observed.pending_counters.schedule.run_count,
+                                             sample.wait);
+    }
   }
   if (round_count_++ == 0) first_round_time_ = sources.read_time;
   uint64_t socket_byte_count = 0;
@@ -145,6 +140,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     const TimePoint pause_time =
         std::min(Clock::now() + kMinVerificationTime * (1 << paused_pass_count_), get_phase_deadline());
     verifier_->continue_pass(memory, list_writable_memory(process, thread_memory_), round_count_, pause_time);
+    verifier_->check_page_faults(process.read_page_fault_count());
     if (Clock::now() >= pause_time && paused_pass_count_ < kMaxDoublingCount) ++paused_pass_count_;
     for (auto& [thread_id, observed] : threads_)
       observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
@@ -172,7 +168,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     name_frames(sample, queries);
     ObservedThread& observed = threads_[sample.thread_id];
     if (!observed.can_reach_clock_read.has_value() && observed.tracker.needs_memory_verification())
-      observed.can_reach_clock_read = can_reach_clock_read(*address_space, list_program_addresses(sample));
+      observed.can_reach_clock_read = can_reach_clock_read(*address_space, sample);
     observed.pending_counters.can_reach_clock_read = observed.can_reach_clock_read.value_or(false);
     observed.pending_samples.push_back(std::move(sample));
   }
@@ -185,7 +181,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     take_more_samples(sampler, observed, sources.read_time, deadline);
   if (pages_) pages_->add_round(memory);
   if (!pages_ && has_run) pages_.emplace(memory, list_writable_memory(process, thread_memory_));
-  sockets_ = list_descriptors(process.get_pid());
+  sockets_ = list_descriptors(main_thread_id_);
   std::erase_if(sockets_, [](const auto& entry) { return !entry.first.starts_with("socket:"); });
   return {};
 }

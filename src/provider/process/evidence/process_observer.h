@@ -3,6 +3,7 @@
 
 #include "base/common/memory_budget.h"
 #include "provider/process/evidence/exited_work.h"
+#include "provider/process/evidence/socket_timeout.h"
 #include "provider/process/evidence/thread_sampler.h"
 
 namespace tgfs::process {
@@ -22,6 +23,7 @@ class ProcessObserver {
   struct ObservedThread {
     ThreadTracker tracker;
     LoopProbe probe;
+    SocketTimeoutReader socket_timeouts;
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
     std::optional<bool> can_reach_clock_read;  // Empty until its loop needs a proof.

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "provider/process/capture/memory_map.h"
+#include "provider/process/capture/thread_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 using evidence::Peer;
 
 std::vector<Mapping> list_mappings(const Process& process) {
-  return parse_mappings(process.read_file("maps").value_or(""));
+  return parse_mappings(process.read_file(find_memory_directory(process) + "maps").value_or(""));
 }
 
 bool has_namespace_thread(const Process& process, pid_t namespace_id) {

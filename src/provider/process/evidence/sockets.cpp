@@ -82,7 +82,10 @@ void add_tcp_sockets(SocketTable& table) {
   for (const auto& [endpoints, inode] : inodes) {
     const auto peer = inodes.find({endpoints.second, endpoints.first});
     SocketInfo& info = table[format_socket_link(inode)];
-    info.is_peer_remote = peer == inodes.end() && !info.is_listening;
+    // A connection that waits for a full backlog has no peer yet.
+    const std::string& host = endpoints.second.first;
+    const bool is_local = host == endpoints.first.first || host.starts_with("127.");
+    info.is_peer_remote = peer == inodes.end() && !info.is_listening && !is_local;
     if (peer != inodes.end()) info.peer_inode = peer->second;
   }
 }

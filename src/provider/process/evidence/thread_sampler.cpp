@@ -31,15 +31,6 @@ CodeOrigin classify_python_file(const std::string& path) {
   return RE2::PartialMatch(path, *kPythonLibraryPath) ? CodeOrigin::kSystem : CodeOrigin::kProgram;
 }
 
-CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
-  const std::string name(file.get_name());
-  if (RE2::PartialMatch(name, *kThreadRuntimeName)) return CodeOrigin::kThreadRuntime;
-  if (RE2::PartialMatch(name, *kSystemLibraryName) &&
-      !(name.starts_with('_') && RE2::PartialMatch(file.path, *kPythonPackagePath)))
-    return CodeOrigin::kSystem;
-  return RE2::PartialMatch(file.path, *kInstalledLibraryPath) ? CodeOrigin::kInstalled : CodeOrigin::kProgram;
-}
-
 std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack) {
   std::vector<FrameSample> samples(stack.frames.size());
   size_t value_count = 0;
@@ -54,8 +45,11 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
     // The frames of packages leave room for those of the program.
     const size_t max_count = kMaxPythonValueCount * (sample.origin == CodeOrigin::kProgram ? 2 : 1);
     if (sample.origin == CodeOrigin::kSystem || value_count >= max_count) continue;
-    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame))
+    std::vector<python::StateLeaf> references;
+    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame, &references))
       sample.variables.push_back({leaf.key + (index << 32), false, leaf.value});
+    for (const python::StateLeaf& leaf : references)
+      sample.references.push_back({leaf.key + (index << 32), false, leaf.value});
     value_count += sample.variables.size() + 1;
   }
   return samples;
@@ -74,6 +68,15 @@ void add_thread_memory(ThreadMemory& memory, const ThreadSample& sample) {
 }
 
 }  // namespace
+
+CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
+  const std::string name(file.get_name());
+  if (RE2::PartialMatch(name, *kThreadRuntimeName)) return CodeOrigin::kThreadRuntime;
+  if (RE2::PartialMatch(name, *kSystemLibraryName) &&
+      !(name.starts_with('_') && RE2::PartialMatch(file.path, *kPythonPackagePath)))
+    return CodeOrigin::kSystem;
+  return RE2::PartialMatch(file.path, *kInstalledLibraryPath) ? CodeOrigin::kInstalled : CodeOrigin::kProgram;
+}
 
 Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVerifier* verifier,
                                                                 TimePoint deadline,

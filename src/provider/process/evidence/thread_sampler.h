@@ -38,6 +38,8 @@ class ThreadSampler {
   ThreadMemory& thread_memory_;
 };
 
+CodeOrigin classify_native_file(const unwind::LoadedFile& file);
+
 // Sets the lines of `sample` from the answers that have arrived. Does not block.
 void name_frames(ThreadSample& sample, QueryContext& queries);
 

@@ -182,8 +182,9 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
     epoch_counters_ = counters;
   }
   // The timeout of a brief sleep can be overwritten before it is read.
-  timer_expiry_ = std::min(
-      timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
+  if (!last_sample.wait.socket_option)
+    timer_expiry_ = std::min(
+        timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
   if (!has_polled()) poll_frame_ = counters.loop.poll_function;
   record_transfer(last_sample, counters);
   has_used_cpu_ |= counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinIterationCpuTime;
@@ -238,6 +239,8 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
     if ((has_woken_in_call && !may_have_no_data) || wait.byte_count > last_wait_.byte_count)
       ++transfer_round_count_;
     has_unexplained_wake_ |= has_woken_in_call && may_have_no_data;
+    if (last_wait_.flushed_byte_count > 0 && wait.flushed_byte_count > 0)
+      flushed_byte_count_ += wait.flushed_byte_count - last_wait_.flushed_byte_count;
   }
   last_wait_ = std::move(wait);
 }
@@ -273,6 +276,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   computing_count_ += is_computing && (!reads_clock || !has_polled()) ? 1 : 0;
   stopped_count_ += sample.wait.kind == WaitKind::kStopped ? 1 : 0;
   has_read_clock_ |= reads_clock;
+  has_guessed_wait_ |= sample.wait.is_guessed;
   sample_address_ = sample.registers[unwind::kProgramCounter];
   if (!call && !sample.wait.system_call.empty()) wake_address_ = sample_address_;
   if (call) {
@@ -314,11 +318,16 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if (memory_epoch_ && !thread.location.empty() && (!is_computing || is_busy())) {
     const bool has_registers = is_computing || knows_registers(*own_frame);
     state = extract_state(sample, frame_count, is_computing);
+    for (const FrameSample& frame : std::span(sample.frames).first(frame_count))
+      state.words.insert(state.words.end(), frame.references.begin(), frame.references.end());
     if (is_cyclic) state.cyclic_word_count = state.words.size();
     std::ranges::remove_copy_if(
         sample.memory_words, std::back_inserter(state.words),
         [&](const StateWord& word) { return is_in_awaited_condition(sample, word.key); });
-    if (has_registers) full_history_.add_sample(round, std::move(state));
+    needs_probed_registers_ |= !has_registers && full_history_.count_bytes() == 0 &&
+                               round > *memory_epoch_ + 1 && wake_address_ != 0 && !is_busy() &&
+                               !counters_.loop.is_refused;
+    if (has_registers || needs_probed_registers_) full_history_.add_sample(round, std::move(state));
     has_unknown_registers_ =
         full_history_.count_bytes() == 0 && round > *memory_epoch_ + kMaxStopAttemptCount;
   }
@@ -416,12 +425,12 @@ std::optional<ProbeRequest> ThreadTracker::make_probe_request() const {
                         shown_thread_.wait.kind == WaitKind::kSleep &&
                         shown_thread_.wait.timeout_ms <= kMaxPollingSleepMs;
   if (may_poll && classify_activity(true) != Activity::kAdvances)
-    return ProbeRequest{Kind::kPossiblePoller, wake_address_};
+    return ProbeRequest{Kind::kPossiblePoller, wake_address_, needs_probed_registers_};
   // A package that renews its wait reads the clock for each timeout.
   if (!needs_memory_verification() || classify_activity(true) == Activity::kIdle) return std::nullopt;
   const uint64_t address = wake_address_ != 0 ? wake_address_ : return_address_;
   if (address == 0 || (is_busy() && !has_polled())) return ProbeRequest{Kind::kBusyLoop, sample_address_};
-  return ProbeRequest{Kind::kWaitingLoop, address};
+  return ProbeRequest{Kind::kWaitingLoop, address, needs_probed_registers_};
 }
 
 evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
@@ -447,7 +456,8 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
           ? Volume::kBulk
           : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count),
                             last_time_ - first_time_);
-  if (last_wait_.has_unknown_count || has_unexplained_wake_)
+  if (last_wait_.has_unknown_count || has_unexplained_wake_ ||
+      classify_volume(flushed_byte_count_, last_time_ - first_time_) == Volume::kBulk)
     thread.moved_data = std::max(thread.moved_data, Volume::kUnknown);
 
   if (has_polled() && thread.wait.kind == WaitKind::kSleep && !thread.has_pending_timer) {
@@ -467,7 +477,13 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   const WaitKind kind = thread.wait.kind;
   const bool is_interruptible = !is_in_call() && kind != WaitKind::kStopped && kind != WaitKind::kMutex &&
                                 kind != WaitKind::kJoin && kind != WaitKind::kGil;
-  thread.may_have_deadline = is_interruptible && (counters_.may_have_timer || last_wait_.has_unknown_timeout);
+  thread.may_have_deadline =
+      is_interruptible && (counters_.may_have_timer || last_wait_.has_unknown_timeout ||
+                           last_wait_.socket_option || (has_guessed_wait_ && !has_run()));
+  if (is_interruptible && last_wait_.socket_option && thread.activity == Activity::kIdle) {
+    thread.memory_change = MemoryChange::kPending;
+    return thread;
+  }
   if (!needs_memory_verification()) return thread;
   thread.may_have_deadline |=
       thread.activity != Activity::kIdle && (counters_.may_have_timer || may_have_deadline());
@@ -481,6 +497,13 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
                                       MemoryChange::kOther,    MemoryChange::kPending};
   if (!has_unknown_registers_ && !is_undecidable)
     thread.memory_change = kMemoryChanges[static_cast<size_t>(change)];
+  if (needs_probed_registers_ && thread.memory_change >= MemoryChange::kNone &&
+      loop.register_change != RegisterChange::kNone) {
+    const bool is_pending = loop.register_change == RegisterChange::kPending && !loop.is_refused && request &&
+                            request->needs_registers;
+    thread.memory_change =
+        is_pending ? MemoryChange::kPending : std::max(thread.memory_change, MemoryChange::kIntegers);
+  }
   // The index of an inner loop is a second counter.
   if (thread.memory_change == MemoryChange::kCounters && has_inner_loop())
     thread.memory_change = MemoryChange::kIntegers;

@@ -25,8 +25,9 @@ struct FrameSample {
   CodeOrigin origin = CodeOrigin::kProgram;
   uint64_t instruction = 0;
   bool is_interpreted = false;
-  bool is_event_loop = false;        // It runs coroutines, whose variables are on no stack while they wait.
-  std::vector<StateWord> variables;  // Of an interpreted frame.
+  bool is_event_loop = false;         // It runs coroutines, whose variables are on no stack while they wait.
+  std::vector<StateWord> variables;   // Of an interpreted frame.
+  std::vector<StateWord> references;  // The identities of the shared objects among its variables.
 };
 
 struct ThreadSample {
@@ -90,6 +91,7 @@ class ThreadTracker {
   // Whether it has not run since its first round, and the object of its wait cannot grow while it sleeps.
   bool is_unchanged(const SchedulerCounters& schedule) const {
     return !has_run() && schedule.run_count > 0 && schedule == first_counters_.schedule &&
+           !last_wait_.socket_option &&
            (is_library_thread() ||
             (last_wait_.byte_count == 0 && last_wait_.kind != evidence::WaitKind::kFile));
   }
@@ -118,6 +120,7 @@ class ThreadTracker {
   uint32_t round_count_ = 0;
   uint32_t transfer_round_count_ = 0;  // In which data moved within one call.
   bool has_unexplained_wake_ = false;  // Within one call, by data or by a timer.
+  uint64_t flushed_byte_count_ = 0;  // By any process of the node, while this thread waited for a writeback.
   TimePoint first_time_;
   TimePoint last_time_;
   TimePoint timer_expiry_ = kNever;  // Of the first wait that was seen.
@@ -156,8 +159,10 @@ class ThreadTracker {
   bool is_interpreting_ = false;  // In its last sample.
   bool has_used_cpu_ = false;     // In one round, more than its stops cost.
   bool has_read_clock_ = false;
+  bool has_guessed_wait_ = false;
   bool has_counter_ = false;  // Beside the index of its inner loop.
   bool has_unknown_registers_ = false;
+  bool needs_probed_registers_ = false;  // It sleeps, and no stop has revealed its registers.
   bool is_in_library_wait_ = true;  // In every sample, a package waits with a timeout for a parent or child.
 };
 

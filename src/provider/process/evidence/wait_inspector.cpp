@@ -47,7 +47,7 @@ std::vector<int> read_awaited_descriptors(unwind::Memory& memory, Shape shape, c
     return numbers;
   }
   const size_t bit_count = std::min<size_t>(static_cast<uint32_t>(arguments[0]), kMaxPollEntryCount);
-  for (const uint64_t address : {arguments[1], arguments[2]}) {
+  for (const uint64_t address : {arguments[1], arguments[2], arguments[3]}) {
     std::vector<uint64_t> words((bit_count + 63) / 64);
     memory.read_bytes(address, std::as_writable_bytes(std::span(words)));
     for (size_t number = 0; number < bit_count; ++number) {
@@ -57,13 +57,22 @@ std::vector<int> read_awaited_descriptors(unwind::Memory& memory, Shape shape, c
   return numbers;
 }
 
-// Adds the timeout that the socket `number` imposes on the call of `wait`.
-void add_socket_timeout(const Process& process, int number, MeasuredWait& wait) {
-  const bool is_receive = wait.system_call.starts_with("re") || wait.system_call.starts_with("accept") ||
-                          wait.system_call == "preadv2" || wait.system_call == "splice";
-  const auto timeout_ms = read_socket_timeout_ms(process, number, is_receive ? SO_RCVTIMEO : SO_SNDTIMEO);
-  wait.timeout_ms = timeout_ms.value_or(std::nullopt);
-  wait.has_unknown_timeout = !timeout_ms;
+// Returns the source and the destination of a call that moves data between two descriptors.
+std::optional<std::pair<int, int>> find_transfer_ends(uint64_t call, const Arguments& arguments) {
+  if (call == SYS_splice) return std::pair<int, int>(arguments[0], arguments[2]);
+  if (call == SYS_sendfile) return std::pair<int, int>(arguments[1], arguments[0]);
+  return std::nullopt;
+}
+
+// One call can wait for the writeback of a whole file without waking, and no counter of the process shows it.
+uint64_t read_flushed_byte_count(std::string_view call) {
+  if (call != "close" && call.find("sync") == call.npos) return 0;
+  constexpr std::string_view kPrefix = "\nnr_written ";
+  const std::string text = read_file("/proc/vmstat").value_or("");
+  const size_t offset = text.find(kPrefix);
+  return offset == text.npos
+             ? 0
+             : parse_leading_number(text.substr(offset + kPrefix.size())) * sysconf(_SC_PAGESIZE);
 }
 
 // In glibc's thread descriptor, the thread's ID shortly precedes the head of its robust mutexes.
@@ -106,25 +115,59 @@ MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
   Arguments arguments{};
   for (size_t index = 0; index < arguments.size(); ++index)
     arguments[index] = context->registers[arch::kArgumentRegisters[index]].value_or(0);
-  const CallType* type = find_call_type(*context->system_call, arguments);
+  const bool is_restarted = *context->system_call == SYS_restart_syscall;
+  const auto restarted_call =
+      is_restarted ? read_restarted_call(process_, thread_id, *context) : std::nullopt;
+  const CallType* type = find_call_type(restarted_call.value_or(*context->system_call), arguments);
   if (type == nullptr) {
     MeasuredWait wait{{.kind = WaitKind::kOther, .system_call = std::to_string(*context->system_call)}};
     wait.has_unknown_timeout = state != 'D';  // A wait with a timeout is interruptible.
     return wait;
   }
-  MeasuredWait wait = describe_arguments(thread_id, type->shape, arguments);
+  const auto ends = find_transfer_ends(type->number, arguments);
+  MeasuredWait wait = ends ? describe_transfer(thread_id, state, ends->first, ends->second)
+                           : describe_arguments(thread_id, type->shape, arguments);
   wait.system_call = type->name;
-  if ((wait.kind == WaitKind::kSocket || wait.kind == WaitKind::kConnection) &&
-      type->shape == Shape::kDescriptor && !type->name.starts_with("epoll"))
-    add_socket_timeout(process_, static_cast<int>(arguments[0]), wait);
+  if (!ends && type->shape == Shape::kDescriptor && !type->name.starts_with("epoll")) {
+    const bool is_receive =
+        type->name.starts_with("re") || type->name.starts_with("accept") || type->number == SYS_preadv2;
+    add_socket_option(thread_id, static_cast<int>(arguments[0]), is_receive, wait);
+  }
+  wait.flushed_byte_count = read_flushed_byte_count(type->name);
   if (const auto timeout_ms = read_call_timeout_ms(memory_, *type, arguments))
     wait.timeout_ms = std::min(*timeout_ms, wait.timeout_ms.value_or(UINT64_MAX));
   if (type->number == SYS_rt_sigtimedwait) {
     const uint64_t signals = memory_.read_value<uint64_t>(arguments[0]).value_or(UINT64_MAX);
     wait.has_unknown_timeout = (signals & get_signal_bit(SIGALRM)) != 0;
   }
+  // The arguments of a restarted nanosleep or futex also fit a poll, whose timeout is another argument.
+  wait.is_guessed = is_restarted && !restarted_call && type->shape != Shape::kPoll &&
+                    (type->number != SYS_clock_nanosleep || !wait.timeout_ms);
   if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
     wait.kind = WaitKind::kSignal;
+  return wait;
+}
+
+void WaitInspector::add_socket_option(pid_t thread_id, int number, bool is_receive,
+                                      MeasuredWait& wait) const {
+  if (wait.kind != WaitKind::kSocket && wait.kind != WaitKind::kConnection) return;
+  wait.socket_option = {number, read_descriptor_link(process_, thread_id, number),
+                        is_receive ? SO_RCVTIMEO : SO_SNDTIMEO};
+}
+
+MeasuredWait WaitInspector::describe_transfer(pid_t thread_id, char state, int source,
+                                              int destination) const {
+  MeasuredWait input = describe_descriptors(process_, thread_id, {source}, sources_);
+  MeasuredWait output = describe_descriptors(process_, thread_id, {destination}, sources_);
+  add_socket_option(thread_id, source, true, input);
+  add_socket_option(thread_id, destination, false, output);
+  // A wait for a file is uninterruptible, unlike one for a pipe or socket.
+  const auto get_likelihood = [&](const MeasuredWait& end) {
+    return std::pair((end.kind == WaitKind::kFile) == (state == 'D'), end.socket_option.has_value());
+  };
+  MeasuredWait wait = get_likelihood(output) >= get_likelihood(input) ? output : input;
+  wait.byte_count = input.byte_count + output.byte_count;
+  wait.has_unknown_count = input.has_unknown_count || output.has_unknown_count;
   return wait;
 }
 
@@ -138,7 +181,7 @@ MeasuredWait WaitInspector::describe_arguments(pid_t thread_id, Shape shape,
     case Shape::kFutex:
       return {describe_futex(thread_id, arguments)};
     case Shape::kFileLock:
-      return {describe_file_lock(process_, static_cast<int>(arguments[0]),
+      return {describe_file_lock(process_, thread_id, static_cast<int>(arguments[0]),
                                  static_cast<int>(arguments[1]) == F_OFD_SETLKW, sources_)};
     case Shape::kSleep:
       return {{WaitKind::kSleep}};
@@ -153,7 +196,8 @@ MeasuredWait WaitInspector::describe_arguments(pid_t thread_id, Shape shape,
     case Shape::kOther:
       return {{WaitKind::kOther}};
     default:
-      return describe_descriptors(process_, read_awaited_descriptors(memory_, shape, arguments), sources_);
+      return describe_descriptors(process_, thread_id, read_awaited_descriptors(memory_, shape, arguments),
+                                  sources_);
   }
 }
 

@@ -214,14 +214,24 @@ static void run_tested_request(void) {
   for (long count = 0; !is_done; sink = (double)++count) MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
 }
 
-static void run_sleeping_pollers(void) {
+static void poll_between_sleeps(void) {
   MPI_Request request;
   int is_done = 0;
-  if (enter_if_rank(1)) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Irecv(&is_done, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
   signal_if(1);
   for (long count = 0; !is_done; sink = (double)++count, usleep(5000))
     MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
+}
+
+// A healthy job that counts between its tests has the same evidence.
+static void run_sleeping_pollers(void) {
+  if (enter_if_rank(1)) MPI_Barrier(MPI_COMM_WORLD);
+  poll_between_sleeps();
+}
+
+static void run_sleeping_pollers_beside_stop(void) {
+  if (enter_if_rank(1)) raise(SIGSTOP);  // at sleeping_pollers_beside_stop
+  poll_between_sleeps();
 }
 
 // The index and the pointer have different steps, so two samples differ by more than one counter.
@@ -432,6 +442,7 @@ static const struct {
                  SCENARIO(stopped_rank),
                  SCENARIO(tested_request),
                  SCENARIO(sleeping_pollers),
+                 SCENARIO(sleeping_pollers_beside_stop),
                  SCENARIO(request_array),
                  SCENARIO(counted_request_array),
                  SCENARIO(counted_request_array_beside_barrier),

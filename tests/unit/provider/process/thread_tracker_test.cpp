@@ -91,5 +91,21 @@ TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
   }
 }
 
+TEST(ThreadTrackerTest, WritebackDuringAFlushExcludesAProof) {
+  ThreadSample sample = make_poll_sample(kFirstCallSite, 0);
+  sample.lines.back() = sample.wait.system_call = "close";
+  sample.frames.back().origin = CodeOrigin::kSystem;
+  sample.wait.kind = evidence::WaitKind::kFile;
+  for (const uint64_t bytes_per_round : {0, 1 << 20}) {
+    ThreadTracker tracker;
+    for (uint32_t round = 0; round < 4; ++round) {
+      sample.wait.flushed_byte_count = (1 << 30) + round * bytes_per_round;
+      tracker.add_round(round, std::vector{sample}, {}, std::nullopt);
+    }
+    EXPECT_EQ(tracker.describe_thread(true).moved_data,
+              bytes_per_round > 0 ? evidence::Volume::kUnknown : evidence::Volume::kNone);
+  }
+}
+
 }  // namespace
 }  // namespace tgfs::process
