@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kMaxCachedFilterCount = 16;
 // A filter with longer options stays cached only until the next one is created.
 constexpr size_t kMaxCachedSpecBytes = 16 << 10;
+// So does one with larger programs of regular expressions.
+constexpr uint64_t kMaxCachedProgramSize = 16 << 10;
+// RE2 caches up to 8 MiB of states for each expression, outside the budget.
+constexpr size_t kMaxCachedRegexFilterCount = 4;
 
 struct BuiltinFilter {
   std::string_view name;
@@ -90,8 +94,16 @@ Result<std::shared_ptr<Filter>> FilterFactory::get_filter(const FilterSpec& spec
   if (entry == cache.end()) {
     auto filter = state_->create_filter(spec);
     if (!filter) return filter;
-    std::erase_if(cache,
-                  [](const auto& other) { return encode_value(other.spec).size() > kMaxCachedSpecBytes; });
+    size_t regex_filter_count = 0;
+    for (auto other = cache.begin(); other != cache.end();) {
+      TransformChain chain;
+      other->filter->append_transforms(chain);
+      const bool is_evicted =
+          encode_value(other->spec).size() > kMaxCachedSpecBytes ||
+          chain.max_steps_per_byte > kMaxCachedProgramSize ||
+          (chain.max_steps_per_byte > 0 && ++regex_filter_count >= kMaxCachedRegexFilterCount);
+      other = is_evicted ? cache.erase(other) : other + 1;
+    }
     if (cache.size() == kMaxCachedFilterCount) cache.pop_back();
     entry = cache.insert(cache.end(), {spec, std::move(*filter)});
   }

@@ -3,6 +3,8 @@
 #include <re2/re2.h>
 
 #include "base/common/lines.h"
+#include "base/common/memory_budget.h"
+#include "base/common/parsing.h"
 #include "base/common/stack_formats.h"
 
 namespace tgfs {
@@ -10,6 +12,41 @@ namespace {
 
 constexpr size_t kMinCachedContentBytes = 256;
 constexpr size_t kMaxCacheEntryCount = 256;
+
+constexpr size_t kMaxExpressionBytes = size_t{512} << 10;
+constexpr uint64_t kMaxUnicodeClassCount = 2048;
+constexpr uint64_t kMaxTotalRepeatCount = 200'000;
+constexpr uint64_t kBytesPerInstruction = 16;
+
+// RE2 limits the size of a program, but not the time and memory that it takes to get there.
+Status check_expression_size(std::string_view expression) {
+  if (expression.size() > kMaxExpressionBytes)
+    return make_error(EINVAL, "a regular expression has at most {} bytes, got {}", kMaxExpressionBytes,
+                      expression.size());
+  uint64_t class_count = 0;
+  uint64_t repeat_count = 0;
+  for (size_t index = 0; index + 1 < expression.size(); ++index) {
+    const std::string_view rest = expression.substr(index + 1);
+    if (expression[index] == '\\') {
+      class_count += rest[0] == 'p' || rest[0] == 'P' ? 1 : 0;
+      index += rest.starts_with("x{") ? 2 : 1;
+    } else if (expression[index] == '-') {
+      class_count += rest.starts_with("\\x{") || static_cast<unsigned char>(rest[0]) >= 0x80 ? 1 : 0;
+    } else if (expression[index] == '{') {
+      // The larger bound of `{N}`, `{N,}` or `{N,M}`. RE2 refuses one above 1,000.
+      const std::string_view bounds = rest.substr(0, rest.find_first_not_of("0123456789,"));
+      const auto parse_bound = [](std::string_view text) {
+        return parse_unsigned<uint16_t>(text).value_or(0);
+      };
+      repeat_count += std::max(parse_bound(bounds.substr(0, bounds.find(','))),
+                               parse_bound(bounds.substr(bounds.find(',') + 1)));
+    }
+  }
+  if (class_count <= kMaxUnicodeClassCount && repeat_count <= kMaxTotalRepeatCount) return {};
+  return make_error(
+      EINVAL, "a regular expression has at most {} Unicode classes and {} counted repetitions, got {} and {}",
+      kMaxUnicodeClassCount, kMaxTotalRepeatCount, class_count, repeat_count);
+}
 
 }  // namespace
 
@@ -19,6 +56,7 @@ Result<LinePattern> LinePattern::compile(std::string_view expression, bool ignor
     pattern.literal_ = expression;
     return pattern;
   }
+  if (const Status status = check_expression_size(expression); !status) return forward_error(status);
   RE2::Options options(RE2::Quiet);
   options.set_never_nl(true);
   options.set_never_capture(true);
@@ -29,6 +67,10 @@ Result<LinePattern> LinePattern::compile(std::string_view expression, bool ignor
     return make_error(EINVAL, "invalid regular expression '{}': {}", expression,
                       RE2(std::string(expression), options).error());
   }
+  auto memory = reserve_memory(get_process_budget(), pattern.get_max_steps_per_byte() * kBytesPerInstruction,
+                               MemoryUse::kLongLivedControl);
+  if (!memory) return forward_error(memory);
+  pattern.regex_ = attach_reservation(std::move(pattern.regex_), std::move(*memory));
   for (const char* construct : {"\\A", "\\z", "\\C", "(?"})
     pattern.needs_single_lines_ |= expression.find(construct) != std::string_view::npos;
   return pattern;

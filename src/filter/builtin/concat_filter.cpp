@@ -40,22 +40,24 @@ class ConcatCollector final : public ClassCollector {
   }
 
   void render_classes(Format format, Output& output) override {
-    if (format == Format::kJson) {
-      output.append_json_array(list_members(), [&](const MemberContent& member) {
+    if (format == Format::kJson) output.append("[");
+    size_t index = 0;
+    visit_sorted_members(output, [&](const MemberContent& member) {
+      if (format == Format::kJson) {
+        output.start_json_element(index++);
         output.append(R"({"member": )");
         output.append_json_string(member.name);
         output.append(", ");
         output.append_json_content(member.content);
         output.append("}");
-      });
-    } else {
-      for (const MemberContent& member : list_members()) {
+      } else {
         output.append("member ");
         output.append_escaped(member.name);
         output.append("\n");
         output.append_indented_lines(member.content);
       }
-    }
+    });
+    if (format == Format::kJson) output.append("]");
   }
 
  private:
@@ -75,18 +77,35 @@ class ConcatCollector final : public ClassCollector {
     });
   }
 
-  std::vector<MemberContent> list_members() {
-    std::vector<MemberContent> members;
+  void visit_members(const std::function<void(MemberContent)>& visit) {
     apply_size_limit([&](std::string_view content, Range included, Range) {
-      for (uint64_t index = included.begin; index < included.end; ++index) {
-        members.push_back({get_members().names.get_name(static_cast<uint32_t>(index)), content});
-      }
+      for (uint64_t index = included.begin; index < included.end; ++index)
+        visit({get_members().names.get_name(static_cast<uint32_t>(index)), content});
     });
+  }
+
+  // Lists the members first, within the memory of `output`, only if the table has them in another order.
+  void visit_sorted_members(Output& output, const std::function<void(MemberContent)>& visit) {
     const auto is_before = [](const MemberContent& left, const MemberContent& right) {
       return strverscmp(left.name.c_str(), right.name.c_str()) < 0;
     };
-    if (!std::ranges::is_sorted(members, is_before)) std::ranges::stable_sort(members, is_before);
-    return members;
+    bool is_sorted = true;
+    uint64_t member_count = 0;
+    uint64_t list_bytes = 0;
+    MemberContent previous;
+    visit_members([&](MemberContent member) {
+      is_sorted &= member_count++ == 0 || !is_before(member, previous);
+      list_bytes += sizeof(member) * 3 / 2 + member.name.size();  // With the buffer of the sort.
+      previous = std::move(member);
+    });
+    if (is_sorted) return visit_members(visit);
+    output.claim_bytes(list_bytes);
+    std::vector<MemberContent> members;
+    members.reserve(member_count);
+    visit_members([&](MemberContent member) { members.push_back(std::move(member)); });
+    std::ranges::stable_sort(members, is_before);
+    for (MemberContent& member : members) visit(std::move(member));
+    output.release_bytes(list_bytes);
   }
 
   uint64_t max_bytes_;

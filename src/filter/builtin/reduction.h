@@ -18,7 +18,8 @@ namespace tgfs {
 //   void render(const State& state, const MemberTable& members, Format format, Output& output);
 //
 // An optional `void compact_state(State& state)` runs before a state is encoded or rendered. An error of
-// add_member fails that member, and leaves `state` unchanged.
+// add_member fails that member, and leaves `state` unchanged. A state that can be large needs
+// `static uint64_t count_state_bytes(const State& state)`.
 template <typename Reduction>
 class ReductionFilter : public Filter {
  public:
@@ -56,6 +57,12 @@ class ReductionFilter : public Filter {
         : filter_(filter), members_(members) {}
 
     Status add_state(std::string_view state) override { return filter_.merge_encoded(state_, state); }
+
+    uint64_t count_overhead_bytes() const override {
+      if constexpr (requires { Reduction::count_state_bytes(state_); })
+        return Reduction::count_state_bytes(state_);
+      return 0;
+    }
 
     Result<Chunks> render(Format format) override {
       return catch_decode_error([&]() -> Result<Chunks> {

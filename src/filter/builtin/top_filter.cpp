@@ -54,6 +54,16 @@ struct TopReduction {
     if (rows.size() > size_t{2} * kMaxRowCount) compact_state(rows);
   }
 
+  // The rendered rows take as much again.
+  static uint64_t count_state_bytes(const State& rows) {
+    uint64_t byte_count = rows.capacity() * sizeof(Row);
+    for (const Row& row : rows) {
+      for (const std::optional<std::string>& field : row.fields)
+        byte_count += 2 * (sizeof(field) + (field ? field->size() : 0));
+    }
+    return byte_count;
+  }
+
   void compact_state(State& rows) const {
     const auto end = rows.begin() + std::min<ptrdiff_t>(std::ssize(rows), row_count);
     std::ranges::partial_sort(rows, end, [this](const Row& left, const Row& right) {

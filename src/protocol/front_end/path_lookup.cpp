@@ -110,7 +110,9 @@ struct PathLookup::Query {
   RangeSet targets;
   Callback<Answer> on_done;
   uint64_t number = 0;
-  SharedReservation memory;  // Counts `states` and their merging.
+  SharedReservation memory;       // Counts `states` and their merging.
+  SharedReservation rank_memory;  // Counts `scattered_ranks`, and entries that are not yet in `states`.
+  std::map<std::string, std::vector<uint64_t>> scattered_ranks;  // By job.
   GatherId exchange = 0;
   std::vector<std::string> states;
   Coordinator::TimerId conflict_timer;
@@ -123,7 +125,7 @@ struct PathLookup::Query {
   }
 
   // Nodes often list the same names, so the states are merged before the budget refuses another.
-  Status add_listing(std::string_view state) {
+  Status add_runs(std::string_view state) {
     Status status = memory->grow(estimate_merge_bytes(state));
     if (!status && states.size() > 1) {
       const auto entries = merge_states();
@@ -132,6 +134,53 @@ struct PathLookup::Query {
       status = memory->resize(estimate_merge_bytes(states.front()) + estimate_merge_bytes(state));
     }
     return status.map([&] { states.emplace_back(state); });
+  }
+
+  // Ranks that are placed without a pattern form short runs on each node, and long ones only together.
+  Status add_listing(std::string_view state) {
+    constexpr uint32_t kMaxShortRunLength = 4;
+    ByteReader reader(state);
+    std::vector<ListingEntry> others;
+    for (size_t count = reader.read_count(); count > 0; --count) {
+      ListingEntry entry;
+      reader.read(entry);
+      const NameRun names = entry.names;
+      const bool is_rank_run = entry.attributes == kDirectoryAttributes && names.width == 1 &&
+                               names.prefix.empty() && names.suffix.empty();
+      if (is_rank_run && names.count <= kMaxShortRunLength) {
+        if (Status status = rank_memory->grow(2 * sizeof(uint64_t) * names.count); !status) return status;
+        std::vector<uint64_t>& ranks = scattered_ranks[entry.resolved_job_name];
+        for (uint64_t index = 0; index < names.count; ++index)
+          ranks.push_back(names.first + index * names.stride);
+      } else {
+        if (Status status = rank_memory->grow(2 * sizeof(entry)); !status) return status;
+        others.push_back(std::move(entry));
+      }
+    }
+    const std::string other_state = encode_value(others);
+    rank_memory->force_size(rank_memory->size() -
+                            2 * sizeof(ListingEntry) * std::exchange(others, {}).size());
+    return add_runs(other_state);
+  }
+
+  Status add_scattered_ranks() {
+    for (auto& [job_name, ranks] : std::exchange(scattered_ranks, {})) {
+      std::ranges::sort(ranks);
+      std::vector<ListingEntry> entries;
+      for (const uint64_t rank : ranks) {
+        if (!entries.empty() && rank <= entries.back().names.first + entries.back().names.count) {
+          entries.back().names.count = static_cast<uint32_t>(rank - entries.back().names.first + 1);
+          continue;
+        }
+        if (Status status = rank_memory->grow(2 * sizeof(ListingEntry)); !status) return status;
+        entries.push_back(
+            {.names = {.first = rank}, .attributes = kDirectoryAttributes, .resolved_job_name = job_name});
+      }
+      const std::string state = encode_value(std::exchange(entries, {}));
+      rank_memory->force_size(0);
+      if (Status status = add_runs(state); !status) return status;
+    }
+    return {};
   }
 
   Result<std::vector<ListingEntry>> merge_states() const {
@@ -160,17 +209,19 @@ struct PathLookup::Query {
 
 void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& targets,
                              const Deadlines& deadlines, const Members& members, Callback<Answer> on_done) {
-  const auto query =
-      std::make_shared<Query>(Query{path, targets, std::move(on_done), coordinator_.begin_operation(),
-                                    std::make_shared<MemoryReservation>(budget_)});
+  const auto query = std::make_shared<Query>(
+      Query{path, targets, std::move(on_done), coordinator_.begin_operation(),
+            std::make_shared<MemoryReservation>(budget_), std::make_shared<MemoryReservation>(budget_)});
   const auto finish_query = [this, query](const Coverage& coverage) {
     coordinator_.cancel_timer(query->conflict_timer);
     coordinator_.end_operation(query->number);
+    if (query->listing_status) query->listing_status = query->add_scattered_ranks();
     query->on_done(query->build_answer(coordinator_.get_roster(), coverage));
   };
   auto add_state = [this, query, is_listing, deadlines](std::string_view state) -> Status {
     if (is_listing) {
-      query->listing_status = catch_decode_error([&] { return query->add_listing(state); });
+      if (query->listing_status)
+        query->listing_status = catch_decode_error([&] { return query->add_listing(state); });
       if (!query->listing_status) coordinator_.finish_exchange(query->exchange);
       return {};
     }

@@ -6,6 +6,7 @@
 #include <ctime>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 namespace tgfs::fuse {
@@ -78,20 +79,25 @@ std::vector<InodePointer> InodeTable::find_working_directories() const {
 }
 
 void InodeTable::evict_inodes() {
-  std::vector<const Inode*> unused;
-  for (const auto& [id, inode] : inodes_) {
-    // The latest ones may be between a lookup and its open.
-    if (inode.use_count() == 1 && use_count_ - inode->last_use > inodes_.size() / 8)
-      unused.push_back(inode.get());
-  }
-  std::ranges::sort(unused, {},
-                    [](const Inode* inode) { return std::pair(inode->retention, inode->last_use); });
+  std::set<std::tuple<Retention, uint64_t, fuse_ino_t>> unused;
+  const uint64_t min_age = inodes_.size() / 8;  // The latest ones may be between a lookup and its open.
+  const auto add_if_unused = [&](fuse_ino_t id) {
+    const auto found = inodes_.find(id);
+    if (found != inodes_.end() && found->second.use_count() == 1 &&
+        use_count_ - found->second->last_use > min_age)
+      unused.emplace(found->second->retention, found->second->last_use, id);
+  };
+  for (const auto& [id, inode] : inodes_) add_if_unused(id);
   const uint64_t step_bytes = max_byte_count_ / 4;
   std::optional<std::vector<InodePointer>> pinned_inodes;
-  for (const Inode* inode : unused) {
-    if (memory_.size() <= max_byte_count_ - step_bytes) break;
-    if (inode->retention == Retention::kEntered && !pinned_inodes) pinned_inodes = find_working_directories();
-    if (inodes_.at(inode->id).use_count() == 1) erase_inode(*inode);
+  while (!unused.empty() && memory_.size() > max_byte_count_ - step_bytes) {
+    const auto [retention, last_use, id] = unused.extract(unused.begin()).value();
+    if (retention == Retention::kEntered && !pinned_inodes) pinned_inodes = find_working_directories();
+    const InodePointer& inode = inodes_.at(id);
+    if (inode.use_count() > 1) continue;
+    const fuse_ino_t parent_id = inode->parent->id;
+    erase_inode(*inode);
+    add_if_unused(parent_id);
   }
   eviction_byte_count_ = std::max(memory_.size() + step_bytes, max_byte_count_);
 }

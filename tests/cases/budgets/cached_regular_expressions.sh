@@ -1,9 +1,7 @@
 #!/bin/bash
-# Sixteen reads use distinct regular expressions with a counted Unicode class. The front end caches about 200 MiB of
-# compiled expressions outside its budget after the groups are closed. A read of 100 MB then takes it above 256 MiB.
-# With the defaults, every daemon must stay below 256 MiB. It may refuse the expressions.
+# Sixteen reads use distinct regular expressions with a counted Unicode class, and a read of 100 MB follows. With the
+# defaults, every daemon stays below 256 MiB.
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A node server caches the stack of each sleeping rank and charges it to its budget, but never evicts it. After reads of
-# deep stacks, with no file open, a read that fits in the budget fails with ENOMEM for as long as the ranks sleep.
-# Expected: caches give their memory back first.
-# expected_failure: strict
+# A node server caches the stack of each sleeping rank. After reads of deep stacks, that cache gives its memory back to
+# a read that fits in the budget.
 . "$CASE_COMMON"
 trigger=1
 { echo 'void call_0(void) { pause(); }'

@@ -1,9 +1,7 @@
 #!/bin/bash
-# One read with `filter=concat` of 8,192,000 short contents, which are within max_bytes and the limit on members.
-# Rendering first lists every member's name outside the memory budget. The read may succeed or fail with ENOMEM, but the
-# front end must stay below 256 MiB. With trigger=0 the filter is `classes`.
+# One read with `filter=concat` of 8,192,000 short contents, which are within max_bytes and the limit on members. The
+# read may succeed or fail with ENOMEM, but the front end stays below 256 MiB. With trigger=0 the filter is `classes`.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 256 --ranks-per-node 32000

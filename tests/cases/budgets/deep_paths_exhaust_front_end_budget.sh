@@ -1,10 +1,7 @@
 #!/bin/bash
-# The mount's inodes should take a 32nd of the budget, but each eviction removes only the leaves of the inode tree.
-# After `stat` of a deep directory on each of 40 nodes, the inodes fill the front end's budget, and reads fail with
-# ENOMEM although no file is open.
+# After `stat` of a deep directory on each of 40 nodes, the mount's inodes still leave the budget to reads.
 # user: root
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 directory=$(printf 'directory/%.0s' $(seq $((trigger ? 380 : 20))))

@@ -1,8 +1,7 @@
 #!/bin/bash
-# Listings work on a job of any size. If the 512,000 ranks are placed without a pattern, as by a rank file, each run of
-# a node takes 640 bytes of the budget, and the listing fails with ENOMEM. With trigger=0 the placement is cyclic.
+# A job's 512,000 ranks are placed without a pattern, as by a rank file. Its listing fits in the default budget. With
+# trigger=0 the placement is cyclic.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 python3 - "$trigger" > workload.json << 'END'

@@ -1,9 +1,7 @@
 #!/bin/bash
-# 64 clients read `top` with k=10000 while one rank is stuck, so their reads are pending together. The rows that a read
-# has collected are outside the memory budget. Each read may fail with ENOMEM, but the front end must stay below 256
-# MiB. With trigger=0, k is 10.
+# 64 clients read `top` with k=10000 while one rank is stuck, so their reads are pending together. Each read may fail
+# with ENOMEM, but the front end stays below 256 MiB. With trigger=0, k is 10.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 cat > workload.json << 'END'

@@ -22,6 +22,10 @@ SleepingStack find_sleeping_stack(const StackRead& read) {
   return previous.counters == counters ? previous : SleepingStack{counters};
 }
 
+StackSetPointer get_cached_stacks(const SleepingStack& stack) {
+  return stack.cache ? stack.cache->get_stacks() : nullptr;
+}
+
 // `missing_rules` lacked call frame information during the capture.
 Result<Bytes> format_stacks(const StackRead& read, const StackSetPointer& stacks,
                             symbols::CodeAddresses missing_rules, QueryContext& queries) {
@@ -46,7 +50,8 @@ Result<Bytes> format_stacks(const StackRead& read, const StackSetPointer& stacks
 StepTask<Result<Bytes>> capture_stacks(StackRead read, QueryContext& queries, bool defers_release) {
   CaptureTarget& target = *read.target;
   SleepingStack sleeping_stack = find_sleeping_stack(read);
-  if (sleeping_stack.stacks) co_return format_stacks(read, sleeping_stack.stacks, {}, queries);
+  if (const StackSetPointer cached = get_cached_stacks(sleeping_stack))
+    co_return format_stacks(read, cached, {}, queries);
   auto address_space = open_address_space(*target.process, *read.modules);
   if (!address_space) co_return forward_error(address_space);
   symbols::QueriedRules rules(queries);
@@ -84,7 +89,7 @@ StepTask<Result<Bytes>> capture_stacks(StackRead read, QueryContext& queries, bo
         {ETIMEDOUT, "a page of code has not arrived from its file system, so frames may be missing"});
   // Otherwise a later read could unwind the stack better.
   if (sleeping_stack.counters.run_count != 0 && stacks->is_small() && queries.is_decided() && has_all_code) {
-    sleeping_stack.stacks = stacks;
+    sleeping_stack.cache = std::make_shared<CachedStackSet>(stacks);
     const std::lock_guard lock(target.mutex);
     std::swap(target.sleeping_stacks[static_cast<size_t>(read.view)], sleeping_stack);
   }
@@ -100,7 +105,7 @@ Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext
       return capture_stacks(read, queries, /*defers_release=*/false).take_result();
     });
   }
-  if (const StackSetPointer stacks = find_sleeping_stack(read).stacks)
+  if (const StackSetPointer stacks = get_cached_stacks(find_sleeping_stack(read)))
     return format_stacks(read, stacks, {}, queries);
   std::atomic<Duration>& read_time = target.read_times[static_cast<size_t>(read.selection)];
   if (read_time.load() == Duration()) read_time = kFirstReadTime;

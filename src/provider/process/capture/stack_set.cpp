@@ -53,6 +53,36 @@ Status StackSet::add_stack(size_t thread_index, unwind::Stack stack) {
   return memory_.resize(memory_.size() + byte_count);
 }
 
+uint64_t StackSet::release_memory() {
+  const uint64_t size = memory_.size();
+  memory_.force_size(0);
+  return size;
+}
+
+CachedStackSet::CachedStackSet(const std::shared_ptr<StackSet>& stacks) {
+  if (const uint64_t size = stacks->release_memory(); get_process_budget()->reserve_cached_bytes(size)) {
+    stacks_ = stacks;
+    byte_count_ = size;
+  }
+  get_process_budget()->add_cache(*this);
+}
+
+CachedStackSet::~CachedStackSet() {
+  get_process_budget()->remove_cache(*this);
+  get_process_budget()->release_cached_bytes(byte_count_);
+}
+
+std::shared_ptr<const StackSet> CachedStackSet::get_stacks() {
+  const std::lock_guard lock(mutex_);
+  return stacks_;
+}
+
+void CachedStackSet::evict_older_half() {
+  const std::lock_guard lock(mutex_);
+  stacks_.reset();
+  get_process_budget()->release_cached_bytes(std::exchange(byte_count_, 0));
+}
+
 Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_headers,
                                     QueryContext& queries) const {
   const Digest key = compute_array_digest(

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <mutex>
 
 #include "base/common/memory_budget.h"
 #include "provider/symbols/stack_text.h"
@@ -19,6 +20,8 @@ class StackSet {
   bool is_small() const { return frame_count_ <= kMaxSmallFrameCount; }
   // Names each distinct frame once. Equal sets share their text.
   Result<Bytes> format_text(symbols::FrameStyle style, bool has_thread_headers, QueryContext& queries) const;
+  // Ends the reservation, and returns its size.
+  uint64_t release_memory();
 
  private:
   static constexpr size_t kMaxSmallFrameCount = 1024;
@@ -32,6 +35,26 @@ class StackSet {
   size_t frame_count_ = 0;
   Digest digest_;  // Independent of the order in which the stacks were added.
   MemoryReservation memory_{get_process_budget()};
+};
+
+// Keeps a set in the free part of the process's budget, until a reservation needs the memory. Thread-safe.
+class CachedStackSet final : private EvictableMemory {
+ public:
+  // Takes over the memory of `stacks`.
+  explicit CachedStackSet(const std::shared_ptr<StackSet>& stacks);
+  CachedStackSet(const CachedStackSet&) = delete;
+  CachedStackSet& operator=(const CachedStackSet&) = delete;
+  ~CachedStackSet() override;
+
+  // Returns null after the eviction.
+  std::shared_ptr<const StackSet> get_stacks();
+
+ private:
+  void evict_older_half() override;
+
+  std::mutex mutex_;
+  std::shared_ptr<const StackSet> stacks_;
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace tgfs::process

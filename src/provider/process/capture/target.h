@@ -14,7 +14,7 @@
 
 namespace tgfs::process {
 
-class StackSet;
+class CachedStackSet;
 
 struct ThreadRecord {
   // Hints from the last capture. A wrong one costs only time.
@@ -43,7 +43,7 @@ enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
 // The stack of a main thread that was asleep.
 struct SleepingStack {
   SchedulerCounters counters;  // From before the capture.
-  std::shared_ptr<const StackSet> stacks;
+  std::shared_ptr<CachedStackSet> cache;
 };
 
 struct CaptureTarget {
