@@ -165,6 +165,23 @@ END
 }
 list_contacted_hosts() { sort -u contacted_hosts | xargs; }
 
+# Usage: start_hosts NAME... Each host has its own PID and UTS namespaces, which the mock ssh enters.
+start_hosts() {
+  local host
+  for host; do
+    unshare --uts --pid --fork --mount-proc bash -c "hostname $host; touch host.$host; while :; do sleep 600; done" &
+    wait_until has_files 1 "host.$host"
+    pgrep -P $! > "host.$host"
+  done
+  export TGFS_SSH_COMMAND=$PWD/mock_ssh
+  cat > mock_ssh << 'END'
+#!/bin/bash
+while [[ $1 == -* ]]; do [[ $1 == -[lop] ]] && shift; shift; done
+exec nsenter --target "$(cat "/tmp/case/host.$1")" --pid --mount --uts sh -c "${*:2}"
+END
+  chmod +x mock_ssh
+}
+
 use_unprivileged_user() { as_user=(setpriv --reuid=nobody --regid=nogroup --clear-groups); }
 
 # Serves `storage` at `remote` through bindfs, which stands for NFS or Lustre. Needs root.

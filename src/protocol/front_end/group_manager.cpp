@@ -179,7 +179,7 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
   const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode, *filter) : nullptr;
   start_open(
-      coordinator_, job_history_, {path, mode, first_read},
+      coordinator_, job_history_, {path, mode, first_read, resources_.budget},
       [this, path, first_read,
        deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
        on_done = std::move(on_done)](Result<OpenedGroup> group) {

@@ -1,17 +1,27 @@
 #include "protocol/front_end/job_history.h"
 
 #include <algorithm>
+#include <span>
 
 namespace tgfs {
 
 uint32_t JobHistory::update_size(const std::string& job_name, uint32_t size,
-                                 const std::set<uint64_t>& run_ids) {
-  JobObservations& job = update_job(job_name);
-  const bool is_same_run =
-      std::ranges::any_of(run_ids, [&](uint64_t id) { return job.run_ids.contains(id); });
-  job.estimated_size = is_same_run ? std::max(job.estimated_size, size) : size;
-  job.run_ids = run_ids;
-  return job.estimated_size;
+                                 const std::set<uint64_t>& run_ids, bool has_missing_nodes) {
+  constexpr size_t kMaxRunCount = 16;
+  std::vector<JobRun>& runs = update_job(job_name).runs;
+  const auto same_run = std::ranges::find_if(runs, [&](const JobRun& run) {
+    return std::ranges::any_of(run_ids, [&](uint64_t id) { return run.run_ids.contains(id); });
+  });
+  // All that was seen since this run began belongs to it.
+  JobRun current{size, run_ids};
+  for (JobRun& run : std::span(same_run, runs.end())) {
+    current.estimated_size = std::max(current.estimated_size, run.estimated_size);
+    current.run_ids.merge(run.run_ids);
+  }
+  // A missing node may show later that an earlier run is this one.
+  runs.erase(has_missing_nodes ? same_run : runs.begin(), runs.end());
+  if (runs.size() == kMaxRunCount) runs.erase(runs.begin());
+  return runs.emplace_back(std::move(current)).estimated_size;
 }
 
 void JobHistory::add_ambiguous_rank(const std::string& job_name, uint32_t rank, const RangeSet& nodes) {

@@ -4,15 +4,19 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/sets/range_set.h"
 
 namespace tgfs {
 
-struct JobObservations {
-  // Of a job without a stated size: one more than the highest rank of the run that has `run_ids`.
-  uint32_t estimated_size = 0;
+struct JobRun {
+  uint32_t estimated_size = 0;  // One more than the highest rank.
   std::set<uint64_t> run_ids;
+};
+
+struct JobObservations {
+  std::vector<JobRun> runs;  // Of a job without a stated size, oldest first. They may turn out to be one.
   // These ranks stay ambiguous until all of `claiming_nodes` have answered or were removed.
   RangeSet ambiguous_ranks;
   RangeSet claiming_nodes;
@@ -22,7 +26,8 @@ struct JobObservations {
 class JobHistory {
  public:
   // Returns the largest `size` of the job's run. The run is new if no node has kept its element of `run_ids`.
-  uint32_t update_size(const std::string& job_name, uint32_t size, const std::set<uint64_t>& run_ids);
+  uint32_t update_size(const std::string& job_name, uint32_t size, const std::set<uint64_t>& run_ids,
+                       bool has_missing_nodes);
   void add_ambiguous_rank(const std::string& job_name, uint32_t rank, const RangeSet& nodes);
   // Returns null for a job without observations.
   JobObservations* find_job(const std::string& job_name);

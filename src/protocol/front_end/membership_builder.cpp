@@ -21,6 +21,27 @@ void append_runs(std::vector<NameRun>& runs, std::span<const NameRun> more, uint
   for (; repeat_count > 0 && !more.empty(); --repeat_count) runs.insert(runs.end(), more.begin(), more.end());
 }
 
+// Appends `more` for each node of `span`, and the node of each new run to `nodes`.
+void append_span_runs(std::vector<NameRun>& runs, std::vector<NodeId>& nodes, const OpenSpan& span,
+                      std::span<const NameRun> more) {
+  for (uint32_t offset = 0; offset < span.node_count && !more.empty(); ++offset) {
+    append_runs(runs, more);
+    nodes.resize(runs.size(), span.first_node + offset);
+  }
+}
+
+// Returns the elements of `nodes` whose element of `runs` has a name at `indexes`. The first name has
+// `first_index`.
+RangeSet find_run_nodes(std::span<const NameRun> runs, std::span<const NodeId> nodes, const RangeSet& indexes,
+                        uint64_t first_index) {
+  RangeSet found;
+  for (size_t index = 0; index < runs.size(); first_index += runs[index++].count) {
+    if (!(indexes & RangeSet::from_range(first_index, first_index + runs[index].count)).empty())
+      found.insert(nodes[index]);
+  }
+  return found;
+}
+
 bool extend_run(NameRun& run, const NameRun& next) {
   if (run.width == 0 || next.first != run.first + uint64_t{run.count} * run.stride ||
       uint64_t{run.count} + next.count > NameSet::kMaxSize ||
@@ -114,6 +135,15 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
   return expected;
 }
 
+// The roster has one entry for all nodes of a lost roster that have not joined again.
+uint64_t count_further_unknown_nodes(const Roster& roster) {
+  if (roster.get_unknown_nodes().empty()) return 0;
+  uint64_t counted = 1;
+  roster.get_nodes().for_each(
+      [&](uint64_t node) { counted += roster.get_entries()[node].is_from_lost_roster ? 1 : 0; });
+  return std::max(roster.get_summary().node_count, counted) - counted;
+}
+
 }  // namespace
 
 Status MembershipBuilder::add_records(std::string_view state) {
@@ -145,7 +175,8 @@ void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRu
 }
 
 void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& record) {
-  append_runs(excluded_, record.excluded, span.node_count);
+  append_span_runs(excluded_, excluded_nodes_, span, record.excluded);
+  append_span_runs(claimed_ranks_, claiming_nodes_, span, record.claimed_ranks);
   for (const Absence& absence : record.undecided) add_cause(undecided_, span, absence);
   for (const Absence& absence : record.absent_ranks) {
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
@@ -180,15 +211,16 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
   JobSurvey survey = build_survey(membership->table);
   if (const Status status = remove_other_jobs(path, *membership); !status) return forward_error(status);
   if (is_exclusive_) remove_ambiguous_ranks(*membership, roster);
+  remove_members_of_ambiguous_ranks(path, *membership);
   record_ambiguous_ranks(path, *membership, targets.missing_nodes);
   remove_ranks_claimed_by(targets.missing_nodes, path, *membership);
-  apply_earlier_job_sizes();
+  apply_earlier_job_sizes(!targets.missing_nodes.empty());
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);
   explain_missing_members(path, *missing, roster, targets.undecided);
   membership->undecided = std::move(targets.undecided);
-  membership->shares = compute_shares(path, *membership, targets.count);
+  membership->shares = compute_shares(path, *membership, targets.count, roster);
   if (!is_exclusive_) qualify_duplicates(membership->table, roster);
   return membership;
 }
@@ -244,8 +276,16 @@ Status MembershipBuilder::remove_other_jobs(const Path& path, Membership& member
   const std::optional<JobConflict> conflict = find_job_conflict(path, names);
   if (!conflict) return {};
   if (!conflict->exact_name) return tl::unexpected(conflict->cause);
+  const RangeSet& job_nodes = nodes_by_resolved_job_.at(*conflict->exact_name);
+  size_t claim_count = 0;
+  for (size_t index = 0; index < claimed_ranks_.size(); ++index) {
+    if (!job_nodes.contains(claiming_nodes_[index])) continue;
+    claiming_nodes_[claim_count] = claiming_nodes_[index];
+    claimed_ranks_[claim_count++] = claimed_ranks_[index];
+  }
+  claimed_ranks_.resize(claim_count);
   const MemberTable& table = membership.table;
-  const RangeSet other_nodes = membership.nodes - nodes_by_resolved_job_.at(*conflict->exact_name);
+  const RangeSet other_nodes = membership.nodes - job_nodes;
   if (other_nodes.empty()) return {};
   RangeSet indexes;
   other_nodes.for_each(
@@ -267,9 +307,11 @@ void MembershipBuilder::remove_ambiguous_ranks(Membership& membership, const Ros
     append_runs(runs, list_undecided_names());
     claims = NameTable(std::move(runs));
   }
-  const RangeSet ambiguous = claims.find_duplicates() & all;
+  const RangeSet duplicates = claims.find_duplicates();
+  const RangeSet ambiguous = duplicates & all;
   if (ambiguous.empty()) return;
-  AffectedNames affected{table.names.select_runs(ambiguous)};
+  AffectedNames affected{table.names.select_runs(ambiguous),
+                         find_run_nodes(excluded_, excluded_nodes_, duplicates, table.names.size())};
   ambiguous.for_each([&](uint64_t index) { affected.nodes.insert(table.get_node(index)); });
   const std::string nodes = roster.format_names(affected.nodes);
   const Error cause{ENOTUNIQ,
@@ -278,6 +320,29 @@ void MembershipBuilder::remove_ambiguous_ranks(Membership& membership, const Ros
                                 nodes)};
   undecided_[cause] = std::move(affected);
   membership = select_indexes(membership, all - ambiguous);
+}
+
+void MembershipBuilder::remove_members_of_ambiguous_ranks(const Path& path, Membership& membership) {
+  if (claimed_ranks_.empty() || rank_depth_ >= path.components.size()) return;
+  const NameTable claims(claimed_ranks_);
+  const RangeSet duplicates = claims.find_duplicates();
+  if (duplicates.empty()) return;
+  std::set<std::string> ambiguous_claims;
+  duplicates.for_each([&](uint64_t index) { ambiguous_claims.insert(claims.get_name(index)); });
+  const auto selector_count = std::ranges::count(std::span(path.components).first(rank_depth_ + 1), true,
+                                                 &PathComponent::is_selector);
+  const NameTable& names = membership.table.names;
+  RangeSet ambiguous;
+  for (uint32_t index = 0; index < names.size(); ++index) {
+    const std::string name = '/' + names.get_name(index) + '/';
+    size_t end = 0;
+    for (auto count = selector_count; count > 0; --count) end = name.find('/', end + 1);
+    if (ambiguous_claims.contains(name.substr(0, end + 1))) ambiguous.insert(index);
+  }
+  if (ambiguous.empty()) return;
+  undecided_[{ENOTUNIQ, "ambiguous: more than one process claims the rank"}] = {
+      names.select_runs(ambiguous), find_run_nodes(claimed_ranks_, claiming_nodes_, duplicates, 0)};
+  membership = select_indexes(membership, RangeSet::from_range(0, names.size()) - ambiguous);
 }
 
 std::optional<std::pair<std::string, uint32_t>> MembershipBuilder::identify_rank(
@@ -292,8 +357,9 @@ std::optional<std::pair<std::string, uint32_t>> MembershipBuilder::identify_rank
 void MembershipBuilder::record_ambiguous_ranks(const Path& path, const Membership& membership,
                                                const RangeSet& missing_nodes) {
   // Every claimant of a selected rank matches a path that ends with the rank or with one of its files.
-  const bool has_all_claims = !membership.nodes.empty() && nodes_by_resolved_job_.size() == 1 &&
-                              rank_depth_ < path.components.size() &&
+  // With `where`, a rank whose claimants are all rejected is not reported as ambiguous.
+  const bool has_all_claims = path.options.where.empty() && !membership.nodes.empty() &&
+                              nodes_by_resolved_job_.size() == 1 && rank_depth_ < path.components.size() &&
                               rank_depth_ + 2 >= path.components.size() &&
                               has_literal_component(path, 0, kJobsDirectory);
   JobObservations* job = has_all_claims ? history_.find_job(nodes_by_resolved_job_.begin()->first) : nullptr;
@@ -336,13 +402,14 @@ void MembershipBuilder::remove_ranks_claimed_by(const RangeSet& missing_nodes, c
 }
 
 // A node on which all ranks have exited no longer has the job.
-void MembershipBuilder::apply_earlier_job_sizes() {
+void MembershipBuilder::apply_earlier_job_sizes(bool has_missing_nodes) {
   if (run_ids_by_job_.empty()) return;
   for (auto& [selector_index, scopes] : scopes_) {
     for (auto& [prefix, scope] : scopes) {
       const auto run_ids = run_ids_by_job_.find(scope.job_name);
       if (is_job_without_size(scope) && run_ids != run_ids_by_job_.end())
-        scope.job_size = history_.update_size(scope.job_name, scope.job_size, run_ids->second);
+        scope.job_size =
+            history_.update_size(scope.job_name, scope.job_size, run_ids->second, has_missing_nodes);
     }
   }
 }
@@ -396,7 +463,7 @@ void MembershipBuilder::explain_missing_members(const Path& path, const std::vec
 }
 
 std::vector<Share> MembershipBuilder::compute_shares(const Path& path, const Membership& membership,
-                                                     uint64_t target_count) const {
+                                                     uint64_t target_count, const Roster& roster) const {
   const Undecided& undecided = membership.undecided;
   const uint64_t decided_count = membership.table.names.size() + count_names(excluded_);
   const bool has_job = has_scope(is_job);
@@ -406,8 +473,12 @@ std::vector<Share> MembershipBuilder::compute_shares(const Path& path, const Mem
   // A node that the selector names counts even if the roster lacks it.
   const bool has_named_nodes =
       !is_merged_path(path) && path.components.size() > 1 && path.components[1].names;
+  // A literal name stands for one node at most.
+  const bool is_one_node =
+      !is_merged_path(path) && path.components.size() > 1 && !path.components[1].is_selector;
+  const uint64_t further_count = is_one_node ? 0 : count_further_unknown_nodes(roster);
   const uint64_t node_count =
-      has_named_nodes ? count_names(path.components[1].names->get_runs()) : target_count;
+      has_named_nodes ? count_names(path.components[1].names->get_runs()) : target_count + further_count;
   const uint64_t reached_count = target_count - undecided.missing_nodes.count;
   shares.push_back({reached_count, node_count - reached_count, "nodes"});
   return shares;

@@ -34,6 +34,9 @@ class MembershipBuilder {
   WriteAccess get_write_access() const { return write_access_; }
   // See OpenRecord::is_exclusive.
   bool is_exclusive() const { return is_exclusive_; }
+  uint64_t count_storage_bytes() const {
+    return (runs_.size() + excluded_.size() + claimed_ranks_.size()) * sizeof(NameRun);
+  }
   bool has_excluded_match() const { return !excluded_.empty(); }
 
  private:
@@ -65,18 +68,20 @@ class MembershipBuilder {
   Status remove_other_jobs(const Path& path, Membership& membership);
   // Moves each rank that several processes claim from `membership` to `undecided_`.
   void remove_ambiguous_ranks(Membership& membership, const Roster& roster);
+  // As `remove_ambiguous_ranks`, for members below a rank that its other claimant may lack.
+  void remove_members_of_ambiguous_ranks(const Path& path, Membership& membership);
   // Returns the job name and the rank of the match `name`, if it is below a rank.
   std::optional<std::pair<std::string, uint32_t>> identify_rank(const Path& path,
                                                                 std::string_view name) const;
   void record_ambiguous_ranks(const Path& path, const Membership& membership, const RangeSet& missing_nodes);
   // Moves each rank whose other claimant was on one of `missing_nodes` from `membership` to `undecided_`.
   void remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path, Membership& membership);
-  void apply_earlier_job_sizes();
+  void apply_earlier_job_sizes(bool has_missing_nodes);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
   void explain_missing_members(const Path& path, const std::vector<NameRun>& missing, const Roster& roster,
                                Undecided& undecided) const;
-  std::vector<Share> compute_shares(const Path& path, const Membership& membership,
-                                    uint64_t target_count) const;
+  std::vector<Share> compute_shares(const Path& path, const Membership& membership, uint64_t target_count,
+                                    const Roster& roster) const;
   std::vector<NameRun> list_undecided_names() const;
   bool has_scope(bool (*predicate)(const SelectorScope&)) const;
 
@@ -84,6 +89,9 @@ class MembershipBuilder {
   std::vector<NodeRuns> nodes_;
   std::vector<NameRun> runs_;
   std::vector<NameRun> excluded_;
+  std::vector<NodeId> excluded_nodes_;  // One for each element of `excluded_`.
+  std::vector<NameRun> claimed_ranks_;  // See OpenRecord.
+  std::vector<NodeId> claiming_nodes_;  // One for each element of `claimed_ranks_`.
   Causes undecided_;
   Causes absent_ranks_;
   Causes unidentified_ranks_;

@@ -12,13 +12,30 @@ struct OpenContext {
   Path path;
   OpenMode mode = OpenMode::kRead;
   RangeSet targets;
-  MembershipBuilder builder;
+  std::optional<MembershipBuilder> builder;  // Empty after the open, or once `memory` has refused it.
+  SharedReservation memory;
+  Status memory_status;
+
+  Status add_records(std::string_view state) {
+    if (!builder) return {};
+    Status status = builder->add_records(state);
+    // Building the membership copies the names.
+    memory_status = memory->resize(2 * builder->count_storage_bytes());
+    if (memory_status) return status;
+    release_builder();
+    return {};
+  }
+
+  void release_builder() {
+    builder.reset();
+    memory.reset();
+  }
 };
 
 tl::unexpected<Error> explain_empty_group(const OpenContext& context, const Undecided& undecided) {
   const std::string path = format_components(context.path);
   const std::string& where = context.path.options.where;
-  return make_no_match_error(context.builder.has_excluded_match()
+  return make_no_match_error(context.builder->has_excluded_match()
                                  ? fmt::format("no match of '{}' satisfies where={}", path, where)
                                  : fmt::format("nothing matches '{}'", path),
                              undecided);
@@ -30,7 +47,7 @@ Status decide_single_file(const OpenContext& context, const Roster& roster, Memb
     return make_error(EISDIR, "several nodes have '{}', so it is a directory of {}",
                       format_components(context.path), roster.format_names(membership.nodes));
   }
-  if (!context.builder.is_exclusive() && !membership.undecided.empty())
+  if (!context.builder->is_exclusive() && !membership.undecided.empty())
     return make_shared_file_error(context.path, membership.undecided);
   // A node on which the rank is ambiguous answers with this error, whatever another node has.
   for (const ErrorRecord& cause : membership.undecided.causes) {
@@ -49,7 +66,8 @@ RangeSet find_answering_nodes(const Coverage& coverage) {
 
 Result<Membership> finish_open(OpenContext& context, const Roster& roster, const Coverage& coverage) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
-  auto membership = context.builder.build_membership(
+  if (!context.memory_status) return forward_error(context.memory_status);
+  auto membership = context.builder->build_membership(
       context.path, roster,
       {context.targets.size(), context.targets - find_answering_nodes(coverage),
        find_missing_nodes(roster, context.targets, coverage)});
@@ -63,7 +81,7 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, const
       return forward_error(status);
   }
   if ((context.mode == OpenMode::kWrite || context.mode == OpenMode::kCreate) &&
-      context.builder.get_write_access() == WriteAccess::kNone) {
+      context.builder->get_write_access() == WriteAccess::kNone) {
     return make_error(EACCES, "'{}' is not writable", format_components(context.path));
   }
   if (const Status status = check_quorum(context.path.options.quorum, *membership); !status)
@@ -103,9 +121,10 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
                 Callback<OpenedGroup> on_done) {
-  const auto& [path, mode, first_read] = parameters;
+  const auto& [path, mode, first_read, budget] = parameters;
   const auto context = std::make_shared<OpenContext>(
-      OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history)});
+      OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
+                  std::make_shared<MemoryReservation>(budget, choose_memory_use(path, mode))});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
   auto report_group = [&coordinator, context, number,
@@ -114,8 +133,9 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     // matches until the close, but is no target of the group's operations.
     coordinator.end_operation(number);
     auto membership = finish_open(*context, coordinator.get_roster(), coverage);
-    if (membership)
-      return on_done(OpenedGroup{number, std::move(*membership), context->builder.get_write_access()});
+    const WriteAccess access = membership ? context->builder->get_write_access() : WriteAccess::kNone;
+    context->release_builder();
+    if (membership) return on_done(OpenedGroup{number, std::move(*membership), access});
     coordinator.remove_group(number);
     on_done(forward_error(membership));
   };
@@ -124,7 +144,7 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                 .body = OpenOperation{format_components(node_path), mode, path.options.where},
                 .targets = context->targets,
                 .deadlines = coordinator.compute_deadlines(path.options.get_open_timeout()),
-                .on_state = [context](std::string_view state) { return context->builder.add_records(state); },
+                .on_state = [context](std::string_view state) { return context->add_records(state); },
                 .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
   std::get<OpenOperation>(open.body).memory_use = choose_memory_use(path, mode);

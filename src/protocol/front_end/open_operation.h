@@ -19,6 +19,7 @@ struct OpenParameters {
   const Path& path;
   OpenMode mode = OpenMode::kRead;
   std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
+  std::shared_ptr<MemoryBudget> budget;
 };
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,

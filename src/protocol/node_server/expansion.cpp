@@ -83,6 +83,7 @@ class PathWalker {
       is_exclusive_ |= job->has_value();
       auto child = find_child(*entry, component.text, depth);
       if (!child) return ignore_absence(child.error());
+      if (*job) add_claim(depth, prefix_);
       parent = std::exchange(entry, std::move(*child));
     }
     return depth == path_.components.size() ? add_match(entry, *parent) : visit_file(entry, *parent, depth);
@@ -121,6 +122,14 @@ class PathWalker {
     return job;
   }
 
+  // Two claimants of the rank at `depth` can have different children, so the matches need not show the
+  // conflict.
+  void add_claim(size_t depth, const std::string& prefix) {
+    if (is_merged_ && depth + 2 < path_.components.size() &&
+        path_.components[depth + 1].matches_name("children"))
+      append_name(expansion_.record.claimed_ranks, '/' + prefix);
+  }
+
   void add_absent_ranks(const JobRanks& job, const PathComponent& component, bool includes_unidentified) {
     for (const auto& [rank, cause] : job.absent_ranks) {
       if (!rank && !includes_unidentified) continue;
@@ -128,6 +137,9 @@ class PathWalker {
       if (rank) {
         const std::string name = std::to_string(*rank);
         if (!component.matches_name(name)) continue;
+        if (cause.code == ENOTUNIQ)
+          add_claim(&component - path_.components.data(),
+                    component.is_selector ? prefix_ + name + '/' : prefix_);
         append_name(absence.names, component.is_selector ? prefix_ + name : get_match_name());
       }
       expansion_.record.absent_ranks.push_back(std::move(absence));
@@ -163,6 +175,7 @@ class PathWalker {
       if (names && !names->contains(child.name)) continue;
       is_exclusive_ = was_exclusive || (job && is_rank_name(*job, child.name));
       Status status = capture_name(child.name, [&] {
+        if (job && is_rank_name(*job, child.name)) add_claim(depth, prefix_);
         auto entry = find_child(*directory, child.name, depth);
         return entry ? visit_entry(std::move(*entry), directory, depth + 1)
                      : add_failed_lookup(entry.error());

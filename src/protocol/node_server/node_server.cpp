@@ -223,9 +223,10 @@ TimePoint NodeServer::finish_event() {
 void NodeServer::reconcile_session() {
   const SessionState& session = get_session();
   queries_.set_session(session);
-  // Groups outlive an epoch, which a front end may raise while they are open. A group of an earlier front end
-  // can have the ID of an open one, but is never addressed: only an open, which replaces it, adds a node.
-  runner_.retain_groups(session.open_groups);
+  // Groups outlive an epoch, which a front end may raise while they are open. Each front end numbers its own.
+  const bool is_same_front_end =
+      std::exchange(group_front_end_id_, session.front_end_id) == session.front_end_id;
+  runner_.retain_groups(is_same_front_end ? session.open_groups : RangeSet());
   // Invariant: an entry is erased only when its requests are refused, so no repeat finds the ledger empty.
   std::erase_if(ledger_, [&session](const auto& entry) {
     return !session.is_pending(entry.first.first, entry.first.second);

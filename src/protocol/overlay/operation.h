@@ -140,13 +140,16 @@ struct OpenRecord {
   std::vector<SelectorScope> scopes;
   std::string resolved_job_name;  // JobRanks::name of the one job that the path leads to, or empty.
   uint32_t rank_depth = 0;        // The index of the component that names ranks in a merged path, or 0.
+  // For a path into `children/`: each selected rank of the node, as `/` and the matches of the selectors up
+  // to it.
+  std::vector<NameRun> claimed_ranks;
 
   // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
   TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
-              resolved_job_name, rank_depth, job_names, stopped_indexes)
+              resolved_job_name, rank_depth, claimed_ranks, job_names, stopped_indexes)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.

@@ -1,10 +1,7 @@
 #!/bin/bash
-# 32 clients select scattered ranks of a job of 512,000 with `where`, each with its own bound. The names that a pending
-# open collects are outside the memory budget, so the front end grows with the number of clients. Each call may succeed
-# or fail with ENOMEM, but the front end must stay below 256 MiB. With trigger=0 the clients select as many consecutive
-# ranks.
+# 32 clients select scattered ranks of a job of 512,000 with `where`, each with its own bound. Each call may succeed or
+# fail with ENOMEM, but the front end stays below 256 MiB. With trigger=0 the clients select as many consecutive ranks.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 512 --ranks-per-node 1000
