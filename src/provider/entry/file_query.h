@@ -55,8 +55,11 @@ struct LabelOrigin {
   std::vector<uint32_t> sources;  // All source files of the module, sorted, or none.
   uint16_t machine = 0;
   bool is_program = false;
+  bool is_static = false;         // A function of such a program may come from any library.
+  uint64_t size = 0;              // Of the function.
+  std::vector<uint32_t> exports;  // The symbols of a small library, sorted, or none.
 
-  TGFS_FIELDS(build, address, path, module, source, sources, machine, is_program)
+  TGFS_FIELDS(build, address, path, module, source, sources, machine, is_program, is_static, size, exports)
 };
 
 // Asks the front end to append the label of `owner`, a function of one build, to an answer. An owner keeps

@@ -24,9 +24,12 @@ constexpr uint64_t kLargeTableBytes = 65536 * sizeof(Elf64_Sym);
 
 // The name of each source file costs a read.
 constexpr size_t kMaxSourceCount = 64;
+constexpr size_t kMaxExportCount = 128;
+constexpr size_t kMaxExportNameBytes = 16 << 10;
 
 // These are in every module, or stand for several source files.
 const re2::LazyRE2 kToolchainSource{R"(|<.*>|.*\.o|.*crt.*|(abi-note|init|elf-init|static-reloc)\.[cS])"};
+const re2::LazyRE2 kToolchainSymbol{"_init|_fini|_edata|_+(bss_)?(start|end)_*"};
 // Versions of the C library distribute their functions differently over these files.
 const re2::LazyRE2 kCLibrary{R"((lib(c|dl|pthread|rt)|ld)[-.].*)"};
 const re2::LazyRE2 kVersionSuffix{R"((\.|-\d|-[0-9a-f]{8}\.).*)"};
@@ -50,9 +53,33 @@ LabelOrigin describe_module(const unwind::LoadedFile& file) {
                      .is_program = image.header.e_entry != 0 && name.find(".so") == std::string::npos};
   if (RE2::FullMatch(name, *kCLibrary)) name = "libc";
   RE2::Replace(&name, *kVersionSuffix, "");
-  // A function of a statically linked program may come from any library.
-  if (!origin.is_program || image.find_segment(PT_INTERP) != nullptr) origin.module = digest_name(name);
+  origin.module = digest_name(name);
+  origin.is_static = origin.is_program && image.find_segment(PT_INTERP) == nullptr;
   return origin;
+}
+
+// Without the symbols that depend on the toolchain or on the optimization.
+std::vector<uint32_t> digest_exports(ElfFile& file) {
+  const Section* table = file.find_section(SHT_DYNSYM);
+  if (table == nullptr || table->header.sh_size > kMaxExportCount * sizeof(Elf64_Sym) ||
+      table->header.sh_link >= file.get_sections().size())
+    return {};
+  const Elf64_Shdr& strings = file.get_sections()[table->header.sh_link].header;
+  if (strings.sh_type != SHT_STRTAB || strings.sh_size > kMaxExportNameBytes) return {};
+  std::vector<Elf64_Sym> symbols(table->header.sh_size / sizeof(Elf64_Sym));
+  std::string names(strings.sh_size, '\0');
+  file.read_bytes(table->header.sh_offset,
+                  {reinterpret_cast<char*>(symbols.data()), std::span(symbols).size_bytes()});
+  file.read_bytes(strings.sh_offset, names);
+  std::set<uint32_t> exports;
+  for (const Elf64_Sym& symbol : symbols) {
+    if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_BIND(symbol.st_info) != STB_GLOBAL ||
+        symbol.st_name >= names.size())
+      continue;
+    if (const std::string_view name = &names[symbol.st_name]; !RE2::FullMatch(name, *kToolchainSymbol))
+      exports.insert(digest_name(name));
+  }
+  return {exports.begin(), exports.end()};
 }
 
 // An answer is the encoded FoundSymbol::end, followed by the label.
@@ -111,6 +138,8 @@ class NameTable final : public FileTable {
       sources.insert(digest_source_name(name));
     sources.erase(0);
     origin_.sources.assign(sources.begin(), sources.end());
+    if (file_ && !origin_.is_program && origin_.module != digest_name("libc"))
+      origin_.exports = digest_exports(*file_);
   }
 
   // Copies of a file without a build ID are different subjects, so an owner consists of what copies share.
@@ -133,6 +162,7 @@ class NameTable final : public FileTable {
         claim.origin.source = digest_source_name(symbol.source_name);
       }
       claim.origin.address = symbol.start;
+      claim.origin.size = symbol.end - symbol.start;
       return claim;
     }
     const Digest owner = compute_owner(question.address, has_build_id ? "" : read_code(question.address));

@@ -171,7 +171,11 @@ class PathTracer {
       if (instruction->is_call()) return_addresses_.push_back(address);
       if (!is_probe_loop && !follow_transfer(*instruction, state)) return;
       is_probe_loop = instruction->kind == InstructionKind::kTestStackLimit && !state.is_dynamic;
-      if (address == function_end_) return;  // After a call that does not return.
+      // After a call that does not return. But the call frame information of `clone` ends before its system
+      // call.
+      if (address == function_end_ &&
+          code_.read_value<std::decay_t<decltype(arch::kSystemCallCode)>>(address) != arch::kSystemCallCode)
+        return;
     }
   }
 

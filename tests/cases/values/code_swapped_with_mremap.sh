@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank maps two libraries itself, and moves each to one address with mremap before it calls it. call_sea calls only
 # solve_sea, and call_ice only solve_ice. No stack pairs a caller with the other library's function.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 for name in sea ice; do

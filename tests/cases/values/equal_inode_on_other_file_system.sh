@@ -2,7 +2,6 @@
 # A rank has loaded a library without a build ID. A new release is then mounted over its directory, in which the library
 # has equal headers and the same inode number, but another function name. The stack never has the new name.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user

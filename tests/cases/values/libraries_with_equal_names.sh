@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two ranks wait in different functions `solve` of two unrelated libraries, ocean/libmodel.so and ice/libmodel.so, each
 # built from its own model.c. Different functions have different labels, so the ranks form two classes.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then source_name=model; else source_name=ice_model; fi

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank creates and joins threads in a loop. Each stack that ends in clone3 has pthread_create and its caller
 # create_worker, or is marked as truncated.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O0 -fno-inline << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two ranks run unrelated static programs, `ocean` and `ice`, and each waits in its own function `solve`. Different
 # functions have different labels, so the ranks form two classes, as they do with dynamic linking.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 link_options=()

@@ -38,4 +38,6 @@ inline uint64_t strip_signature(uint64_t return_address) {
   return return_address;
 }
 
+inline constexpr std::array<uint8_t, 4> kSystemCallCode = {0x01, 0x00, 0x00, 0xd4};
+
 }  // namespace tgfs::arch

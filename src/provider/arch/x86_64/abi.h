@@ -36,4 +36,6 @@ inline constexpr uint64_t kPthreadThreadIdOffset = 720;
 // Return addresses have no signature.
 inline uint64_t strip_signature(uint64_t return_address) { return return_address; }
 
+inline constexpr std::array<uint8_t, 2> kSystemCallCode = {0x0f, 0x05};
+
 }  // namespace tgfs::arch

@@ -52,6 +52,17 @@ std::optional<unwind::ElfImage> read_image(unwind::Memory& memory, const Mapping
   return has_code ? image : std::nullopt;
 }
 
+// The loader gives each segment a mapping of its own. A program that maps a file as a whole may also move it
+// with mremap, which causes no page fault.
+bool is_movable(const Mapping& mapping, const MappedFile& file) {
+  const auto starts_in_mapping = [&](const Elf64_Phdr& segment) {
+    return segment.p_type == PT_LOAD &&
+           file.load_bias + segment.p_vaddr - mapping.start < mapping.end - mapping.start;
+  };
+  return mapping == file.mapping &&
+         std::ranges::count_if(file.code->get_image().segments, starts_in_mapping) > 1;
+}
+
 const Mapping* find_mapping(const std::vector<Mapping>& mappings, uint64_t address) {
   const auto found = std::ranges::upper_bound(mappings, address, {}, &Mapping::end);
   return found != mappings.end() && found->start <= address ? &*found : nullptr;
@@ -136,6 +147,12 @@ std::optional<unwind::Stack> AddressSpace::unwind_snapshot(const unwind::Registe
   if (std::exchange(epoch_.has_generated_function, false)) {
     epoch_.jit_objects = {};
     is_proven = is_proven && is_thread_paused();
+  }
+  // The code at an address without a mapping may have moved since the snapshot.
+  const bool is_unmapped = !stack.frames.empty() && stack.frames.back().text == "[invalid address]";
+  if (std::exchange(epoch_.has_movable_code, false) || is_unmapped) {
+    is_proven = is_proven && is_thread_paused();
+    epoch_.is_layout_fresh = false;
   }
   // The descriptors may be those of a thread that has exited, or of memory that has outlived an execve.
   if (is_proven && !stack.is_complete && has_earlier_descriptors_) {
@@ -297,7 +314,18 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
   }
   epoch_.check_time = std::max(epoch_.check_time, slot.check.end_time);
   if (!*slot.file) return unwind::CodeRegion{nullptr, std::string(kGeneratedCodeFrame)};
-  epoch_.regions.push_back({mapping->start, mapping->end, *slot.file});
+  if (is_movable(*mapping, **slot.file)) {
+    epoch_.has_movable_code = true;
+    const MappedFile& file = **slot.file;
+    if (!has_mapping(*mapping) ||
+        memory_->read_with_timeout(file.fingerprint_address, file.fingerprint.size()) != file.fingerprint) {
+      has_code_changed_ = true;
+      const std::lock_guard lock(layout_->mutex);
+      *shared_slot = {};
+    }
+  } else {
+    epoch_.regions.push_back({mapping->start, mapping->end, *slot.file});
+  }
   return unwind::CodeRegion{*slot.file};
 }
 

@@ -94,6 +94,7 @@ class AddressSpace : public unwind::CodeMap {
     std::vector<Region> regions;
     std::array<std::unique_ptr<symbols::JitObjects>, 2> jit_objects;  // As Runtimes::jit_descriptors.
     bool has_generated_function = false;
+    bool has_movable_code = false;
     // The file that `is_still_loaded` has last accepted, and the miss count of `pages_` then.
     std::pair<const unwind::LoadedFile*, size_t> verified_pages;
   } epoch_;

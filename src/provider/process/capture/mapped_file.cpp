@@ -1,5 +1,9 @@
 #include "provider/process/capture/mapped_file.h"
 
+#include <sys/mman.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
 #include <filesystem>
 
 #include "provider/process/capture/remote_memory.h"
@@ -34,9 +38,22 @@ std::vector<std::string> list_candidate_paths(const MappedFile& file) {
   return paths;
 }
 
-bool is_mapped_inode(const FileAttributes& attributes, const Mapping& mapping) {
+// On overlayfs and Btrfs, `stat` and `maps` give a file different devices. So this asks `maps`.
+std::optional<uint64_t> find_mapped_device(const FileDescriptor& inode) {
+  const FileDescriptor file(open(get_descriptor_path(inode).c_str(), O_RDONLY | O_CLOEXEC));
+  void* page = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file.get(), 0);
+  if (page == MAP_FAILED) return std::nullopt;
+  const std::vector<Mapping> mappings = parse_mappings(read_file("/proc/thread-self/maps").value_or(""));
+  munmap(page, 1);
+  const auto mapping =
+      std::ranges::upper_bound(mappings, reinterpret_cast<uint64_t>(page), {}, &Mapping::end);
+  return mapping == mappings.end() ? std::nullopt : std::optional(mapping->device);
+}
+
+bool is_mapped_inode(const FileDescriptor& inode, const FileAttributes& attributes, const Mapping& mapping) {
   // overlayfs may store a layer's number in the high bits of an inode number.
-  return static_cast<uint32_t>(attributes.inode) == static_cast<uint32_t>(mapping.inode);
+  return static_cast<uint32_t>(attributes.inode) == static_cast<uint32_t>(mapping.inode) &&
+         (attributes.device == mapping.device || find_mapped_device(inode) == mapping.device);
 }
 
 }  // namespace
@@ -48,7 +65,7 @@ std::optional<FileAttributes> read_file_attributes(const FileDescriptor& file) {
     return std::nullopt;
   const auto convert_time = [](statx_timestamp time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; };
   return FileAttributes{status.stx_ino, status.stx_size, convert_time(status.stx_ctime),
-                        convert_time(status.stx_mtime)};
+                        convert_time(status.stx_mtime), makedev(status.stx_dev_major, status.stx_dev_minor)};
 }
 
 std::string get_file_path(const Mapping& mapping) {
@@ -68,7 +85,7 @@ Result<FileDescriptor> MappedFile::open_file() const {
     // The change time would not do: a new hard link changes it too.
     const bool is_overwritten = attributes && attributes->modification_time_ns != found->modification_time_ns;
     // With a build ID, a copy that has taken the file's path is as good as the file.
-    if (notes == nullptr && (!is_mapped_inode(*found, mapping) || is_overwritten)) continue;
+    if (notes == nullptr && (!is_mapped_inode(inode, *found, mapping) || is_overwritten)) continue;
     FileDescriptor file(open(get_descriptor_path(inode).c_str(), O_RDONLY | O_CLOEXEC));
     if (has_bytes(file, 0, {reinterpret_cast<const char*>(&image.header), sizeof(image.header)}) &&
         (notes == nullptr ||
@@ -81,7 +98,7 @@ Result<FileDescriptor> MappedFile::open_file() const {
 InodePointer MappedFile::find_inode() const {
   for (const std::string& candidate : list_candidate_paths(*this)) {
     auto inode = std::make_shared<const FileDescriptor>(open(candidate.c_str(), O_PATH | O_CLOEXEC));
-    if (const auto found = read_file_attributes(*inode); found && is_mapped_inode(*found, mapping))
+    if (const auto found = read_file_attributes(*inode); found && is_mapped_inode(*inode, *found, mapping))
       return inode;
   }
   return nullptr;

@@ -17,6 +17,7 @@ struct FileAttributes {
   uint64_t size = 0;
   int64_t change_time_ns = 0;
   int64_t modification_time_ns = 0;
+  uint64_t device = 0;  // Unlike the others, differs between hosts.
 
   bool operator==(const FileAttributes&) const = default;
 };
