@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/common/file_descriptor.h"
+#include "base/common/parsing.h"
 #include "runtime/session/trusted_path.h"
 
 namespace tgfs {
@@ -31,11 +32,18 @@ Status write_to_stream(int descriptor, const std::string& path, std::string_view
   return {};
 }
 
-std::optional<int> find_standard_stream(const struct stat& status) {
+// Returns N for /dev/fd/N or /proc/self/fd/N.
+std::optional<int> parse_descriptor_path(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!std::filesystem::equivalent(path.parent_path(), "/proc/self/fd", error)) return std::nullopt;
+  return parse_unsigned<int>(path.filename().string());
+}
+
+// Returns the descriptor that the resolved `path` names, or the standard stream that has it open.
+std::optional<int> find_open_descriptor(const std::string& path) {
+  if (const auto descriptor = parse_descriptor_path(path)) return descriptor;
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
-    struct stat output {};
-    if (fstat(stream, &output) == 0 && output.st_dev == status.st_dev && output.st_ino == status.st_ino)
-      return stream;
+    if (is_file_of_descriptor(path, stream)) return stream;
   }
   return std::nullopt;
 }
@@ -43,6 +51,7 @@ std::optional<int> find_standard_stream(const struct stat& status) {
 // Follows the symbolic links of the last component. The result need not exist.
 Result<std::string> resolve_output_path(std::filesystem::path path) {
   for (int link_count = 0; link_count < kMaxLinkCount; ++link_count) {
+    if (parse_descriptor_path(path)) return path.string();
     struct stat status {};
     if (lstat(path.c_str(), &status) != 0 || !(S_ISLNK(status.st_mode) || S_ISFIFO(status.st_mode)))
       return path.string();
@@ -57,6 +66,13 @@ Result<std::string> resolve_output_path(std::filesystem::path path) {
 }
 
 }  // namespace
+
+bool is_file_of_descriptor(const std::string& path, int descriptor) {
+  struct stat named {};
+  struct stat opened {};
+  return stat(path.c_str(), &named) == 0 && fstat(descriptor, &opened) == 0 &&
+         named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
+}
 
 Status write_private_file(const std::string& path, std::string_view content, IfExists if_exists) {
   if (struct stat existing{}; lstat(path.c_str(), &existing) == 0) {
@@ -78,10 +94,10 @@ Status write_private_file(const std::string& path, std::string_view content, IfE
 Status write_output_file(const std::string& path, std::string_view content) {
   const Result<std::string> target = resolve_output_path(path);
   if (!target) return forward_error(target);
+  if (const auto descriptor = find_open_descriptor(*target))
+    return write_to_stream(*descriptor, path, content);
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return write_private_file(*target, content, IfExists::kReplace);
-  if (const auto stream = find_standard_stream(status)) return write_to_stream(*stream, path, content);
-  if (!S_ISCHR(status.st_mode) && !S_ISFIFO(status.st_mode))
+  if (stat(path.c_str(), &status) != 0 || (!S_ISCHR(status.st_mode) && !S_ISFIFO(status.st_mode)))
     return write_private_file(*target, content, IfExists::kReplace);
   // With O_NONBLOCK, the open of a FIFO without a reader fails instead of blocking.
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
@@ -92,9 +108,13 @@ Status write_output_file(const std::string& path, std::string_view content) {
 Status check_output_file(const std::string& path) {
   const Result<std::string> target = resolve_output_path(path);
   if (!target) return forward_error(target);
+  if (const auto descriptor = find_open_descriptor(*target)) {
+    const int flags = fcntl(*descriptor, F_GETFL);
+    if (flags >= 0 && (flags & O_ACCMODE) != O_RDONLY) return {};
+    return make_error(EBADF, "cannot write {}: descriptor {} is not open for writing", path, *descriptor);
+  }
   std::filesystem::path written_path = std::filesystem::path(*target).replace_filename(".");
   if (struct stat status{}; stat(path.c_str(), &status) == 0) {
-    if (find_standard_stream(status)) return {};
     if (S_ISCHR(status.st_mode) || S_ISFIFO(status.st_mode)) {
       written_path = path;
     } else if (!S_ISREG(status.st_mode)) {

@@ -16,9 +16,11 @@ enum class IfExists : uint8_t { kReplace, kKeep };
 Status write_private_file(const std::string& path, std::string_view content, IfExists if_exists);
 
 // The same for a `path` that the user has named. It follows symbolic links, and writes to a character device,
-// a FIFO or a standard stream in place. Returns EACCES for another user's link or FIFO.
+// a FIFO, a standard stream or /dev/fd/N in place. Returns EACCES for another user's link or FIFO.
 Status write_output_file(const std::string& path, std::string_view content);
 // Returns the error that the permissions and the type of `path` would give write_output_file. Writes nothing.
 Status check_output_file(const std::string& path);
+
+bool is_file_of_descriptor(const std::string& path, int descriptor);
 
 }  // namespace tgfs

@@ -9,6 +9,7 @@
 #include "base/common/child_process.h"
 #include "base/common/file_descriptor.h"
 #include "runtime/session/session_directory.h"
+#include "runtime/session/trusted_path.h"
 #include "tgfs/stacks/cleanup_process.h"
 
 namespace tgfs::stacks {
@@ -35,9 +36,28 @@ struct TemporarySession {
   std::unique_ptr<CleanupProcess> cleanup;  // Runs `tgfs down` and removes `directory`.
 };
 
+// In a container, /tmp can be read-only or lack the sticky bit. Returns the error of /tmp if no parent is
+// usable.
+Result<std::string> create_private_directory() {
+  Status first_status;
+  for (const char* parent :
+       std::initializer_list<const char*>{"/tmp", std::getenv("TMPDIR"), "/var/tmp", "/dev/shm"}) {
+    if (parent == nullptr || parent[0] != '/') continue;
+    std::string path = fmt::format("{}/tgfs-stacks-XXXXXX", parent);
+    const bool is_created = mkdtemp(path.data()) != nullptr;
+    const Status status =
+        is_created ? check_private_directory(path, "session directory") : make_system_error(path);
+    if (status) return path;
+    if (is_created) rmdir(path.c_str());
+    if (first_status) first_status = status;
+  }
+  return forward_error(first_status);
+}
+
 Result<TemporarySession> start_temporary_session(std::vector<std::string> launch_arguments) {
-  std::string directory = "/tmp/tgfs-stacks-XXXXXX";
-  if (mkdtemp(directory.data()) == nullptr) return make_system_error(directory);
+  const Result<std::string> created = create_private_directory();
+  if (!created) return forward_error(created);
+  const std::string& directory = *created;
   auto cleanup = CleanupProcess::start([&] {
     Status status = run_subcommand("down", directory, {});
     std::error_code error;

@@ -1,6 +1,7 @@
 // `tgfs watch`, which waits beside a job until it hangs.
 #include <re2/re2.h>
 
+#include <csignal>
 #include <thread>
 
 #include "runtime/session/private_file.h"
@@ -67,8 +68,14 @@ Result<ExitStatus> report_hang(client::Session& session, const std::string& sess
   // The job is hung whether or not the report can be saved, and the text then is all that remains of it.
   const Status saved = write_output_file(options.output_path, render_json(*report));
   print_diagnostic(saved ? "saved the report in " + options.output_path : saved.error().message);
-  if (const Status written = write_output(join_chunks(render_text(*report, {}))); !written)
+  const std::string content = join_chunks(render_text(*report, {}));
+  std::string_view text = content;
+  // Text after the JSON would make the report unreadable.
+  if (is_file_of_descriptor(options.output_path, STDOUT_FILENO)) {
+    write_all(STDERR_FILENO, text);
+  } else if (const Status written = write_output(text); !written) {
     print_diagnostic(written.error().message);
+  }
   return ExitStatus::kHung;
 }
 
@@ -173,6 +180,8 @@ Result<ExitStatus> run_watch(const CommandContext& context, const WatchOptions& 
     return make_error(EINVAL, "--after must be at least 1s, got {}", format_duration(options.hang_timeout));
   return run_in_session(context, options.launch_arguments,
                         [&](client::Session& session, const std::string& session_directory) {
+                          // The exit status matters also if the reader of an output has exited.
+                          std::signal(SIGPIPE, SIG_IGN);
                           return watch_job(session, session_directory, options);
                         });
 }
