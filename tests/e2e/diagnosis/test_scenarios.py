@@ -18,6 +18,7 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
 RANK_COUNT = 4
+IS_EMULATED = "TGFS_TEST_GUEST" in os.environ
 NOT_HUNG = "progressing|undetermined"
 # Each value is a pattern of the verdict, and the first suspect.
 MPI_SCENARIOS = {
@@ -113,7 +114,8 @@ UNDECIDABLE_SCENARIOS = BREAKPOINT_SCENARIOS if platform.machine() == "aarch64" 
 def diagnose_job(session, has_perf):
     wrapper = [] if has_perf else [sys.executable, Path(__file__).parents[1] / "without_new_system_calls.py"]
     subprocess.run([*wrapper, session.program, "up"], env=session.environment, check=True)
-    report = session.run_json("diagnose", "--interval=150ms", "--timeout=60s", "--format", "json")
+    options = ["--timeout=60s"] if IS_EMULATED else []
+    report = session.run_json("diagnose", "--interval=150ms", *options, "--format", "json")
     print(report["diagnosis"])
     return report["diagnosis"]
 
@@ -134,7 +136,8 @@ def build_program(program, *command):
 def check_diagnosis(session, directory, source, scenario, expected, has_perf=True):
     (directory / "started").touch()
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
-    verdict, culprits = ("undetermined", None) if scenario in UNDECIDABLE_SCENARIOS else expected
+    is_undecidable = scenario in (UNDECIDABLE_SCENARIOS if has_perf else BREAKPOINT_SCENARIOS)
+    verdict, culprits = ("undetermined", None) if is_undecidable else expected
     diagnosis = diagnose_job(session, has_perf)
     assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
@@ -143,7 +146,7 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     if platform.machine() == "aarch64" and scenario == "inherited_lock":
         # `flock` keeps its return address in a register that /proc does not show.
         assert "[unknown function]" in diagnosis["suspects"][0]["frames"]
-    elif numbers and scenario not in UNDECIDABLE_SCENARIOS:
+    elif numbers and not is_undecidable:
         frames = "\n".join(diagnosis["suspects"][0]["frames"])
         assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
 
@@ -164,7 +167,9 @@ def test_mpi_job(session, tmp_path, scenario, implementation):
 
 
 @pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
-@pytest.mark.parametrize("scenario", ["cyclic_list", "tested_request", "sleep_until_deadline"])
+@pytest.mark.parametrize(
+    "scenario", ["cyclic_list", "tested_request", "sleep_until_deadline"] if IS_EMULATED else MPI_SCENARIOS
+)
 @run_in_pid_namespace
 def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
     check_mpi_job(session, tmp_path, scenario, implementation, has_perf=False)
