@@ -17,6 +17,16 @@ from tgfs_testing import BUILD_DIRECTORY, Session, SimulatedCluster, generate_wo
 os.environ.setdefault("TGFS_LIBRARY", str(BUILD_DIRECTORY / "lib/libtgfs.so"))  # For `import tgfs`.
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """With TGFS_FORBID_SKIPS, a test that lacks a prerequisite fails, unless it has the mark `may_skip`."""
+    report = (yield).get_result()
+    is_skipped = report.skipped and not hasattr(report, "wasxfail")
+    if is_skipped and "TGFS_FORBID_SKIPS" in os.environ and not item.get_closest_marker("may_skip"):
+        report.outcome = "failed"
+        report.longrepr = f"TGFS_FORBID_SKIPS is set: {report.longrepr[2]}"
+
+
 @pytest.fixture
 def register_session():
     """A function that registers a Session for clean-up. A failed test shows the session's logs."""

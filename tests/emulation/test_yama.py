@@ -18,7 +18,10 @@ USER_ID = 1000
 ALLOW_TRACING = [str(TGFS_PROGRAM), "allow-tracing"]
 SLEEP = ["python3", "-c", "import time; print(flush=True); time.sleep(1000)"]
 
-pytestmark = pytest.mark.skipif("TGFS_TEST_GUEST" not in os.environ, reason="needs scripts/run-in-guest")
+pytestmark = [
+    pytest.mark.skipif("TGFS_TEST_GUEST" not in os.environ, reason="needs scripts/run-in-guest"),
+    pytest.mark.may_skip,
+]
 
 
 @pytest.fixture(autouse=True)

@@ -139,6 +139,7 @@ def test_new_file_gets_the_requested_mode(cluster, directories, flags):
     assert {(path / "private").stat().st_mode & 0o777 for path in directories.paths} == {0o700}
 
 
+@pytest.mark.may_skip
 @run_in_pid_namespace
 def test_lookup_triggers_an_automount(session, tmp_path):
     """debugfs mounts tracefs on `tracing` on demand, as autofs mounts a home directory."""
