@@ -1,12 +1,21 @@
 """Several machines form one simulated cluster."""
 
+import secrets
+
+import pytest
 from host_network import HOSTS
 
 from tgfs_testing import expand_names, wait_until
 
 
-def test_machines_join_a_front_end(network):
-    key_file = network.write_file("session_key", "5a" * 32, 0o600)
+@pytest.fixture
+def session_key():
+    """A key and an address identify a session, also in /var/tmp, which all networks of this machine share."""
+    return secrets.token_hex(32)
+
+
+def test_machines_join_a_front_end(network, session_key):
+    key_file = network.write_file("session_key", session_key, 0o600)
     options = ["--simulate", 3 * len(HOSTS), "--fan-out", 3, "--key-file", key_file]
     output = network.run_command(
         "tgfs", "up", "--front-end-only", "--listen", "0.0.0.0:7000", *options
@@ -25,8 +34,8 @@ def test_machines_join_a_front_end(network):
     assert (report["status"], report["member_count"]) == ("complete", 32 * 3 * len(HOSTS))
 
 
-def test_machine_that_is_cut_off_costs_only_its_own_nodes(network):
-    key_file = network.write_file("session_key", "5a" * 32, 0o600)
+def test_machine_that_is_cut_off_costs_only_its_own_nodes(network, session_key):
+    key_file = network.write_file("session_key", session_key, 0o600)
     options = ["--simulate", 27, "--fan-out", 3, "--key-file", key_file]
     network.run_command("tgfs", "up", "--front-end-only", "--listen", "0.0.0.0:7000", *options)
     options += ["--role", "simulation", "--join", "192.0.2.1:7000", "--detach"]
@@ -47,14 +56,14 @@ def test_machine_that_is_cut_off_costs_only_its_own_nodes(network):
     network.run_command("tgfs", "status", "--wait", "60s")
 
 
-def test_daemons_that_are_cut_off_during_down_end_when_they_return(network):
+def test_daemons_that_are_cut_off_during_down_end_when_they_return(network, session_key):
     options = [
         "--simulate",
         9,
         "--fan-out",
         3,
         "--key-file",
-        network.write_file("session_key", "5a" * 32, 0o600),
+        network.write_file("session_key", session_key, 0o600),
     ]
     network.run_command("tgfs", "up", "--front-end-only", "--listen", "0.0.0.0:7000", *options)
     options += ["--role", "simulation", "--join", "192.0.2.1:7000", "--detach"]
@@ -68,10 +77,10 @@ def test_daemons_that_are_cut_off_during_down_end_when_they_return(network):
     wait_until(lambda: not network.list_tgfs_processes(), timeout_s=30)
 
 
-def test_front_end_without_its_directory_notices_daemons_that_are_all_silent(network):
-    key = ["--key-file", network.write_file("home/session_key", "5a" * 32, 0o600)]
+def test_front_end_without_its_directory_notices_daemons_that_are_all_silent(network, session_key):
+    key = ["--key-file", network.write_file("home/session_key", session_key, 0o600)]
     start_front_end = ["tgfs", "up", "--front-end-only", "--listen", "0.0.0.0:7000", *key]
-    key = ["--key-file", network.write_file("session_key", "5a" * 32, 0o600)]  # Each host has its own home.
+    key = ["--key-file", network.write_file("session_key", session_key, 0o600)]  # Each host has its own home.
     start_nodes = ["tgfsd", "--role=simulation", "--simulate=4", "--join=192.0.2.1:7000", "--detach", *key]
     network.run_command(*start_front_end)
     network.run_command(*start_nodes, "--daemons=sim[0-2]", host=HOSTS[0])
