@@ -23,7 +23,9 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
     return update.is_snapshot ? session.save_state(SavedState::kRoster, update.bytes)
                               : session.append_state(SavedState::kRoster, update.bytes);
   };
+  const uint64_t time_us = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   return FrontEndConfig{.epoch = *epoch,
+                        .start_time_us = time_us,
                         .fan_out = options.fan_out,
                         .expected_nodes = options.expected_nodes,
                         .has_fixed_port = settings.listen_address.get_port() != 0,
@@ -31,7 +33,6 @@ Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const
                         .save_roster = save_roster};
 }
 
-// Returns null unless a successor could take this front end's daemons without its session directory.
 Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions& options,
                                                              const DaemonSettings& settings,
                                                              DaemonRuntime& runtime, FrontEndConfig& config) {
@@ -42,7 +43,6 @@ Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions
     if (!saved) return forward_error(saved);
   }
   const std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
-  if (key_file.empty() && options.key_file.empty()) return nullptr;
   auto record = std::make_unique<SessionRecord>(runtime.get_loop(), key_file, settings.tls_context->get_key(),
                                                 runtime.get_config().identity.address);
   if (auto saved_record = record->load_record()) {
@@ -52,7 +52,13 @@ Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions
     // No nodes have this checksum, and the plan of any old daemon supersedes it.
     config.saved_record.summary = {.version = {0, 1}, .roster = {.node_count = 1, .name_checksum = 1}};
   }
-  config.on_plan = std::bind_front(&SessionRecord::schedule_write, record.get());
+  // A generated key survives only in a copy of the session directory, which names the expected nodes.
+  const bool has_generated_key = key_file.empty() && options.key_file.empty();
+  config.on_plan = [record = record.get(), min_node_count = has_generated_key
+                                                                ? config.expected_nodes.size() + 1
+                                                                : 0](const Roster& roster) {
+    if (roster.get_nodes().size() >= min_node_count) record->schedule_write(roster);
+  };
   return record;
 }
 
@@ -86,9 +92,9 @@ Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& 
 }
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
-                     SessionRecord* record, const DaemonOptions& options, Startup& startup) {
+                     SessionRecord& record, const DaemonOptions& options, Startup& startup) {
   const auto finish_shutdown = [&] {
-    if (record != nullptr) record->remove_file();
+    record.remove_file();
     runtime.get_environment().request_exit({});
   };
   FileSystem file_system(front_end.get_group_service());
@@ -124,7 +130,7 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
-  Status status = serve_clients(runtime, **front_end, *settings.session, record->get(), options, startup);
+  Status status = serve_clients(runtime, **front_end, *settings.session, **record, options, startup);
   log_event("exiting");
   settings.log->flush_output(kLogFlushTimeout);
   return status;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <future>
+#include <map>
 
 #include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
@@ -21,8 +22,8 @@ constexpr Duration kWriteIntervalPerDaemon = std::chrono::microseconds(10);
 constexpr Duration kRenewalInterval = std::chrono::seconds(30);
 constexpr Duration kRemovalTimeout = std::chrono::seconds(1);
 
-// The summary, and the folded names of the nodes.
-using FileContent = std::pair<PlanSummary, std::string>;
+// The summary, and the folded names of the nodes of each generation.
+using FileContent = std::pair<PlanSummary, std::vector<std::pair<uint64_t, std::string>>>;
 
 // Returns nothing unless `path` is a regular file that only this user can write.
 std::optional<std::string> read_own_file(const std::string& path) {
@@ -45,14 +46,24 @@ Result<RosterRecord> parse_record(std::string_view bytes) {
   }
   const auto content = decode_value<FileContent>(bytes.substr(kFormatHeader.size()));
   if (!content) return forward_error(content);
-  return expand_node_names(content->second).map([&](std::vector<std::string> names) {
-    return RosterRecord{content->first, std::move(names)};
-  });
+  RosterRecord record{content->first};
+  for (const auto& [generation, folded_names] : content->second) {
+    const auto names = expand_node_names(folded_names);
+    if (!names) return forward_error(names);
+    record.node_names.insert(record.node_names.end(), names->begin(), names->end());
+    record.generations.resize(record.node_names.size(), generation);
+  }
+  return record;
 }
 
 void write_record(const std::vector<std::string>& paths, const RosterRecord& record) {
-  const std::string bytes =
-      std::string(kFormatHeader) + encode_value(FileContent{record.summary, fold_names(record.node_names)});
+  std::map<uint64_t, std::vector<std::string>> names_by_generation;
+  for (size_t index = 0; index < record.node_names.size(); ++index)
+    names_by_generation[record.generations[index]].push_back(record.node_names[index]);
+  FileContent content{record.summary, {}};
+  for (const auto& [generation, names] : names_by_generation)
+    content.second.emplace_back(generation, fold_names(names));
+  const std::string bytes = std::string(kFormatHeader) + encode_value(content);
   std::vector<std::string> causes;
   for (const std::string& path : paths) {
     const Status status = write_private_file(path, bytes, IfExists::kReplace);

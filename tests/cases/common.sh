@@ -182,6 +182,41 @@ END
   chmod +x mock_ssh
 }
 
+# Usage: start_remote_host DELAY_SECONDS BYTES_PER_SECOND. Connects this host, 10.0.0.1, to the host 10.0.0.2 by a
+# link with that one-way delay and rate. `on_host` is then the prefix of a command for that host. Needs root.
+# shellcheck disable=SC2034
+start_remote_host() {
+  unshare --net sleep 300 &
+  local host_pid=$!
+  wait_until grep -qx sleep "/proc/$host_pid/comm"
+  on_host=(nsenter "--net=/proc/$host_pid/ns/net")
+  python3 - "$1" "$2" << 'END' &
+import collections, fcntl, os, select, struct, sys, time
+delay_seconds, bytes_per_second = map(float, sys.argv[1:])
+descriptors = [os.open("/dev/net/tun", os.O_RDWR) for _ in range(2)]
+for index, descriptor in enumerate(descriptors):
+    fcntl.ioctl(descriptor, 0x400454CA, struct.pack("16sH22x", b"tun%d" % index, 0x1001))  # TUNSETIFF
+queues, idle_times = [collections.deque(), collections.deque()], [0, 0]
+while True:
+    timeout = min([max(0, queue[0][0] - time.monotonic()) for queue in queues if queue], default=None)
+    for descriptor in select.select(descriptors, [], [], timeout)[0]:
+        index, packet, now = 1 - descriptors.index(descriptor), os.read(descriptor, 65536), time.monotonic()
+        if idle_times[index] < now + 0.05:  # The link buffers 50 ms of packets.
+            idle_times[index] = max(idle_times[index], now) + len(packet) / bytes_per_second
+            queues[index].append((idle_times[index] + delay_seconds, packet))
+    for descriptor, queue in zip(descriptors, queues):
+        while queue and queue[0][0] <= time.monotonic():
+            try:
+                os.write(descriptor, queue.popleft()[1])
+            except OSError:  # The interface is not up yet.
+                pass
+END
+  wait_until grep -q tun1 /proc/net/dev
+  ip link set tun1 netns "$host_pid"
+  ip -batch - <<< $'address add 10.0.0.1/24 dev tun0\nlink set tun0 up'
+  "${on_host[@]}" ip -batch - <<< $'address add 10.0.0.2/24 dev tun1\nlink set tun1 up\nlink set lo up'
+}
+
 use_unprivileged_user() { as_user=(setpriv --reuid=nobody --regid=nogroup --clear-groups); }
 
 # Serves `storage` at `remote` through bindfs, which stands for NFS or Lustre. Needs root.

@@ -39,6 +39,11 @@ class Environment {
   // Returns whether the peer's host has not accepted the connection, or has left data unacknowledged for a
   // retransmission timeout. The host of a paused or busy daemon is not silent. False if `link` is closed.
   virtual bool is_host_silent(LinkId /*link*/) { return false; }
+  // Returns whether the network delays the link's messages although the peer's host answers: a large message
+  // is in transit, or packets are being lost. The peer's silence is then no evidence about it.
+  virtual bool is_link_congested(LinkId /*link*/) { return false; }
+  // As measured when the link opened, or 0.
+  virtual Duration get_round_trip_time(LinkId /*link*/) { return {}; }
 
   // Runs `work` on another thread, then `on_done` on the state machine's. Work that blocks forever does not
   // delay other work.

@@ -144,8 +144,9 @@ class SessionService {
   virtual std::vector<DaemonStatus> get_topology() = 0;
   virtual size_t count_daemons() = 0;
   virtual Counters get_counters() = 0;
-  // Takes daemons off the roster. Refuses the whole set if a name is unknown or a daemon is up.
-  virtual Status remove_daemons(const NameSet& names) = 0;
+  // Takes daemons off the roster. Refuses the whole set if a name is unknown or a daemon is up. Success
+  // follows the save of the roster, unless that is slow.
+  virtual void remove_daemons(const NameSet& names, Callback<void> on_done) = 0;
   // Ends every reachable relay and node server, and returns the folded names of the nodes that did not
   // confirm. The caller then ends the front end with Environment::request_exit.
   virtual void shut_down(bool should_resume, Callback<std::string> on_done) = 0;

@@ -5,6 +5,15 @@
 #include "protocol/overlay/route.h"
 
 namespace tgfs {
+namespace {
+
+// A node that has shut down serves nothing, so it exits even if its front end has crashed before the Exit.
+// This exceeds the timeout of the ShutdownOperation, whose retries it must answer.
+constexpr Duration kExitDelay = std::chrono::seconds(5);
+// A request keeps this fraction of its budget, because a parent's clock that has stopped looks like a delay.
+constexpr int kMinBudgetDivisor = 8;
+
+}  // namespace
 
 ChildDaemon::ChildDaemon(Environment& environment, DaemonConfig config)
     : environment_(environment), config_(std::move(config)) {}
@@ -32,6 +41,7 @@ void ChildDaemon::handle_join_reply(const JoinReply& reply) {
     return send_join();
   }
   if (reply.refusal) return exit_with_error(*reply.refusal);
+  if (generation_ == 0) generation_ = reply.first_generation;
   if (has_been_admitted_) log_event("joined the front end at {} again", config_.join_address);
   record_contact();
 }
@@ -47,15 +57,21 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     // Invariant: a request runs only while its operation is pending in the newest session state. A paused
     // relay can deliver a write after its caller has the result and a later write has taken effect here.
     const bool is_in_order = session_.is_pending(operation->session.epoch, operation->number);
-    if (is_in_order) handle_request(link, *request, *operation);
+    if (!is_in_order) return;
+    if (std::holds_alternative<ShutdownOperation>(operation->body) && config_.identity.role == Role::kNode)
+      exit_time_ = environment_.get_time() + kExitDelay;
+    reduce_budget(link, *request);
+    handle_request(link, *request, *operation);
   } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
+    delays_[link].record_message(heartbeat->send_time, environment_.get_time());
     if (heartbeat->is_orphaned) {
       join_suppression_time_ = environment_.get_time() + config_.timing.rejoin_timeout / 2;
     } else if (!accept_session(heartbeat->session)) {
       heartbeat->plan.roster = plan_.roster;  // A relay passes the plan on to its children.
     } else if (heartbeat->plan.version >= plan_.version) {
       plan_ = heartbeat->plan;
+      if (generation_ == 0) generation_ = plan_.first_generation;
       front_end_link_ = plan_.is_relayed ? kNoLink : link;
     }
     handle_heartbeat(link, *heartbeat);
@@ -72,6 +88,12 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
   } else if (!std::holds_alternative<JoinReplyBatch>(message)) {
     reject_link(link, {EPROTO, "unexpected message"});
   }
+}
+
+void ChildDaemon::reduce_budget(LinkId link, Request& request) {
+  const Duration delay = delays_[link].record_message(request.send_time, environment_.get_time());
+  request.budget = std::max(request.budget - delay - environment_.get_round_trip_time(link),
+                            request.budget / kMinBudgetDivisor);
 }
 
 bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
@@ -97,11 +119,13 @@ bool ChildDaemon::accept_session(const SessionState& session) {
 void ChildDaemon::reject_link(LinkId link, const Error& error) {
   log_event("refused a message: {}", error.message);
   environment_.close_link(link);
+  delays_.erase(link);
   if (link == join_link_) join_link_ = kNoLink;
   release_link(link, error);
 }
 
 void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
+  delays_.erase(link);
   if (link == join_link_) {
     join_link_ = kNoLink;
     join_failure_ = error.message;
@@ -117,12 +141,19 @@ void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
 }
 
 void ChildDaemon::advance_time() {
+  if (environment_.get_time() >= exit_time_) {
+    log_event("the session has ended, but no parent has requested the exit");
+    exit_time_ = kNever;
+    return environment_.request_exit({});
+  }
   if (environment_.get_time() >= next_join_time_) try_join();
   run_timers();
   update_wakeup();
 }
 
-void ChildDaemon::update_wakeup() { environment_.set_wakeup(std::min(finish_event(), next_join_time_)); }
+void ChildDaemon::update_wakeup() {
+  environment_.set_wakeup(std::min({finish_event(), next_join_time_, exit_time_}));
+}
 
 void ChildDaemon::record_contact() {
   // A parent's message also proves the admission, and can overtake the reply to the join.

@@ -2,10 +2,12 @@
 // exiting when the session is gone.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "base/common/environment.h"
 #include "protocol/overlay/daemon_config.h"
+#include "protocol/overlay/delay_estimator.h"
 #include "protocol/overlay/messages.h"
 
 namespace tgfs {
@@ -49,6 +51,8 @@ class ChildDaemon : public StateMachine {
   bool accept_parent(LinkId link, uint64_t incarnation);
   // Returns false for the state of an earlier front end, which does not count as contact.
   bool accept_session(const SessionState& session);
+  // Deducts the time that the request and its reply spend on the way.
+  void reduce_budget(LinkId link, Request& request);
   void record_contact();
   void try_join();
   bool should_keep_join_link() const;
@@ -64,6 +68,8 @@ class ChildDaemon : public StateMachine {
   Duration join_link_age_{};
   TimePoint parent_loss_time_{};
   TimePoint join_suppression_time_{};  // Until then, an orphaned parent joins for its whole subtree.
+  TimePoint exit_time_ = kNever;       // Set by a ShutdownOperation.
+  std::map<LinkId, DelayEstimator> delays_;
   LinkId join_link_ = kNoLink;
   LinkId front_end_link_ =
       kNoLink;  // Set, even after its close, if the last heartbeat came from the front end.

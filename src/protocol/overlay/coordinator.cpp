@@ -16,6 +16,8 @@ constexpr uint64_t kEpochMargin = 1000;
 constexpr Duration kJoinPlanDelayPerDaemon = 1us;
 constexpr Duration kRepairPlanDelayPerDaemon = 6us;
 constexpr Duration kSaveRetryInterval = 1s;
+// A removal that a crash undoes only makes results partial, so a slow disk need not fail it.
+constexpr Duration kMaxRemovalSaveWait = 2s;
 // Each of these costs a new link, so a lost rack is checked piece by piece.
 constexpr uint64_t kMaxUnmonitoredCheckCount = 16;
 
@@ -51,6 +53,7 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
                 results_.push_back({id, std::move(result), is_last, declined});
               }),
       route_(seal_route({})) {
+  has_predecessor_ = roster_.get_epoch() != 0;
   roster_.set_epoch(session_.epoch);
   // No daemon is up before the first plan, so a client that waits for its daemons gets complete results.
   const Duration delay = roster_.is_awaiting_lost_daemons() ? timing.heartbeat_interval : Duration{};
@@ -91,6 +94,8 @@ void Coordinator::advance_time() {
 
 void Coordinator::deliver_results() {
   if (router_.get_peers().take_report_flag()) apply_health_report();
+  if (roster_.record_cut_off_nodes(router_.take_cut_off_nodes(), get_time(), timing_.suspect_timeout))
+    schedule_plan(kRepairPlanDelayPerDaemon);
   while (!results_.empty()) {
     ResultEvent event = std::move(results_.front());
     results_.pop_front();
@@ -105,7 +110,7 @@ void Coordinator::apply_health_report() {
   // Repairs by a front end that is cut off would take apart a tree that works.
   if (!is_isolated(report, *route_, fan_out_) && std::exchange(needs_repair_, false))
     schedule_plan(kRepairPlanDelayPerDaemon);
-  if (roster_.has_unconfirmed_faults() || !roster_.get_failed_daemons().empty()) schedule_health_check({});
+  if (roster_.needs_health_check()) schedule_health_check({});
 }
 
 void Coordinator::schedule_health_check(Duration delay) {
@@ -185,6 +190,7 @@ Status Coordinator::check_daemon(const DaemonIdentity& identity) const {
 }
 
 JoinReply Coordinator::admit_daemon(const Join& join) {
+  has_predecessor_ |= join.epoch != 0 && join.front_end_id != session_.front_end_id;
   const bool had_all_nodes = roster_.get_unknown_nodes().empty();
   const Result<Admission> admission =
       check_daemon(join.identity).and_then([&] { return roster_.join_daemon(join); });
@@ -206,9 +212,12 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   if (session_.is_superseded_by(join.epoch, join.front_end_id)) {
     session_.epoch = join.epoch + kEpochMargin;
     roster_.set_epoch(session_.epoch);
+    schedule_plan(kJoinPlanDelayPerDaemon);  // A relay ignores a plan of a lower epoch than its last.
   }
   if (admission->needs_plan) schedule_plan(kJoinPlanDelayPerDaemon);
-  return {.offered_generation = admission->offered_generation, .return_path = join.return_path};
+  return {.offered_generation = admission->offered_generation,
+          .return_path = join.return_path,
+          .first_generation = roster_.get_first_generation()};
 }
 
 void Coordinator::schedule_plan(Duration delay_per_daemon) {
@@ -228,18 +237,23 @@ void Coordinator::update_plan() {
   route_ = route_builder_.build_route(roster_);
   PeerTable& peers = router_.get_peers();
   const bool has_roster_changed = peers.get_plan().roster != roster_.get_summary();
-  peers.set_route(route_, {{session_.epoch, roster_.get_plan_number()}, roster_.get_summary()});
+  peers.set_route(route_, {.version = {session_.epoch, roster_.get_plan_number()},
+                           .roster = roster_.get_summary(),
+                           .first_generation = roster_.get_first_generation()});
   // These children would be the first to join the next front end.
   if (has_roster_changed) peers.send_heartbeats();
   if (on_plan_) on_plan_(roster_);
 }
 
-Status Coordinator::remove_daemons(const NameSet& names) {
-  Status status = roster_.remove_daemons(names);
-  if (!status) return status;
-  saver_.save_changes();
+void Coordinator::remove_daemons(const NameSet& names, std::function<void(Status)> on_done) {
+  if (Status status = roster_.remove_daemons(names); !status) return on_done(std::move(status));
+  const auto confirm_removal = [callback =
+                                    std::make_shared<std::function<void(Status)>>(std::move(on_done))] {
+    if (*callback) std::exchange(*callback, nullptr)({});
+  };
+  saver_.save_changes(confirm_removal);
+  start_timer(get_time() + kMaxRemovalSaveWait, confirm_removal);
   schedule_plan(kJoinPlanDelayPerDaemon);
-  return {};
 }
 
 void Coordinator::send_exit(bool should_resume) {
@@ -250,12 +264,16 @@ void Coordinator::send_exit(bool should_resume) {
   router_.get_peers().send_exit(should_resume);
 }
 
+void Coordinator::set_restart_operation_number(uint64_t number) { restart_operation_number_ = number; }
+
 // Invariant: each change of `session_` increases its version, so daemons agree on the newest state in
 // whatever order its copies arrive.
 uint64_t Coordinator::begin_operation() {
   ++session_.version;
-  session_.pending_operations.insert(++operation_count_);
-  return operation_count_;
+  ++operation_count_;
+  if (has_predecessor_) last_operation_number_ = std::max(last_operation_number_, restart_operation_number_);
+  session_.pending_operations.insert(++last_operation_number_);
+  return last_operation_number_;
 }
 
 void Coordinator::end_operation(uint64_t number) {
@@ -291,7 +309,8 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
     targets -= result.covered;
     results_.push_back({id, std::move(result)});
   }
-  RangeSet skipped = has_expired ? targets : targets & roster_.get_failed_daemons();
+  RangeSet failed_nodes = targets & roster_.get_failed_daemons();
+  RangeSet skipped = has_expired ? targets : failed_nodes;
   if (exchange.is_health_check()) skipped = {};
   targets -= skipped;
   if (targets.empty()) {
@@ -299,12 +318,15 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
   } else {
     const Operation operation{session_, exchange.operation_number, std::move(exchange.body)};
     // The gather keeps this route, so a retry cannot reach a node server that has replaced the first target.
-    router_.start_gather(id, {.operation = encode_value(operation),
-                              .route = route_,
-                              .targets = std::move(targets),
-                              .arguments = std::move(exchange.arguments),
-                              .node_deadline = exchange.deadlines.node,
-                              .is_health_check = exchange.is_health_check()});
+    router_.start_gather(id,
+                         {.operation = encode_value(operation),
+                          .route = route_,
+                          .targets = std::move(targets),
+                          .arguments = std::move(exchange.arguments),
+                          .node_deadline = exchange.deadlines.node,
+                          .min_probe_timeout = timing_.get_probe_timeout_floor(exchange.deadlines.timeout),
+                          .is_health_check = exchange.is_health_check(),
+                          .confirmed_failures = std::move(failed_nodes)});
   }
   const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });
   exchanges_[id] = std::make_shared<ActiveExchange>(
@@ -331,7 +353,13 @@ void Coordinator::apply_result(ResultEvent event) {
   if (active->exchange.is_health_check()) roster_.record_recovery(event.result.covered, active->plan_number);
   if (!event.result.unreachable.empty() &&
       !is_isolated(router_.get_peers().build_report(), *route_, fan_out_)) {
-    roster_.record_unreachable(event.result.unreachable, active->plan_number);
+    // Invariant: no operation's timeout decides a node's health, which all operations share.
+    if (timing_.get_probe_timeout_floor(active->exchange.deadlines.timeout) <
+        timing_.get_min_probe_timeout()) {
+      roster_.request_health_check(event.result.unreachable);
+    } else {
+      roster_.record_unreachable(event.result.unreachable, active->plan_number);
+    }
     apply_health_report();
   }
   for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));

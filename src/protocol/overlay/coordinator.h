@@ -73,6 +73,9 @@ class Coordinator final : public StateMachine {
   void handle_link_closed(LinkId link, const Error& error) override;
   void advance_time() override;
 
+  // Operation numbers continue from `number` as soon as this front end knows that it has a predecessor, so
+  // that `results/NUMBER` never names another write.
+  void set_restart_operation_number(uint64_t number);
   // Nodes accept an operation's requests only until `end_operation`, which must precede the caller's result.
   uint64_t begin_operation();
   void end_operation(uint64_t number);
@@ -95,7 +98,7 @@ class Coordinator final : public StateMachine {
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
-  Status remove_daemons(const NameSet& names);
+  void remove_daemons(const NameSet& names, std::function<void(Status)> on_done);
   // Ends every daemon that has a link, and refuses later joins.
   void send_exit(bool should_resume);
 
@@ -153,8 +156,11 @@ class Coordinator final : public StateMachine {
   std::map<TimerId, std::function<void()>> timers_;
   uint64_t next_id_ = 1;
   uint64_t operation_count_ = 0;
+  uint64_t last_operation_number_ = 0;
+  uint64_t restart_operation_number_ = 0;
   uint64_t received_byte_count_ = 0;
   std::optional<TimerId> plan_timer_;
+  bool has_predecessor_ = false;
   bool has_health_check_timer_ = false;
   bool has_save_timer_ = false;
   bool needs_repair_ = false;

@@ -30,8 +30,9 @@ class HedgePolicy {
 
   // A new link costs a TLS handshake on the event loop. When many relays are late at once, hedging them all
   // would take seconds, and delay their replies and every deadline.
-  bool can_hedge(TimePoint now) const {
-    return rate_limit_time_ < now + keepalive_interval_ / 4 && now >= hedge_time_ + backoff_;
+  // `is_urgent` skips the backoff.
+  bool can_hedge(TimePoint now, bool is_urgent) const {
+    return rate_limit_time_ < now + keepalive_interval_ / 4 && (is_urgent || now >= hedge_time_ + backoff_);
   }
   // Under load, hedges cause more hedges. So each one doubles the wait for the next, until one succeeds.
   void record_hedge(TimePoint now, size_t link_count) {

@@ -32,19 +32,20 @@ using PlanVersion = std::pair<uint64_t, uint64_t>;
 struct PlanSummary {
   PlanVersion version;
   RosterSummary roster;
-  bool is_relayed = false;  // The sender is not the front end.
+  bool is_relayed = false;        // The sender is not the front end.
+  uint64_t first_generation = 0;  // As in JoinReply, which this can overtake.
 
-  TGFS_FIELDS(version, roster, is_relayed)
+  TGFS_FIELDS(version, roster, is_relayed, first_generation)
 };
 
 // A daemon to the front end.
 struct Join {
   DaemonIdentity identity;
-  uint64_t generation = 0;         // Orders the incarnations of one name. From the last `offered_generation`.
-  bool has_been_admitted = false;  // By this or an earlier front end.
-  uint64_t epoch = 0;              // The newest that the daemon has seen.
-  uint32_t front_end_id = 0;       // That of `epoch`.
-  PlanSummary plan;                // The newest that the daemon has seen.
+  uint64_t generation = 0;          // Orders the incarnations of one name. From a JoinReply, or 0.
+  bool has_been_admitted = false;   // By this or an earlier front end.
+  uint64_t epoch = 0;               // The newest that the daemon has seen.
+  uint32_t front_end_id = 0;        // That of `epoch`.
+  PlanSummary plan;                 // The newest that the daemon has seen.
   std::vector<LinkId> return_path;  // Each relay on the way appends the link on which it received the join.
 
   TGFS_FIELDS(identity, generation, has_been_admitted, epoch, front_end_id, plan, return_path)
@@ -55,8 +56,9 @@ struct JoinReply {
   // If not 0, another incarnation has the name, and a Join with this generation replaces it.
   uint64_t offered_generation = 0;
   std::vector<LinkId> return_path;
+  uint64_t first_generation = 0;  // For an admitted daemon that has no generation yet.
 
-  TGFS_FIELDS(refusal, offered_generation, return_path)
+  TGFS_FIELDS(refusal, offered_generation, return_path, first_generation)
 };
 
 // A daemon to the relay through which it joins, or a relay to its parent.
@@ -90,8 +92,9 @@ struct Heartbeat {
   std::optional<RouteReference> route;  // The subtree that a relay is to monitor.
   PlanSummary plan;
   bool is_orphaned = false;  // The sender has lost its own parent, and is trying to join.
+  Duration send_time{};      // On the sender's clock. See DelayEstimator.
 
-  TGFS_FIELDS(incarnation, session, route, plan, is_orphaned)
+  TGFS_FIELDS(incarnation, session, route, plan, is_orphaned, send_time)
 };
 
 struct Fault {
@@ -127,16 +130,19 @@ using NodeArguments = std::vector<std::pair<NodeId, std::string>>;
 struct Request {
   uint64_t incarnation = 0;
   AttemptId attempt;
-  Duration budget{};  // The time from receipt until a node must reply.
+  Duration budget{};  // The time from `send_time` until the reply is due.
   std::optional<RouteReference> route;
   RangeSet targets;
   NodeArguments arguments;
   std::string_view operation;  // An encoded Operation.
   // If not 0, the receiver is a proxy: it bypasses the root of `route`. Counts the proxies so far.
   uint32_t proxy_depth = 0;
-  Duration host_silence{};  // For a proxy: how long the host of that root has been silent.
+  Duration host_silence{};       // For a proxy: how long the host of that root has been silent.
+  Duration send_time{};          // As in Heartbeat.
+  Duration min_probe_timeout{};  // See Timing::get_probe_timeout_floor.
 
-  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation, proxy_depth, host_silence)
+  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation, proxy_depth, host_silence,
+              send_time, min_probe_timeout)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is

@@ -40,8 +40,10 @@ struct PartialResult {
   std::vector<Failure> failures;
   std::optional<std::string> state;
   std::optional<FirstReadResult> first_read;
+  // Those of `unreachable` whose hosts refused or ignored their parent. Only that path may have failed.
+  RangeSet disconnected;
 
-  TGFS_FIELDS(covered, unreachable, failures, state, first_read)
+  TGFS_FIELDS(covered, unreachable, disconnected, failures, state, first_read)
 };
 
 inline PartialResult widen_result(FirstReadResult result) {

@@ -12,6 +12,7 @@ namespace {
 constexpr int kReconnectIntervalCount = 10;
 constexpr int kSilentHostReconnectIntervalCount = 2;
 constexpr int kUnusedIntervalCount = 10;
+constexpr int kRedialIntervalCount = 3;
 // Unlike a refusal, a reset does not show that nothing listens.
 constexpr int kMaxResetCount = 4;
 // A message from any peer shows for twice this many intervals of `advance_probes` that the network works.
@@ -64,6 +65,8 @@ void PeerTable::set_route(RoutePointer route, const PlanSummary& plan) {
   }
   for (auto& [incarnation, peer] : peers_) {
     const RoutePointer previous = std::exchange(peer.monitored_route, monitored[incarnation]);
+    if (!previous || !peer.monitored_route || previous->revival_count != peer.monitored_route->revival_count)
+      peer.refusal_age.reset();
     // Its last answer may be old.
     if (peer.monitored_route && !previous && std::exchange(peer.has_answered, false)) --connected_count_;
     if (peer.monitored_route && (!previous || previous->digest != peer.monitored_route->digest)) {
@@ -107,6 +110,18 @@ bool PeerTable::reserve_peers(const Route& route, const RangeSet& targets, size_
     remove_unused_peers(timing_.heartbeat_interval);
   if (!can_add_peers()) return false;
   for (const RoutePointer& child : new_children) use_peer(child);
+  return true;
+}
+
+bool PeerTable::reserve_peer(const RoutePointer& route, size_t max_unanswered_count) {
+  const auto is_unanswered = [](const auto& entry) {
+    return !entry.second.monitored_route && !entry.second.has_answered;
+  };
+  if (!peers_.contains(route->incarnation) &&
+      std::cmp_greater_equal(std::ranges::count_if(peers_, is_unanswered),
+                             std::max<size_t>(max_unanswered_count, 1)))
+    return false;
+  use_peer(route);
   return true;
 }
 
@@ -166,12 +181,20 @@ std::optional<RouteReference> PeerTable::reference_route(Peer& peer, const Route
   return RouteReference{route->digest, is_known ? std::string() : encode_route(*route, previous.get())};
 }
 
+// Another program may get the port of a dead daemon. One that was only behind a firewall joins again, which
+// changes its route.
+bool PeerTable::is_abandoned(const Peer& peer) const {
+  return peer.monitored_route && peer.refusal_age >= kRedialIntervalCount * timing_.heartbeat_interval;
+}
+
 void PeerTable::send_heartbeat(Peer& peer) {
+  if (is_abandoned(peer)) return;
   const LinkId link = connect_peer(peer);
   Heartbeat heartbeat{.incarnation = peer.daemon->incarnation,
                       .session = session_,
                       .plan = plan_,
-                      .is_orphaned = is_orphaned_};
+                      .is_orphaned = is_orphaned_,
+                      .send_time = environment_.get_time().time_since_epoch()};
   if (peer.monitored_route) heartbeat.route = reference_route(peer, peer.monitored_route);
   // The receiver of a mere probe must not take itself for a child of the front end.
   heartbeat.plan.is_relayed |= !peer.monitored_route;
@@ -203,7 +226,7 @@ void PeerTable::advance_probes(Duration interval) {
     if (peer.health != Health::kUp) continue;
     if (peer.probe_age) {
       has_probe = true;
-      if (has_witness) advance_probe(peer, *peer.probe_age, interval);
+      if (has_witness && !is_link_congested(peer)) advance_probe(peer, *peer.probe_age, interval);
     } else if (peer.has_answered && (witness == nullptr || peer.silence < witness->silence)) {
       witness = &peer;
     }
@@ -278,6 +301,7 @@ Peer* PeerTable::record_message(LinkId link) {
   idle_time_ = {};
   record_recovery(peer, timing_);
   peer.reset_count = 0;
+  peer.refusal_age.reset();
   peer.is_checked = false;
   idle_interval_count_ = 0;
   if (!std::exchange(peer.has_answered, true)) {
@@ -307,6 +331,7 @@ void PeerTable::handle_link_closed(LinkId link, const Error& error) {
   // With a fault, the peer keeps its closed link until `check_peer` replaces it.
   peer.link_fault = classify_link_error(error.code);
   if (peer.link_fault == LinkFault::kNone) {
+    if (error.code == ECONNREFUSED && !peer.refusal_age) peer.refusal_age = Duration{};
     disconnect_peer(peer);
     set_health(peer, Health::kDown, error.message);
   } else if (peer.link_fault == LinkFault::kNoResources) {
@@ -321,7 +346,9 @@ void PeerTable::handle_link_closed(LinkId link, const Error& error) {
 void PeerTable::check_peer(Peer& peer) {
   const Duration tick = get_tick_interval();
   const Duration interval = timing_.heartbeat_interval;
-  peer.silence += tick;
+  // A heartbeat and its answer wait behind the link's other data.
+  if (peer.silence < interval || !is_link_congested(peer)) peer.silence += tick;
+  if (peer.refusal_age) *peer.refusal_age += tick;
   peer.time_since_heartbeat += tick;
   peer.link_age += tick;
   peer.recovery_time_left -= std::min(tick, peer.recovery_time_left);

@@ -38,7 +38,8 @@ struct Peer {
   Duration unused_time{};             // Since an operation or the monitored route last needed the peer.
   Duration time_since_heartbeat{};
   Duration link_age{};
-  Duration last_reply_time{};  // To any request; a value of Router::get_running_time.
+  std::optional<Duration> refusal_age;  // Since the first refused connection after its last message.
+  Duration last_reply_time{};           // To any request; a value of Router::get_running_time.
   // Positive for a while after a long silence. A relay that was cut off may still suspect healthy daemons, so
   // neither its faults nor its unreachable nodes are believed.
   Duration recovery_time_left{};
@@ -80,6 +81,8 @@ class PeerTable {
   // Adds the children of `route` that have `targets`. Returns false instead if the peers that are not
   // monitored would exceed both `max_count` and the number of children of `route`.
   bool reserve_peers(const Route& route, const RangeSet& targets, size_t max_count);
+  // Adds the root of `route`, unless `max_unanswered_count` peers that are not monitored have not answered.
+  bool reserve_peer(const RoutePointer& route, size_t max_unanswered_count);
   // Returns whether no peer has answered for so long that this daemon may be the one that is cut off.
   bool is_isolated() const { return idle_time_ >= timing_.suspect_timeout; }
   // Counts the peers that have answered on their current link.
@@ -98,6 +101,7 @@ class PeerTable {
   void probe_peer(Peer& peer);
   void advance_probes(Duration interval);
   bool is_host_silent(const Peer& peer) const;
+  bool is_link_congested(const Peer& peer) const { return environment_.is_link_congested(peer.link); }
   // Returns how long the host of the root of `route` may have been silent.
   Duration get_host_silence(const Route& route) const;
   // The front end skips the nodes whose failure it has accepted. If it targets one that has long been suspect
@@ -128,6 +132,7 @@ class PeerTable {
   void check_peer(Peer& peer);
   void remove_unused_peers(Duration min_unused_time);
   void send_heartbeat(Peer& peer);
+  bool is_abandoned(const Peer& peer) const;
   void disconnect_peer(Peer& peer);
   void reconnect_peer(Peer& peer);
 

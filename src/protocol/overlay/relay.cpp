@@ -69,6 +69,7 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .targets = std::move(request.targets),
                .arguments = std::move(request.arguments),
                .node_deadline = now + request.budget,
+               .min_probe_timeout = request.min_probe_timeout,
                .proxy_depth = request.proxy_depth,
                .host_silence = request.host_silence,
                .is_health_check = std::holds_alternative<HealthCheckOperation>(forwarded.operation.body)});
@@ -188,7 +189,9 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
     if (!route) return;
     // A delayed heartbeat of a previous parent must not restore an older plan.
     if (!heartbeat.is_orphaned && heartbeat.plan.version >= peers.get_plan().version) {
-      peers.set_route(std::move(route), {heartbeat.plan.version, heartbeat.plan.roster, /*is_relayed=*/true});
+      PlanSummary plan = heartbeat.plan;
+      plan.is_relayed = true;
+      peers.set_route(std::move(route), plan);
       joins_.set_parent(link);
     }
   }
@@ -230,7 +233,9 @@ void Relay::reconcile_session() {
 
 // The subtree keeps its links. After a partition it thus returns whole, without a join of each daemon.
 void Relay::handle_parent_loss() {
-  cancel_requests([](const ForwardedRequest& /*request*/) { return true; });
+  // A parent that was only paused still awaits the others, and does not repeat them.
+  const TimePoint now = get_environment().get_time();
+  cancel_requests([now](const ForwardedRequest& request) { return now >= request.deadline; });
   router_.get_peers().mark_orphaned();
 }
 

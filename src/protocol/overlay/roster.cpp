@@ -56,6 +56,7 @@ Status Roster::restore_daemons(std::string_view saved) {
   if (!saved.starts_with(kFormatHeader)) return {};
   Roster latest;  // Has the last record of each name.
   ByteReader reader(saved.substr(kFormatHeader.size()));
+  std::optional<RosterVersion> version_before_gap;
   for (bool is_snapshot = true; is_snapshot || reader.get_remaining_size() > 0; is_snapshot = false) {
     std::pair<Header, std::vector<RosterEntry>> update;
     const Status decoded = catch_decode_error([&]() -> Status {
@@ -65,6 +66,10 @@ Status Roster::restore_daemons(std::string_view saved) {
     // A crash can truncate the last update, whose joins were not acknowledged.
     if (!decoded && !is_snapshot) break;
     if (!decoded) return make_error(EINVAL, "the saved roster is damaged: {}", decoded.error().message);
+    // Updates are missing if the file was replaced by an older copy while its front end ran.
+    if (!is_snapshot && !version_before_gap &&
+        update.first.version.second != header_.version.second + (update.second.empty() ? 0 : 1))
+      version_before_gap = header_.version;
     if (!is_snapshot) update.first.lost_node_names = std::move(header_.lost_node_names);
     header_ = std::move(update.first);
     for (RosterEntry& entry : update.second) {
@@ -72,6 +77,7 @@ Status Roster::restore_daemons(std::string_view saved) {
       latest.entries_[id] = std::move(entry);
     }
   }
+  header_.version = version_before_gap.value_or(header_.version);
   reserve_daemons(latest.entries_.size());
   for (const RosterEntry& entry : latest.entries_) {
     if (entry.identity.incarnation == 0) {
@@ -90,7 +96,7 @@ Status Roster::restore_daemons(std::string_view saved) {
   unsaved_daemons_ = {};
   return expand_node_names(header_.lost_node_names).map([&](const std::vector<std::string>& names) {
     set_lost_node_names(names);
-    for (const RosterEntry& entry : latest.entries_) awaited_node_names_.erase(entry.identity.name);
+    for (const RosterEntry& entry : latest.entries_) remove_awaited_name(entry.identity.name);
   });
 }
 
@@ -125,7 +131,7 @@ void Roster::reserve_daemons(size_t count) {
 NodeId Roster::add_daemon(const std::string& name, Role role) {
   const auto [position, is_new] = ids_by_name_.try_emplace(name, static_cast<NodeId>(entries_.size()));
   if (is_new) entries_.push_back({.identity = {.name = name, .role = role}});
-  awaited_node_names_.erase(name);
+  remove_awaited_name(name);
   return position->second;
 }
 
@@ -152,34 +158,73 @@ void Roster::expect_node(const std::string& name) {
 }
 
 RosterSummary Roster::get_summary() const {
-  if (!unknown_nodes_.empty()) return header_.lost_plan.roster;
-  return {header_.id, nodes_.size(), name_checksum_, saved_version_};
+  RosterSummary summary{header_.id, nodes_.size(), name_checksum_, saved_version_};
+  if (unknown_nodes_.empty()) return summary;
+  if (!has_lost_plan() || !has_names_of_lost_plan()) return header_.lost_plan.roster;
+  summary.node_count += awaited_node_names_.size() - 1;
+  summary.name_checksum += awaited_name_checksum_;
+  return summary;
 }
 
 RosterRecord Roster::build_record() const {
   RosterRecord record{{{header_.epoch, plan_number_ + 1}, get_summary()}};
-  if (!unknown_nodes_.empty())
-    record.node_names.assign(awaited_node_names_.begin(), awaited_node_names_.end());
+  const auto add_node = [&](const std::string& name, uint64_t generation) {
+    const auto minimum = min_generations_.find(name);
+    record.node_names.push_back(name);
+    record.generations.push_back(
+        std::max(generation, minimum == min_generations_.end() ? 0 : minimum->second));
+  };
+  if (!unknown_nodes_.empty()) {
+    for (const std::string& name : awaited_node_names_) add_node(name, 0);
+  }
   (nodes_ - unknown_nodes_).for_each([&](uint64_t id) {
-    record.node_names.push_back(entries_[id].identity.name);
+    add_node(entries_[id].identity.name, entries_[id].generation);
   });
   return record;
 }
 
 void Roster::apply_record(const RosterRecord& record) {
   header_.epoch = std::max(header_.epoch, record.summary.version.first);
-  if (!record_lost_plan(record.summary)) return;
-  header_.lost_node_names = fold_names(record.node_names);
-  set_lost_node_names(record.node_names);
+  if (record_lost_plan(record.summary)) {
+    header_.lost_node_names = fold_names(record.node_names);
+    set_lost_node_names(record.node_names);
+  }
+  for (size_t index = 0; index < record.node_names.size(); ++index) {
+    const std::string& name = record.node_names[index];
+    // A front end that had lost its roster may have admitted further nodes under that roster's summary.
+    if (!ids_by_name_.contains(name) && !awaited_node_names_.contains(name)) expect_node(name);
+    const NodeId id = find_daemon(name);
+    if (id != kNoNode && entries_[id].generation >= record.generations[index]) continue;
+    min_generations_[name] = record.generations[index];
+    if (id == kNoNode || !entries_[id].has_joined()) continue;
+    // Invariant: a replaced incarnation gets no request, because it lacks its successor's writes.
+    entries_[id] = {.identity = {.name = name, .role = entries_[id].identity.role}};
+    unsaved_daemons_.insert(id);
+    set_health(id, Health::kDown, "has not joined");
+  }
+}
+
+void Roster::set_first_generation(uint64_t generation) {
+  first_generation_ = generation;
+  for (const RosterEntry& entry : entries_)
+    first_generation_ = std::max(first_generation_, entry.generation + 1);
+  for (const auto& [name, minimum] : min_generations_)
+    first_generation_ = std::max(first_generation_, minimum + 1);
 }
 
 void Roster::set_lost_node_names(std::span<const std::string> names) {
   lost_name_checksum_ = 0;
   awaited_node_names_.clear();
+  awaited_name_checksum_ = 0;
   for (const std::string& name : names) {
     lost_name_checksum_ += compute_name_digest(name);
-    if (!ids_by_name_.contains(name)) awaited_node_names_.insert(name);
+    if (!ids_by_name_.contains(name) && awaited_node_names_.insert(name).second)
+      awaited_name_checksum_ += compute_name_digest(name);
   }
+}
+
+void Roster::remove_awaited_name(const std::string& name) {
+  if (awaited_node_names_.erase(name) > 0) awaited_name_checksum_ -= compute_name_digest(name);
 }
 
 bool Roster::is_lost_plan(const PlanSummary& plan) const {
@@ -218,7 +263,7 @@ void Roster::set_awaiting_lost_daemons(bool is_awaiting) {
 // had a lost plan, each with up to two exceptions: new nodes, restarted node servers and removed nodes.
 bool Roster::has_nodes_of_lost_plan() const {
   const RosterSummary& lost = header_.lost_plan.roster;
-  if (lost.name_checksum == lost_name_checksum_ || lost.name_checksum == name_checksum_) return true;
+  if (has_names_of_lost_plan() || lost.name_checksum == name_checksum_) return true;
   if (entries_.size() < lost.node_count) return false;
   for (const bool includes_new_daemons : {true, false}) {
     uint64_t checksum = 0;
@@ -241,17 +286,25 @@ void Roster::resolve_unknown_nodes() {
     set_listed(static_cast<NodeId>(unknown_nodes_.front()), false);
 }
 
+void Roster::avoid_parent(RosterEntry& entry) {
+  const RosterEntry& parent = entries_[entry.parent];
+  if (!entry.avoids_parent(parent))
+    entry.avoided_parents = {parent.identity.incarnation, entry.avoided_parents[0]};
+}
+
 Admission Roster::readmit_daemon(RosterEntry& entry) {
-  if (entry.parent == kNoNode) return {};
+  const bool is_down = entry.health == Health::kDown;
+  if (is_down) ++entry.revival_count;
+  if (entry.parent == kNoNode) return {.needs_plan = is_down};
   const RosterEntry& parent = entries_[entry.parent];
   const bool is_cut_off =
       parent.has_failed() || (parent.health == Health::kUp && entry.health != Health::kUp);
   // One join may precede the parent's reconnection after a partition. A second shows a lasting cut.
-  if (!is_cut_off || ++entry.rejoin_count < 2) return {};
+  if (!is_cut_off || ++entry.rejoin_count < 2) return {.needs_plan = is_down};
   if (parent.has_failed()) {
     entry.needs_live_parent = true;
   } else {
-    entry.avoided_parent = entry.parent;
+    avoid_parent(entry);
   }
   return {.needs_plan = true};
 }
@@ -259,6 +312,11 @@ Admission Roster::readmit_daemon(RosterEntry& entry) {
 Result<uint64_t> Roster::check_join(const Join& join) const {
   const DaemonIdentity& identity = join.identity;
   if (const Status status = check_identity(identity); !status) return forward_error(status);
+  if (const auto minimum = min_generations_.find(identity.name);
+      minimum != min_generations_.end() && join.generation != 0 && join.generation < minimum->second) {
+    if (!join.has_been_admitted) return first_generation_ + 1;
+    return make_error(EEXIST, "daemon '{}' was replaced under an earlier front end", identity.name);
+  }
   const auto position = ids_by_name_.find(identity.name);
   if (position == ids_by_name_.end()) return 0;
   const RosterEntry& entry = entries_[position->second];
@@ -277,7 +335,7 @@ Result<uint64_t> Roster::check_join(const Join& join) const {
     }
     // Invariant: a replacement was alive after the holder's admission, because only then is its generation
     // offered. The delayed Join of a dead predecessor would otherwise evict the holder for good.
-    if (!is_later) return entry.generation + 1;
+    if (!is_later) return std::max(entry.generation, first_generation_) + 1;
   }
   return 0;
 }
@@ -294,7 +352,7 @@ RosterEntry Roster::make_entry(const Join& join) const {
   return {.identity = join.identity,
           .is_from_lost_roster =
               is_lost_plan(join.plan) || (previous != nullptr && previous->is_from_lost_roster),
-          .generation = join.generation,
+          .generation = join.generation != 0 ? join.generation : first_generation_,
           .is_first_admission = !join.has_been_admitted,
           .first_plan_number = plan_number_ + 1,
           .parent = previous != nullptr ? previous->parent : kNoNode};
@@ -344,6 +402,7 @@ RangeSet Roster::choose_health_check_targets(uint64_t max_unmonitored_count) {
   unchecked_nodes_ = unchecked_nodes_ & unmonitored;
   if (unchecked_nodes_.empty()) unchecked_nodes_ = unmonitored;
   RangeSet targets = (suspects & reported_faults_) | unconfirmed_faults_;
+  targets |= (std::exchange(requested_checks_, {}) & nodes_) - failed_daemons_;
   for (uint64_t count = 0; count < max_unmonitored_count && !unchecked_nodes_.empty(); ++count) {
     targets.insert(unchecked_nodes_.front());
     unchecked_nodes_.erase(unchecked_nodes_.front());
@@ -356,6 +415,19 @@ void Roster::record_recovery(const RangeSet& nodes, uint32_t plan_number) {
     if (update_health(id, Health::kUp, {}, plan_number) && reported_faults_.contains(id))
       unconfirmed_faults_.insert(id);
   });
+}
+
+bool Roster::record_cut_off_nodes(const RangeSet& nodes, TimePoint now, Duration min_duration) {
+  bool needs_plan = false;
+  nodes.for_each([&](uint64_t id) {
+    // At the end of a partition, the front end may merely be the first to connect.
+    const auto position = cut_times_.try_emplace(static_cast<NodeId>(id), now).first;
+    if (now - position->second < min_duration || entries_[id].parent == kNoNode) return;
+    cut_times_.erase(position);
+    avoid_parent(entries_[id]);
+    needs_plan = true;
+  });
+  return needs_plan;
 }
 
 bool Roster::update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number) {
@@ -376,15 +448,15 @@ bool Roster::apply_report(const HealthReport& report) {
         update_health(id, health, reason, plan_number_) && entries_[id].identity.role == Role::kRelay;
   };
   (report.up - up_daemons_).for_each([&](uint64_t id) { apply_health(id, Health::kUp, {}); });
+  std::erase_if(cut_times_, [&](const auto& cut) { return report.up.contains(cut.first); });
   reported_faults_ = {};
   for (const Fault& fault : report.faults) {
     reported_faults_ |= fault.daemons;
-    // A relay that was cut off in one direction suspects healthy nodes, so a health check must confirm that.
-    if (fault.health == Health::kSuspect)
-      unconfirmed_faults_ |= (fault.daemons & nodes_) - failed_daemons_ - unreachable_nodes_;
-    const RangeSet daemons =
-        fault.health == Health::kSuspect ? fault.daemons - unconfirmed_faults_ : fault.daemons;
-    daemons.for_each([&](uint64_t id) { apply_health(id, fault.health, fault.reason); });
+    // A relay that is cut off from healthy nodes reports them, so a health check must confirm each fault.
+    unconfirmed_faults_ |= (fault.daemons & nodes_) - failed_daemons_ - unreachable_nodes_;
+    (fault.daemons - unconfirmed_faults_).for_each([&](uint64_t id) {
+      apply_health(id, fault.health, fault.reason);
+    });
   }
   unconfirmed_faults_ = unconfirmed_faults_ & reported_faults_;
   // The parents of these nodes have failed too, as on one hung machine. Each new parent presumes its children

@@ -1,6 +1,9 @@
 // The front end's list of the session's relays and node servers. A daemon's NodeId is its index, for good.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -29,8 +32,13 @@ struct RosterEntry {
   uint32_t rejoin_count = 0;        // Joins since the daemon was last up.
   uint32_t first_plan_number = 0;   // Of the first plan that has this incarnation.
   NodeId parent = kNoNode;          // In the current plan. kNoNode is the front end.
-  NodeId avoided_parent = kNoNode;  // A relay that could not reach this daemon while the front end could.
+  uint32_t revival_count = 0;       // Joins while it was down. Each makes its parent connect to it again.
+  // The incarnations of the last relays that could not reach this daemon while the front end could.
+  std::array<uint64_t, 2> avoided_parents{};
 
+  bool avoids_parent(const RosterEntry& relay) const {
+    return relay.has_joined() && std::ranges::count(avoided_parents, relay.identity.incarnation) > 0;
+  }
   bool has_joined() const { return identity.incarnation != 0 && !is_removed; }
   bool has_failed() const { return health.value_or(Health::kUp) != Health::kUp; }
 
@@ -53,6 +61,7 @@ struct RosterUpdate {
 struct RosterRecord {
   PlanSummary summary;
   std::vector<std::string> node_names;
+  std::vector<uint64_t> generations;  // Of each node, or 0.
 };
 
 Result<std::vector<std::string>> expand_node_names(std::string_view folded_names);
@@ -84,6 +93,9 @@ class Roster {
   // If `record` is newer than the roster, the roster has unknown nodes until those of `record` have joined.
   void apply_record(const RosterRecord& record);
   RosterRecord build_record() const;
+  // Daemons that are admitted from now on get at least `generation`, and more than any known one.
+  void set_first_generation(uint64_t generation);
+  uint64_t get_first_generation() const { return first_generation_; }
   bool has_lost_plan() const { return header_.lost_plan.roster.node_count > 0; }
   // Unlists kUnknownNodesName if no node of a lost roster is missing. Takes time in proportion to the roster.
   void resolve_unknown_nodes();
@@ -95,12 +107,16 @@ class Roster {
   // `plan_number`.
   void record_unreachable(const RangeSet& nodes, uint32_t plan_number);
   void record_replies(const RangeSet& nodes) { unreachable_nodes_ -= nodes; }
+  void request_health_check(const RangeSet& nodes) { requested_checks_ |= nodes; }
   // Returns the nodes for the next health check: the suspect ones that a parent monitors, which answers for
   // them at once, and the next `max_unmonitored_count` of the others.
   RangeSet choose_health_check_targets(uint64_t max_unmonitored_count);
   // Records nodes that have answered a health check. They are up, although a parent that hangs still reports
   // them.
   void record_recovery(const RangeSet& nodes, uint32_t plan_number);
+  // Records nodes that the front end has reached, but not their parents. Returns whether that has lasted for
+  // `min_duration` for one of them, which then needs a new plan.
+  bool record_cut_off_nodes(const RangeSet& nodes, TimePoint now, Duration min_duration);
   // Returns whether the tree must be planned again.
   bool apply_report(const HealthReport& report);
   Status remove_daemons(const NameSet& names);
@@ -115,14 +131,17 @@ class Roster {
   RosterVersion get_saved_version() const { return saved_version_; }
   // See SessionState::known_roster_version.
   RosterVersion get_known_version() const { return known_version_; }
-  // While a lost roster has unknown nodes, returns its summary, so that it survives a second loss.
+  // Covers the unknown nodes, so that they survive a second loss. Without their names, it is the lost
+  // roster's.
   RosterSummary get_summary() const;
 
   std::span<const RosterEntry> get_entries() const { return entries_; }
   // Returns kNoNode for an unknown or removed daemon.
   NodeId find_daemon(const std::string& name) const;
   const RangeSet& get_nodes() const { return nodes_; }
-  bool has_unconfirmed_faults() const { return !unconfirmed_faults_.empty(); }
+  bool needs_health_check() const {
+    return !unconfirmed_faults_.empty() || !requested_checks_.empty() || !failed_daemons_.empty();
+  }
   const RangeSet& get_failed_daemons() const { return failed_daemons_; }
   // Returns the entry kUnknownNodesName, or an empty set if the roster lacks no node.
   const RangeSet& get_unknown_nodes() const { return unknown_nodes_; }
@@ -148,6 +167,7 @@ class Roster {
   // Returns whether the health has changed. `plan_number` is that of the route on which it was observed.
   bool update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number);
   Admission readmit_daemon(RosterEntry& entry);
+  void avoid_parent(RosterEntry& entry);
   // Returns the refusal of `join`, the generation to offer, or 0 for an admission.
   Result<uint64_t> check_join(const Join& join) const;
   RosterEntry make_entry(const Join& join) const;
@@ -155,7 +175,11 @@ class Roster {
   // Returns whether `plan` is the newest lost one. The roster then has unknown nodes.
   bool record_lost_plan(const PlanSummary& plan);
   void set_lost_node_names(std::span<const std::string> names);
+  void remove_awaited_name(const std::string& name);
   bool has_nodes_of_lost_plan() const;
+  bool has_names_of_lost_plan() const {
+    return header_.lost_plan.roster.name_checksum == lost_name_checksum_;
+  }
 
   Header header_;
   uint32_t front_end_id_;
@@ -169,12 +193,18 @@ class Roster {
   RangeSet down_daemons_;
   RangeSet unreachable_nodes_;
   RangeSet reported_faults_;
-  RangeSet unconfirmed_faults_;  // Reported as suspect, but no operation has failed to reach them since.
+  RangeSet unconfirmed_faults_;  // Reported by a parent, but no operation has failed to reach them since.
   RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.
+  std::map<NodeId, TimePoint> cut_times_;  // Of nodes that their parents have not reported as up since.
+  RangeSet requested_checks_;
   RangeSet unsaved_daemons_;
   uint64_t name_checksum_ = 0;
   std::set<std::string> awaited_node_names_;  // Those of `lost_node_names` that have no entry.
-  uint64_t lost_name_checksum_ = 0;           // Of `lost_node_names`.
+  uint64_t awaited_name_checksum_ = 0;
+  uint64_t lost_name_checksum_ = 0;  // Of `lost_node_names`.
+  // From the record, for the nodes whose entries are missing or older.
+  std::unordered_map<std::string, uint64_t> min_generations_;
+  uint64_t first_generation_ = 0;
   RosterVersion restored_version_;
   RosterVersion saved_version_;
   RosterVersion known_version_;

@@ -22,10 +22,12 @@ void RosterSaver::start_save() {
   struct Save {
     std::optional<RosterUpdate> update;
     Joins joins;
+    std::vector<std::function<void()>> callbacks;
     Status status;
   };
-  const auto save = std::make_shared<Save>(Save{roster_.take_update(admissions), std::move(batch)});
-  if (!save->update && save->joins.joins.empty()) return;
+  const auto save = std::make_shared<Save>(
+      Save{roster_.take_update(admissions), std::move(batch), std::exchange(queued_callbacks_, {})});
+  if (!save->update && save->joins.joins.empty() && save->callbacks.empty()) return;
   is_saving_ = true;
   environment_.run_blocking(
       [save, write_update = write_update_] {
@@ -35,16 +37,14 @@ void RosterSaver::start_save() {
         is_saving_ = false;
         if (save->update) record_result(*save->update, save->status);
         on_saved_(save->status, save->joins);
-        if (save->status || !queue_.joins.empty()) start_save();
+        for (const auto& on_done : save->callbacks) on_done();
+        if (save->status || !queue_.joins.empty() || !queued_callbacks_.empty()) start_save();
       });
 }
 
-void RosterSaver::save_changes() {
-  const std::optional<RosterUpdate> update = is_saving_ ? std::nullopt : roster_.take_update();
-  if (!update) return;
-  const Status status = write_update_ ? write_update_(*update) : Status();
-  record_result(*update, status);
-  on_saved_(status, {});
+void RosterSaver::save_changes(std::function<void()> on_done) {
+  queued_callbacks_.push_back(std::move(on_done));
+  start_save();
 }
 
 void RosterSaver::record_result(const RosterUpdate& update, const Status& status) {

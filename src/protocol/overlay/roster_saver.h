@@ -37,8 +37,8 @@ class RosterSaver {
   void enqueue_join(Join join, std::pair<LinkId, bool> sender) { queue_.add_join(std::move(join), sender); }
   // Saves the roster's changes and the queued joins. If a save is running, that follows its end.
   void start_save();
-  // Saves the roster's changes on this thread, unless a save is running.
-  void save_changes();
+  // The same. `on_done` follows the attempt to save the present changes.
+  void save_changes(std::function<void()> on_done);
 
  private:
   void record_result(const RosterUpdate& update, const Status& status);
@@ -48,6 +48,7 @@ class RosterSaver {
   Writer write_update_;
   Handler on_saved_;
   Joins queue_;
+  std::vector<std::function<void()>> queued_callbacks_;
   bool is_saving_ = false;
   bool has_failed_ = false;
 };

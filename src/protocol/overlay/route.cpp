@@ -6,7 +6,8 @@ namespace tgfs {
 namespace {
 
 void write_daemon(ByteWriter& writer, const Route& route) {
-  writer.write(route.id, route.role, route.incarnation, route.address, route.children.size());
+  writer.write(route.id, route.role, route.incarnation, route.address, route.revival_count,
+               route.children.size());
 }
 
 // Each child starts with one more than the index of the same daemon among the children of `base`, or with 0.
@@ -27,7 +28,7 @@ void write_subtree(ByteWriter& writer, const Route& route, const Route* base) {
 RoutePointer read_subtree(ByteReader& reader, const Route* base, size_t depth) {
   if (depth > kMaxTreeDepth) throw DecodeError("route is too deep");
   Route route;
-  reader.read(route.id, route.role, route.incarnation, route.address);
+  reader.read(route.id, route.role, route.incarnation, route.address, route.revival_count);
   for (size_t count = reader.read_count(); count > 0; --count) {
     size_t number = 0;
     bool is_unchanged = false;

@@ -23,6 +23,7 @@ struct Route {
   uint64_t incarnation = 0;
   std::string address;
   std::vector<RoutePointer> children;
+  uint32_t revival_count = 0;  // See RosterEntry.
 
   RangeSet nodes;  // The node servers of the subtree.
   Digest digest;   // Identifies the whole subtree.

@@ -9,6 +9,14 @@ namespace {
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kBudgetMarginDivisor = 256;
 constexpr uint64_t kMaxStragglerCount = 128;
+// A hedge of a larger operation would add to the congestion that delays its first attempt.
+constexpr size_t kMaxCongestedHedgeBytes = 4096;
+
+size_t get_height(const Route& route) {
+  size_t height = 0;
+  for (const Route* level = &route; !level->children.empty(); level = level->children.front().get()) ++height;
+  return height;
+}
 
 NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& targets) {
   NodeArguments selected;
@@ -37,12 +45,14 @@ void Router::start_gather(GatherId id, GatherRequest request) {
     last_tick_ = now;
     next_tick_ = now + std::min(timing_.hedge_delay, timing_.heartbeat_interval / 4);
   }
+  next_tick_ = std::min(next_tick_, now + request.min_probe_timeout / 2);
   if (!request.is_health_check) hedge_policy_.record_operation();
   Gather& gather = gathers_[id];
   gather.id = id;
   gather.pending = request.targets;
-  gather.probe_timeout = std::max((request.node_deadline - now) / 4, timing_.get_min_probe_timeout());
-  if (role_ == Role::kFrontEnd && request.node_deadline - now > timing_.suspect_timeout)
+  gather.budget = request.node_deadline - now;
+  gather.probe_timeout = std::max(gather.budget / 4, request.min_probe_timeout);
+  if (role_ == Role::kFrontEnd && gather.budget > timing_.suspect_timeout)
     gather.straggler_time = request.node_deadline - timing_.hedge_delay;
   gather.request = std::move(request);
   gather.attempts.reserve(gather.request.route->children.size());
@@ -55,9 +65,13 @@ void Router::start_gather(GatherId id, GatherRequest request) {
   if (gather.pending.empty()) gathers_.erase(id);
 }
 
-bool Router::is_usable(const Gather& gather, const Peer& peer) {
+bool Router::is_usable(const Gather& gather, const Peer& peer) const {
+  // A short timeout must not bypass relays faster than the HedgePolicy allows.
+  const Duration probe_timeout = peer.daemon->role == Role::kRelay && !peer.is_slow
+                                     ? std::max(gather.probe_timeout, timing_.get_min_probe_timeout())
+                                     : gather.probe_timeout;
   return peer.health == Health::kUp && peer.link_fault != LinkFault::kNoResources &&
-         peer.probe_age <= gather.probe_timeout;
+         peer.probe_age <= probe_timeout;
 }
 
 void Router::dispatch_to_children(Gather& gather, const Route& route, const RangeSet& targets) {
@@ -68,7 +82,10 @@ void Router::dispatch_to_children(Gather& gather, const Route& route, const Rang
 void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets) {
   if (targets.empty()) return;
   Peer& peer = peers_.use_peer(route);
-  if (route->role == Role::kNode) peers_.drop_stale_suspicion(peer, gather.request.is_health_check);
+  if (route->role == Role::kNode) {
+    peers_.drop_stale_suspicion(peer, gather.request.is_health_check);
+    if (role_ == Role::kFrontEnd) gather.dialed |= targets;
+  }
   if (is_usable(gather, peer)) {
     const size_t index = gather.attempts.size();
     send_request(gather, route, peer, targets);
@@ -77,13 +94,15 @@ void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const R
     bypass_relay(gather, route, targets);
   } else if (peer.link_fault != LinkFault::kNoResources) {
     // Invariant: a daemon that hears from nobody is no witness of the failure of another's child.
-    if (peer.monitored_route || peer.health == Health::kDown || !peers_.is_isolated() ||
-        !peers_.is_host_silent(peer))
+    const bool is_host_silent = peers_.is_host_silent(peer);
+    if (peer.monitored_route || peer.health == Health::kDown || !peers_.is_isolated() || !is_host_silent)
       gather.failed |= targets;
+    if (peer.health == Health::kDown || is_host_silent) gather.disconnected |= targets;
   }
 }
 
-bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets) {
+bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets,
+                          bool is_urgent) {
   if (targets.empty()) return true;
   if (!peers_.reserve_peers(*route, targets, timing_.max_bypass_link_count)) {
     // Relays with different plans can form a cycle.
@@ -92,7 +111,7 @@ bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const Range
       send_request(gather, route, *proxy, targets);
       return true;
     }
-    if (role_ != Role::kFrontEnd || !reserve_front_end_links(gather, route, targets)) return false;
+    if (role_ != Role::kFrontEnd || !reserve_front_end_links(gather, route, targets, is_urgent)) return false;
   }
   // The levels of one machine fall silent together, so the time to descend them counts for their probes.
   const Duration host_silence = get_host_silence(gather, route);
@@ -106,21 +125,18 @@ bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const Range
 
 // The front end has no parent to leave targets to, so it has a higher bound, and none behind a crashed relay.
 // Behind one that it has given up, only the links that nobody has answered count.
-bool Router::reserve_front_end_links(const Gather& gather, const RoutePointer& route,
-                                     const RangeSet& targets) {
+bool Router::reserve_front_end_links(const Gather& gather, const RoutePointer& route, const RangeSet& targets,
+                                     bool is_urgent) {
   const Peer& relay = peers_.use_peer(route);
   const size_t max_count = timing_.max_front_end_bypass_link_count;
   if (relay.health == Health::kDown) return true;
   // An expired probe alone may be due to the front end's own backlog.
   const bool has_failed =
       relay.health == Health::kSuspect || (!is_usable(gather, relay) && peers_.is_host_silent(relay));
-  if (!has_failed) return peers_.reserve_peers(*route, targets, max_count / 2);
+  if (!has_failed) return peers_.reserve_peers(*route, targets, is_urgent ? max_count : max_count / 2);
   // Each level leaves links to those below it, so some paths reach the nodes.
-  size_t height = 0;
-  for (const Route* level = route.get(); !level->children.empty(); level = level->children.front().get())
-    ++height;
-  return peers_.reserve_peers(*route, targets,
-                              peers_.get_connected_count() + max_count / 2 + max_count / 2 / height);
+  return peers_.reserve_peers(
+      *route, targets, peers_.get_connected_count() + max_count / 2 + max_count / 2 / get_height(*route));
 }
 
 Duration Router::get_host_silence(const Gather& gather, const RoutePointer& route) const {
@@ -142,7 +158,9 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
                        .arguments = select_arguments(gather.request.arguments, targets),
                        .operation = gather.request.operation,
                        .proxy_depth = is_proxy ? gather.request.proxy_depth + 1 : 0,
-                       .host_silence = is_proxy ? get_host_silence(gather, route) : Duration{}});
+                       .host_silence = is_proxy ? get_host_silence(gather, route) : Duration{},
+                       .send_time = now.time_since_epoch(),
+                       .min_probe_timeout = gather.request.min_probe_timeout});
   gather.attempts.push_back({.route = route,
                              .proxy = is_proxy ? peer.daemon : nullptr,
                              .link = link,
@@ -197,6 +215,11 @@ void Router::handle_reply(Peer& peer, Reply& reply) {
   const RangeSet unreachable = std::exchange(reply.result.unreachable, {});
   // Invariant: a relay that may have been cut off is no witness of a node's failure.
   (peer.is_recovering() ? reply.declined : gather.failed) |= unreachable;
+  gather.disconnected |= std::exchange(reply.result.disconnected, {});
+  if (attempt.is_confirmation) {
+    cut_off_nodes_ |= reply.result.covered;
+    gather.has_cut_off_node = true;
+  }
   RangeSet given_up = unreachable | reply.declined;
   attempt.awaited -= reply.result.covered;
   attempt.awaited -= given_up;
@@ -245,6 +268,20 @@ RangeSet Router::retry_abandoned_targets(Gather& gather, RangeSet targets) {
     targets = find_abandoned_targets(gather, targets);
   }
   if (role_ != Role::kFrontEnd) return targets;
+  if (const RangeSet doubted =
+          (targets & gather.failed & gather.disconnected) - gather.dialed - gather.request.confirmed_failures;
+      !doubted.empty()) {
+    confirm_failures(gather, *gather.request.route, doubted);
+    targets = find_abandoned_targets(gather, targets);
+    // Those without a link fail as soon as all that had one have failed.
+    const auto is_confirming = [](const Attempt& attempt) {
+      return attempt.is_confirmation && !attempt.awaited.empty();
+    };
+    if (gather.has_cut_off_node || std::ranges::any_of(gather.attempts, is_confirming)) {
+      gather.unconfirmed |= doubted - gather.dialed;
+      targets -= gather.unconfirmed;
+    }
+  }
   // Invariant: before its deadline, an operation loses a node only on evidence that the node has failed.
   gather.deferred |= (targets & gather.request.route->nodes) - gather.failed;
   return targets - gather.deferred;
@@ -258,15 +295,45 @@ void Router::retry_deferred_targets(Gather& gather) {
   deliver_result(gather, {}, targets);
 }
 
-// A node that waits for a slow member replies at its deadline, which leaves no time to bypass a relay.
-void Router::hedge_stragglers(Gather& gather, const Route& route) {
+// Invariant: a relay's failure to connect to a node may be the relay's own, so the front end tries too. A
+// lost rack costs it only a bounded number of unanswered links.
+bool Router::confirm_failures(Gather& gather, const Route& route, const RangeSet& targets) {
   for (const RoutePointer& child : route.children) {
-    if ((child->nodes & gather.pending).empty()) continue;
+    const RangeSet nodes = child->nodes & targets;
+    if (nodes.empty()) continue;
     if (child->role == Role::kRelay) {
-      hedge_stragglers(gather, *child);
-    } else if (std::ranges::count(gather.attempts, child, &Attempt::route) == 0) {
-      dispatch_to_peer(gather, child, child->nodes);
+      if (!confirm_failures(gather, *child, nodes)) return false;
+    } else {
+      if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / 2)) return false;
+      const size_t index = gather.attempts.size();
+      dispatch_to_peer(gather, child, nodes);
+      if (index < gather.attempts.size()) gather.attempts[index].is_confirmation = true;
     }
+  }
+  return true;
+}
+
+// A node that waits for a slow member replies at its deadline, which leaves no time to bypass a relay. So the
+// front end asks the lowest level of the tree that has few enough daemons with pending nodes.
+void Router::hedge_stragglers(Gather& gather) {
+  std::vector<RoutePointer> level{gather.request.route};
+  for (bool has_relay = true; has_relay;) {
+    has_relay = false;
+    std::vector<RoutePointer> next_level;
+    for (const RoutePointer& route : level) {
+      if (route->role == Role::kNode) next_level.push_back(route);
+      for (const RoutePointer& child : route->children) {
+        if ((child->nodes & gather.pending).empty()) continue;
+        next_level.push_back(child);
+        has_relay |= child->role == Role::kRelay;
+      }
+    }
+    if (next_level.size() > kMaxStragglerCount) break;
+    level = std::move(next_level);
+  }
+  for (const RoutePointer& route : level) {
+    if (route != gather.request.route && std::ranges::count(gather.attempts, route, &Attempt::route) == 0)
+      dispatch_to_peer(gather, route, route->nodes & gather.pending);
   }
 }
 
@@ -280,9 +347,18 @@ void Router::deliver_result(Gather& gather, PartialResult result, const RangeSet
   if (!given_up.empty()) {
     gather.pending -= given_up;
     result.unreachable = given_up & gather.failed;
+    result.disconnected = result.unreachable & gather.disconnected;
     given_up -= result.unreachable;
   }
   on_result_(gather.id, std::move(result), given_up, gather.pending.empty());
+}
+
+bool Router::has_attempt_failed(const Gather& gather, const Attempt& attempt, const Peer& peer) const {
+  // The node's parent has waited already, so its host gets only the time to accept a connection.
+  if (attempt.is_confirmation && running_time_ - attempt.send_time >= hedge_policy_.get_connect_delay() &&
+      peers_.is_host_silent(peer))
+    return true;
+  return peer.link != attempt.link || !is_usable(gather, peer);
 }
 
 void Router::retry_failed_attempts() {
@@ -292,18 +368,26 @@ void Router::retry_failed_attempts() {
       Attempt& attempt = gather.attempts[index];
       if (attempt.awaited.empty()) continue;
       const Peer& peer = peers_.use_peer(attempt.get_receiver());
-      if (peer.link == attempt.link && is_usable(gather, peer)) continue;
+      if (!has_attempt_failed(gather, attempt, peer)) continue;
       ++counters_.retry_count;
       if (attempt.route->role == Role::kRelay && peer.health != Health::kUp)
         log_event("bypassing the relay at {}, which is {}", peer.daemon->address,
                   get_health_name(peer.health));
       const RangeSet targets = std::exchange(attempt.awaited, {});
-      repeat_attempt(gather, index, find_unhedged_targets(gather, index, targets));
+      if (!attempt.is_confirmation)
+        repeat_attempt(gather, index, find_unhedged_targets(gather, index, targets));
       retried |= targets;
     }
     deliver_result(gather, {}, retried);
   }
   std::erase_if(gathers_, [](const auto& entry) { return entry.second.pending.empty(); });
+}
+
+// Each level of hung relays gets an equal share of the budget, and the nodes two shares.
+bool Router::is_overdue(const Gather& gather, const Route& route, Duration silence) const {
+  if (gather.budget <= timing_.suspect_timeout) return false;
+  const Duration budget = gather.request.node_deadline - last_tick_ + silence;
+  return silence >= std::max(2 * timing_.hedge_delay, budget / static_cast<int64_t>(get_height(route) + 2));
 }
 
 // A host answers a new connection within a round trip, so each level of a silent subtree costs only that.
@@ -312,13 +396,20 @@ Duration Router::get_silence_limit(const Peer& peer) const {
   return peer.daemon->role == Role::kRelay ? hedge_policy_.get_delay() : timing_.hedge_delay;
 }
 
+// A short operation probes in time for the next one to use the result. A bypass has already taken much of it.
+Duration Router::get_probe_delay(const Gather& gather, const Peer& peer) const {
+  const Duration limit = get_silence_limit(peer);
+  if (peer.daemon->role == Role::kRelay || gather.probe_timeout >= 2 * limit) return limit;
+  return peer.monitored_route ? gather.probe_timeout / 2 : Duration{};
+}
+
 // A peer that is slow but alive answers the probe, and gets the next one later.
 void Router::probe_silent_peers(Gather& gather) {
   for (Attempt& attempt : gather.attempts) {
     if (attempt.awaited.empty() || running_time_ < attempt.next_probe_time) continue;
     Peer& peer = peers_.use_peer(attempt.get_receiver());
-    if (peer.probe_age ||
-        (peer.has_answered && running_time_ - attempt.get_progress_time(peer) < get_silence_limit(peer)))
+    if (peer.probe_age || (peer.has_answered &&
+                           running_time_ - attempt.get_progress_time(peer) < get_probe_delay(gather, peer)))
       continue;
     attempt.next_probe_time =
         running_time_ +
@@ -338,14 +429,19 @@ void Router::hedge_silent_attempts(Gather& gather) {
     Peer& peer = peers_.use_peer(attempt.get_receiver());
     const Duration silence = running_time_ - attempt.get_progress_time(peer);
     if (silence < get_silence_limit(peer)) continue;
+    if (gather.request.operation.size() > kMaxCongestedHedgeBytes && peers_.is_link_congested(peer)) {
+      attempt.send_time = running_time_;
+      continue;
+    }
     // Load does not silence a host, and another operation's hedge has already opened the links.
     // A probe has aged only if another peer has answered, so this daemon's own network works.
     const bool may_be_overloaded =
         !peer.is_slow && (peer.probe_age <= Duration{} || !peers_.is_host_silent(peer));
-    if (may_be_overloaded && !hedge_policy_.can_hedge(last_tick_)) continue;
+    const bool is_urgent = is_overdue(gather, *attempt.route, silence);
+    if (may_be_overloaded && !hedge_policy_.can_hedge(last_tick_, is_urgent)) continue;
     const RoutePointer route = attempt.route;
     attempt.next_hedge_time = running_time_ + timing_.hedge_delay;
-    if (!bypass_relay(gather, route, attempt.awaited & gather.pending)) continue;
+    if (!bypass_relay(gather, route, attempt.awaited & gather.pending, is_urgent)) continue;
     if (may_be_overloaded) {
       hedge_policy_.record_hedge(last_tick_, route->children.size());
       gather.hedged_relay = route;
@@ -378,9 +474,10 @@ void Router::advance_time() {
   for (auto& [id, gather] : gathers_) {
     hedge_silent_attempts(gather);
     retry_deferred_targets(gather);
-    if (now < gather.straggler_time || gather.pending.size() > kMaxStragglerCount) continue;
+    if (!gather.unconfirmed.empty()) deliver_result(gather, {}, std::exchange(gather.unconfirmed, {}));
+    if (now < gather.straggler_time) continue;
     gather.straggler_time = kNever;
-    hedge_stragglers(gather, *gather.request.route);
+    hedge_stragglers(gather);
   }
   retry_failed_attempts();
 }

@@ -25,9 +25,11 @@ struct GatherRequest {
   RangeSet targets;
   NodeArguments arguments;
   TimePoint node_deadline;
-  uint32_t proxy_depth = 0;  // These two are as in Request.
+  Duration min_probe_timeout{};  // These three are as in Request.
+  uint32_t proxy_depth = 0;
   Duration host_silence{};
   bool is_health_check = false;  // The front end knows that the targets have failed.
+  RangeSet confirmed_failures;   // Targets that the front end itself has already failed to reach.
 };
 
 struct RouterCounters {
@@ -56,6 +58,8 @@ class Router {
   void advance_time();
   TimePoint get_wakeup() const;
 
+  // Returns the nodes that have answered the front end after their parent could not connect to them.
+  RangeSet take_cut_off_nodes() { return std::exchange(cut_off_nodes_, {}); }
   PeerTable& get_peers() { return peers_; }
   const RouterCounters& get_counters() const { return counters_; }
 
@@ -72,6 +76,7 @@ class Router {
     Duration next_hedge_time{};
     bool has_reply = false;
     bool is_hedged = false;
+    bool is_confirmation = false;  // See `confirm_failures`.
 
     // Once a relay has confirmed a request, each of its replies shows progress, whichever request it is for.
     Duration get_progress_time(const Peer& peer) const {
@@ -83,9 +88,14 @@ class Router {
   struct Gather {
     GatherId id = 0;
     GatherRequest request;
+    Duration budget{};  // From the start to `request.node_deadline`.
     Duration probe_timeout{};
-    RangeSet pending;   // Targets that the handler has not received.
-    RangeSet failed;    // Targets whose own failure an attempt has established.
+    RangeSet pending;       // Targets that the handler has not received.
+    RangeSet failed;        // Targets whose own failure an attempt has established.
+    RangeSet disconnected;  // As in PartialResult.
+    RangeSet unconfirmed;   // Disconnected targets that wait for a link of the front end.
+    bool has_cut_off_node = false;
+    RangeSet dialed;    // Targets that the front end has tried to reach by itself.
     RangeSet deferred;  // Targets that the front end could not reach, without evidence that they have failed.
     Duration retry_time{};              // For `deferred`; a value of `get_running_time`.
     TimePoint straggler_time = kNever;  // From then on, the front end asks the last few nodes directly.
@@ -93,13 +103,15 @@ class Router {
     std::vector<Attempt> attempts;
   };
 
-  static bool is_usable(const Gather& gather, const Peer& peer);
+  bool is_usable(const Gather& gather, const Peer& peer) const;
   void dispatch_to_children(Gather& gather, const Route& route, const RangeSet& targets);
   // No `route` argument may refer into `gather.attempts`, which these calls reallocate.
   void dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets);
   // Returns false if this daemon has neither the links nor a proxy for it.
-  bool bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets);
-  bool reserve_front_end_links(const Gather& gather, const RoutePointer& route, const RangeSet& targets);
+  bool bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets,
+                    bool is_urgent = false);
+  bool reserve_front_end_links(const Gather& gather, const RoutePointer& route, const RangeSet& targets,
+                               bool is_urgent);
   void send_request(Gather& gather, const RoutePointer& route, Peer& peer, const RangeSet& targets);
   void repeat_attempt(Gather& gather, size_t index, const RangeSet& targets);
   // Returns those of `targets` that are pending, and that no hedge of the attempt has or had.
@@ -109,13 +121,19 @@ class Router {
   // Returns those of the abandoned `targets` that cannot be tried again.
   RangeSet retry_abandoned_targets(Gather& gather, RangeSet targets);
   void retry_deferred_targets(Gather& gather);
-  void hedge_stragglers(Gather& gather, const Route& route);
+  // Returns false when it has run out of links.
+  bool confirm_failures(Gather& gather, const Route& route, const RangeSet& targets);
+  bool has_attempt_failed(const Gather& gather, const Attempt& attempt, const Peer& peer) const;
+  void hedge_stragglers(Gather& gather);
   Duration get_host_silence(const Gather& gather, const RoutePointer& route) const;
   void handle_reply(Peer& peer, Reply& reply);
   // Passes `result` to the handler, and gives up those of `candidates` that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);
   void retry_failed_attempts();
+  // Returns whether the operation can wait no longer for the root of `route`, which is silent.
+  bool is_overdue(const Gather& gather, const Route& route, Duration silence) const;
   Duration get_silence_limit(const Peer& peer) const;
+  Duration get_probe_delay(const Gather& gather, const Peer& peer) const;
   void probe_silent_peers(Gather& gather);
   void hedge_silent_attempts(Gather& gather);
   // Returns a clock that stops while this daemon's tick is overdue, so its own delays are no peer's silence.
@@ -136,6 +154,7 @@ class Router {
   Duration running_time_{};  // At `last_tick_`.
   TimePoint last_tick_;
   TimePoint next_tick_ = kNever;
+  RangeSet cut_off_nodes_;
   RouterCounters counters_;
 };
 

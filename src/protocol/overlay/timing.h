@@ -1,6 +1,7 @@
 // The intervals and timeouts of the overlay protocol.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/common/time.h"
@@ -32,8 +33,12 @@ struct Timing {
 
   // A relay with an operation pending sends a reply, if only an empty one, at least this often.
   Duration get_keepalive_interval() const { return hedge_delay / 5; }
-  // No peer is given up before it has left a probe unanswered for this long.
+  // No peer counts as failed before it has left a probe unanswered for this long.
   Duration get_min_probe_timeout() const { return suspect_timeout / 2; }
+  // A short operation does not await a peer that has already been silent for about its whole `timeout`.
+  Duration get_probe_timeout_floor(Duration timeout) const {
+    return std::min(std::max(timeout * 3 / 5, hedge_delay / 2), get_min_probe_timeout());
+  }
   // The front end's own children try to join its successor this often, so it soon learns that it is one.
   Duration get_top_level_join_interval() const { return heartbeat_interval / 4; }
   // A longer silence between a relay and its parent shows a lost heartbeat. It ends before a child is

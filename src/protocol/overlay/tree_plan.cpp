@@ -139,8 +139,8 @@ class TreePlanner {
     std::map<NodeId, std::vector<NodeId>> orphans_by_parent;
     for (const NodeId id : daemons_) {
       const NodeId parent = parents_[id];
-      const bool is_orphan =
-          parent != kNoNode && (entries_[parent].has_failed() || parent == entries_[id].avoided_parent);
+      const bool is_orphan = parent != kNoNode &&
+                             (entries_[parent].has_failed() || entries_[id].avoids_parent(entries_[parent]));
       if (is_orphan && !keep_adopter(id, parent)) orphans_by_parent[parent].push_back(id);
     }
     for (const NodeId id : daemons_) {
@@ -154,8 +154,11 @@ class TreePlanner {
         if (index % batch_size == 0) {
           adopter = choose_adopter(parent, batch_size, candidates_by_height[subtrees_[parent].height]);
         }
-        if (adopter != kNoNode || can_move_to_front_end(orphans[index], parent))
+        if (needs_front_end(entries_[orphans[index]], adopter)) {
+          parents_[orphans[index]] = kNoNode;
+        } else if (adopter != kNoNode || can_move_to_front_end(orphans[index], parent)) {
           parents_[orphans[index]] = adopter;
+        }
       }
     }
   }
@@ -163,7 +166,7 @@ class TreePlanner {
   // Each move costs a handshake, so the failure or return of one relay moves no other relay's orphans.
   bool keep_adopter(NodeId orphan, NodeId parent) {
     const NodeId adopter = entries_[orphan].parent;
-    if (adopter == kNoNode || adopter == parent || adopter == entries_[orphan].avoided_parent ||
+    if (adopter == kNoNode || adopter == parent || entries_[orphan].avoids_parent(entries_[adopter]) ||
         entries_[adopter].health != Health::kUp || subtrees_[adopter].height != subtrees_[parent].height ||
         subtrees_[adopter].child_count >= kMaxLoadFactor * fan_out_) {
       return false;
@@ -171,6 +174,12 @@ class TreePlanner {
     parents_[orphan] = adopter;
     ++subtrees_[adopter].child_count;
     return true;
+  }
+
+  // Only the front end is known to reach a daemon that has been cut off from two relays.
+  bool needs_front_end(const RosterEntry& orphan, NodeId adopter) const {
+    return orphan.avoided_parents.back() != 0 ||
+           (adopter != kNoNode && orphan.avoids_parent(entries_[adopter]));
   }
 
   bool can_move_to_front_end(NodeId orphan, NodeId parent) {
@@ -234,8 +243,12 @@ std::vector<RoutePointer> RouteBuilder::build_children(const Roster& roster, con
     std::vector<RoutePointer> children;
     if (identity.role == Role::kRelay) children = build_children(roster, child_lists, id);
     RoutePointer& route = routes_[id];
-    if (!route || route->incarnation != identity.incarnation || route->children != children)
-      route = seal_route({id, identity.role, identity.incarnation, identity.address, std::move(children)});
+    const uint32_t revival_count = roster.get_entries()[id].revival_count;
+    if (!route || route->incarnation != identity.incarnation || route->children != children ||
+        route->revival_count != revival_count) {
+      route = seal_route(
+          {id, identity.role, identity.incarnation, identity.address, std::move(children), revival_count});
+    }
     routes.push_back(route);
   }
   return routes;

@@ -20,6 +20,7 @@ class FrontEndMachine final : public FrontEnd {
         groups_(environment, coordinator_, std::move(config.plugins), config.budget,
                 front_end_config.run_tasks),
         queries_(environment, coordinator_, config.budget) {
+    coordinator_.set_restart_operation_number(front_end_config.start_time_us);
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
     coordinator_.set_plan_handler(std::move(front_end_config.on_plan));
   }
@@ -35,7 +36,9 @@ class FrontEndMachine final : public FrontEnd {
     groups_.stop_idle_plugins();
   }
   GroupService& get_group_service() override { return groups_; }
-  Status remove_daemons(const NameSet& names) override { return coordinator_.remove_daemons(names); }
+  void remove_daemons(const NameSet& names, Callback<void> on_done) override {
+    coordinator_.remove_daemons(names, std::move(on_done));
+  }
 
   std::vector<DaemonStatus> get_topology() override {
     std::vector<DaemonStatus> daemons{{.identity = identity_, .health = Health::kUp}};
@@ -106,6 +109,7 @@ Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, Dae
   // A new session that names its nodes takes no others from the record of an earlier one.
   if (roster.is_awaiting_lost_daemons() || !front_end_config.saved_roster.empty())
     roster.apply_record(front_end_config.saved_record);
+  roster.set_first_generation(front_end_config.start_time_us);
   roster.resolve_unknown_nodes();
   return std::make_unique<FrontEndMachine>(environment, std::move(config), std::move(front_end_config),
                                            std::move(roster));

@@ -27,6 +27,9 @@ struct NodeConfig {
 
 struct FrontEndConfig {
   uint64_t epoch = 1;  // Greater at each start of the session's front end.
+  // Of the wall clock. It exceeds the operation numbers and generations of all earlier front ends, also of
+  // those whose state is lost.
+  uint64_t start_time_us = 0;
   uint32_t fan_out = 32;
   std::vector<std::string> expected_nodes;  // In the roster before they join. Neighbors should share a relay.
   bool has_fixed_port = false;              // So daemons of an earlier front end can reach this one.

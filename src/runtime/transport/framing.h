@@ -24,6 +24,7 @@ class FrameDecoder {
   // Consumes `input` up to the end of the next frame and returns its message, or consumes all of it and
   // returns nothing. The message is valid until the next call, and as long as the bytes of `input`.
   Result<std::optional<std::string_view>> decode_message(std::string_view& input);
+  bool has_partial_frame() const { return !buffer_.empty() && !is_buffer_consumed_; }
 
  private:
   // Moves bytes from `input` until the buffer has `size` bytes. Returns whether it has.

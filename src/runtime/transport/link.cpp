@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/transport/tcp_socket.h"
+
 namespace tgfs {
 
 Link::Link(LinkId id, EventLoop& loop, const LinkConfig& config, LinkObserver& observer)
@@ -13,6 +15,7 @@ Link::Link(LinkId id, EventLoop& loop, const LinkConfig& config, LinkObserver& o
 void Link::attach_stream(TlsStream stream) {
   if (!is_open_) return;
   stream_ = std::move(stream);
+  round_trip_time_ = get_tcp_status(stream_->get_descriptor()).round_trip_time;
   watch_ = loop_.watch_descriptor(stream_->get_descriptor(), [this](bool is_readable, bool is_writable) {
     handle_readiness(is_readable, is_writable);
   });

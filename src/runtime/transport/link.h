@@ -46,6 +46,11 @@ class Link : public std::enable_shared_from_this<Link> {
   void close();
   // Returns -1 before `attach_stream`.
   int get_descriptor() const { return stream_ ? stream_->get_descriptor() : -1; }
+  bool has_partial_message() const { return decoder_.has_partial_frame(); }
+  Duration get_round_trip_time() const { return round_trip_time_; }
+  // Empty for an accepted link.
+  const std::string& get_address() const { return address_; }
+  void set_address(std::string address) { address_ = std::move(address); }
 
  private:
   void handle_readiness(bool is_readable, bool is_writable);
@@ -65,6 +70,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_open_ = true;
   bool is_finishing_output_ = false;
   bool has_write_failed_ = false;
+  Duration round_trip_time_{};  // Of the handshake. Later values include delayed acknowledgments.
   std::optional<TlsStream> stream_;
   FrameDecoder decoder_{config_.replace_message};
   std::list<std::string> send_queue_;
@@ -74,6 +80,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::unique_ptr<Timer> failure_timer_;
   std::unique_ptr<Timer> stall_timer_;
   bool has_flushed_bytes_ = false;  // Since the start of `stall_timer_`.
+  std::string address_;
 };
 
 }  // namespace tgfs

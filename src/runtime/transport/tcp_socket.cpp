@@ -1,6 +1,7 @@
 #include "runtime/transport/tcp_socket.h"
 
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <climits>
@@ -12,6 +13,10 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 120;
 constexpr int kDeferAcceptSeconds = 30;
 constexpr size_t kPortAttemptCount = 64;
+// The timeout doubles with each failure, so it is about as long as all earlier ones together.
+constexpr Duration kMaxRetransmissionTimeout = std::chrono::seconds(10);
+// With pacing, a slow connection often has no data in flight.
+constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(500);
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -23,6 +28,8 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
       socket(address.get_native()->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!result) return make_system_error("cannot create a socket");
   set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Without it, four losses of one message delay it for 3 s, which makes its sender suspect.
+  set_option(result, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
   return result;
@@ -75,11 +82,29 @@ Result<FileDescriptor> start_connection(const SocketAddress& destination, const 
   return socket;
 }
 
-bool is_awaiting_host(int socket) {
+TcpStatus get_tcp_status(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0;
+  return {.is_established = info.tcpi_state == TCP_ESTABLISHED,
+          .is_awaiting_host = info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0,
+          .is_stalled = info.tcpi_retransmits > 0 &&
+                        std::chrono::microseconds(info.tcpi_rto) > kMaxRetransmissionTimeout,
+          .is_sending =
+              info.tcpi_unacked > 0 || std::chrono::milliseconds(info.tcpi_last_data_sent) < kMaxPacingDelay,
+          .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
+          .receive_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv)};
+}
+
+size_t get_send_queue_size(int socket) {
+  int size = 0;
+  ioctl(socket, TIOCOUTQ, &size);
+  return size;
+}
+
+void disable_linger(const FileDescriptor& socket) {
+  constexpr linger kNoLinger{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &kNoLinger, sizeof kNoLinger);
 }
 
 SocketAddress get_local_address(int socket) {

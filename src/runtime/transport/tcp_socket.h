@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/common/file_descriptor.h"
+#include "base/common/time.h"
 #include "runtime/transport/socket_address.h"
 
 namespace tgfs {
@@ -21,7 +22,19 @@ Result<FileDescriptor> start_connection(const SocketAddress& destination, const 
 
 SocketAddress get_local_address(int socket);
 
-// Returns whether `socket` awaits the answer to its SYN, or is retransmitting after a timeout.
-bool is_awaiting_host(int socket);
+struct TcpStatus {
+  bool is_established = false;
+  bool is_awaiting_host = false;  // For the answer to its SYN, or retransmitting after a timeout.
+  bool is_stalled = false;        // Retransmissions have failed for about 10 s.
+  bool is_sending = false;  // Data is in flight, or was lately. False if the peer's window stays closed.
+  Duration round_trip_time{};
+  Duration receive_idle_time{};
+};
+
+TcpStatus get_tcp_status(int socket);
+// Counts the bytes that the peer has not acknowledged, including unsent ones.
+size_t get_send_queue_size(int socket);
+// Makes the close of `socket` send a reset.
+void disable_linger(const FileDescriptor& socket);
 
 }  // namespace tgfs

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "runtime/transport/handshake.h"
+#include "runtime/transport/host_prober.h"
 #include "runtime/transport/link.h"
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/worker_pool.h"
@@ -16,6 +17,11 @@ namespace {
 
 // Bounds how long continuous input can postpone a wakeup.
 constexpr int kMaxPollsBeforeWakeup = 8;
+// More than heartbeats alone leave unacknowledged.
+constexpr size_t kMinBacklogBytes = 4096;
+// A peer whose message pauses for longer may itself be paused.
+constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
+constexpr Duration kProbeRemovalInterval = std::chrono::seconds(1);
 
 class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
  public:
@@ -55,7 +61,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   LinkId open_link(const std::string& address) override {
     const LinkId id = ++last_link_id_;
     if (exit_status_) return id;
-    add_link(id);
+    add_link(id).set_address(address);
     auto socket = SocketAddress::parse(address).and_then(
         [this](const SocketAddress& peer) { return start_connection(peer, config_.listen_address); });
     if (socket) {
@@ -80,10 +86,22 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
   bool is_host_silent(LinkId id) override {
-    if (const auto handshake = handshakes_.find(id); handshake != handshakes_.end())
-      return is_awaiting_host(handshake->second.get_descriptor());
+    const TcpStatus status = get_tcp_status(find_descriptor(id));
+    return status.is_awaiting_host && !is_losing_packets(id, status);
+  }
+
+  bool is_link_congested(LinkId id) override {
+    const int descriptor = find_descriptor(id);
+    if (descriptor < 0) return false;
+    const TcpStatus status = get_tcp_status(descriptor);
+    if (links_.at(id)->has_partial_message() && status.receive_idle_time < kMaxReceiveGap) return true;
+    if (status.is_awaiting_host) return is_losing_packets(id, status);
+    return status.is_sending && get_send_queue_size(descriptor) >= kMinBacklogBytes;
+  }
+
+  Duration get_round_trip_time(LinkId id) override {
     const auto link = links_.find(id);
-    return link != links_.end() && is_awaiting_host(link->second->get_descriptor());
+    return link == links_.end() ? Duration() : link->second->get_round_trip_time();
   }
 
   StepSystemCalls get_step_system_calls() override {
@@ -113,6 +131,27 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
  private:
+  // Returns -1 if the link has no socket.
+  int find_descriptor(LinkId id) const {
+    if (const auto handshake = handshakes_.find(id); handshake != handshakes_.end())
+      return handshake->second.get_descriptor();
+    const auto link = links_.find(id);
+    return link == links_.end() ? -1 : link->second->get_descriptor();
+  }
+
+  // For a link that awaits its host.
+  bool is_losing_packets(LinkId id, const TcpStatus& status) {
+    const std::string& address = links_.at(id)->get_address();
+    if (status.is_stalled || address.empty()) return false;
+    if (!std::exchange(has_probes_, true)) probe_timer_->set_expiry(get_time() + kProbeRemovalInterval);
+    return prober_.has_answered(address, config_.listen_address, get_time());
+  }
+
+  void remove_unused_probes() {
+    has_probes_ = prober_.remove_unused_probes(get_time());
+    if (has_probes_) probe_timer_->set_expiry(get_time() + kProbeRemovalInterval);
+  }
+
   Link& add_link(LinkId id) {
     LinkObserver& observer = *this;
     return *(links_[id] = std::make_shared<Link>(id, loop_, config_.link, observer));
@@ -169,12 +208,15 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   LinkId last_link_id_ = kNoLink;
   std::unique_ptr<Acceptor> acceptor_;
   std::map<LinkId, Handshake> handshakes_;  // Of the links from open_link.
+  HostProber prober_;
+  bool has_probes_ = false;
   std::optional<WorkerPool> workers_;
   std::optional<Status> exit_status_;
   std::function<void(Status)> on_exit_;
 
   std::unique_ptr<Timer> wakeup_timer_ = loop_.create_timer([this] { handle_wakeup_timer(); });
   std::unique_ptr<Timer> exit_timer_ = loop_.create_timer([this] { finish_exit(); });
+  std::unique_ptr<Timer> probe_timer_ = loop_.create_timer([this] { remove_unused_probes(); });
 };
 
 }  // namespace

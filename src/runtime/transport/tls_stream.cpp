@@ -39,8 +39,14 @@ Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
 
 Result<size_t> TlsStream::write(std::string_view data) {
   size_t size = 0;
-  if (SSL_write_ex(connection_.get(), data.data(), data.size(), &size) == 1) return size;
-  return classify_tls_failure(connection_.get(), 0).map([](TlsState) { return size_t{0}; });
+  if (SSL_write_ex(connection_.get(), data.data(), data.size(), &size) != 1)
+    return classify_tls_failure(connection_.get(), 0).map([](TlsState) { return size_t{0}; });
+  record_count_ += (size + kMaxPlaintextBytes - 1) / kMaxPlaintextBytes;
+  // The next call sends the update. The peer need not answer, so a read never has to write.
+  if (record_count_ >= max_records_per_key_ &&
+      SSL_key_update(connection_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    record_count_ = 0;
+  return size;
 }
 
 }  // namespace tgfs

@@ -31,10 +31,13 @@ class TlsStream {
   Result<std::string_view> read(ReadBuffer& buffer);
   // Returns the number of bytes written, or 0 if the socket is full; the next call must then repeat `data`.
   Result<size_t> write(std::string_view data);
+  void set_max_records_per_key(uint64_t count) { max_records_per_key_ = count; }
 
  private:
+  uint64_t max_records_per_key_ = uint64_t{1} << 23;  // RFC 8446, 5.5 allows 2^24.5 for AES-GCM.
   FileDescriptor socket_;
   SslPointer connection_;
+  uint64_t record_count_ = 0;  // Written with the current key.
 };
 
 }  // namespace tgfs

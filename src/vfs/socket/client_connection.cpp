@@ -172,7 +172,10 @@ void ClientConnection::handle_request(const protocol::CountersRequest& /*request
 
 void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& request) {
   const Result<NameSet> names = NameSet::parse(request.names);
-  send_status(names ? context_.session.remove_daemons(*names) : forward_error(names));
+  if (!names) return send_status(forward_error(names));
+  context_.session.remove_daemons(*names, [this, self = weak_from_this()](const Status& status) {
+    if (!self.expired()) send_status(status);
+  });
 }
 
 void ClientConnection::handle_request(const protocol::GuessJobsRequest& /*request*/) {

@@ -1,8 +1,7 @@
 #!/bin/bash
-# A node server hangs together with the two relays above it. With timeout=500ms, three successive reads wait for it. A
-# hung node must be awaited once. Without the trigger, the timeout is 5 s.
+# A node server hangs together with the two relays above it. With timeout=500ms, only the first read waits for its
+# whole timeout. Without the trigger, the timeout is 5 s.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 64 --ranks-per-node 1 --fan-out 4

@@ -1,10 +1,7 @@
 #!/bin/bash
-# All 84 relays of a tree of three levels hang, and all 256 node servers are healthy. The hedges back off and each level
-# waits for a probe timeout, so a read with the default timeout of 5 s lacks most nodes. A healthy member is ok in any
-# operation that has 4 s, whatever the relays do; the documented cost is 100 to 250 ms for each level. With trigger=0
-# the relays crash instead.
+# All 84 relays of a tree of three levels hang, and all 256 node servers are healthy. A read with the default timeout
+# of 5 s is complete. With trigger=0 the relays crash instead.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 256 --fan-out 4 --ranks-per-node 2

@@ -1,9 +1,7 @@
 #!/bin/bash
-# Each of 256 nodes has a stuck even rank and a healthy odd rank. The upper relays hang 4.35 s into a read of 5 s. The
-# front end asks pending nodes directly only if they are at most 128, so healthy ranks time out. They must be ok.
-# Without the trigger, the same relays hang, but only 100 nodes have a stuck rank.
+# Each of 256 nodes has a stuck even rank and a healthy odd rank. The upper relays hang 4.35 s into a read of 5 s.
+# The healthy ranks are ok. Without the trigger, the same relays hang, but only 100 nodes have a stuck rank.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 node_count=256 fan_out=4 hung_relay_count=20

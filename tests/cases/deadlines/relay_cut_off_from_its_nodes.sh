@@ -1,10 +1,8 @@
 #!/bin/bash
-# A relay is cut off from its nodes' address, but still reaches the front end, which also reaches those nodes. The front
-# end checks the relay's suspicion only through that relay. So the healthy nodes are `suspect` (`down` if a firewall
-# rejects the packets), and every open is refused for about 13 s. A relay that is cut off altogether costs no node.
+# A relay is cut off from its nodes' address, but still reaches the front end, which also reaches those nodes.
+# Every read is complete. Without the trigger, the relay is cut off altogether.
 # user: root
 # packages: nftables
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 

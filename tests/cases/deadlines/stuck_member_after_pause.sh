@@ -1,8 +1,7 @@
 #!/bin/bash
-# Rank 0 is stuck, and its node server pauses for 0.7 s as a read starts. The node counts its time budget from the end
-# of the pause and replies too late, so the healthy ranks 1 and 2 time out too. They must be ok.
+# Rank 0 is stuck, and its node server pauses for 0.7 s as a read starts. The node deducts the pause from its time
+# budget, so the healthy ranks 1 and 2 are ok.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > workload.json << 'END'

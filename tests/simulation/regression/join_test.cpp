@@ -71,7 +71,7 @@ TEST_F(JoinTest, JoinsThroughRelaysOpenNoLinkToTheFrontEnd) {
   cluster_.crash_daemon(kNode0);
   cluster_.start_daemon(kNode0);  // A replacement takes two trips.
   cluster_.wait_until_healthy(1s);
-  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().new_link_count, 0);
+  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().accepted_link_count, 0);
 }
 
 TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {
@@ -230,12 +230,32 @@ TEST_F(JoinTest, FailedSaveEndsNoDaemonOfALostRoster) {
   EXPECT_EQ(list_directory("jobs/sim"), "16 entries");
 }
 
+TEST_F(JoinTest, RelaysFollowAFrontEndThatRaisesItsEpoch) {
+  start_nodes();
+  cluster_.wait_until_healthy(1s);
+  const Cluster::SessionDirectory directory = cluster_.copy_session_directory();
+  for (int count = 0; count < 3; ++count) {
+    restart_front_end(/*has_directory=*/true);
+    cluster_.wait_until_healthy(1min);
+  }
+  cluster_.restore_session_directory(directory, /*has_summary=*/false);
+  restart_front_end(/*has_directory=*/true);
+  scheduler_.run_for(1min);
+  // The children of a relay that ignores the plan would keep joining.
+  cluster_.get_daemon(kFrontEndHost).take_usage();
+  scheduler_.run_for(1min);
+  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().accepted_link_count, 0);
+}
+
 TEST_F(JoinTest, RemovedUnknownNodesDoNotReturn) {
   lose_roster();
   cluster_.crash_daemon(kNode0);
   cluster_.get_daemon(kNode0 + 1).pause();
   scheduler_.run_for(1min);
-  ASSERT_TRUE(cluster_.get_front_end().remove_daemons(NameSet::parse(kUnknownNodesName).value()));
+  bool is_removed = false;
+  cluster_.get_front_end().remove_daemons(NameSet::parse(kUnknownNodesName).value(),
+                                          [&](const Status& status) { is_removed = status.has_value(); });
+  ASSERT_TRUE(scheduler_.run_until([&] { return is_removed; }, 1s));
   EXPECT_EQ(list_directory("nodes"), "6 entries");
   restart_front_end(/*has_directory=*/true);
   cluster_.get_daemon(kNode0 + 1).resume();

@@ -71,5 +71,58 @@ TEST_F(ProbeTest, RelaysThatHangJustBeforeTheDeadlineCostNoMemberBesideASlowOne)
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=1-15 timed_out=0");
 }
 
+TEST_F(ProbeTest, ShortReadsAwaitAMachineThatHangsOnce) {
+  Group& group = open_group({.timeout = 500ms});
+  for (const HostIndex host : {kNode0, kLeafRelay, kUpperRelay}) pause_daemon(host);
+  wait_for_result(recorder_.read_group(group));
+  for (const TimePoint end_time = scheduler_.get_time() + 12s; scheduler_.get_time() < end_time;) {
+    const Operation& read = recorder_.read_group(group);
+    ASSERT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+    ASSERT_LT(get_latency(read), 350ms) << to_seconds(end_time - scheduler_.get_time());
+    scheduler_.run_for(20ms);
+  }
+}
+
+TEST_F(ProbeTest, PauseBeforeARequestCostsNoMemberBesideASlowOne) {
+  get_process(0).delay = 1min;
+  Group& group = open_group({.file = "ctl"});
+  pause_daemon(kNode0);
+  scheduler_.schedule_after(700ms, [this] { resume_daemon(kNode0); });
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "ok=1-15 unknown=0");
+}
+
+TEST_F(ProbeTest, RelayThatIsCutOffFromOneNodeCostsNoMemberAndLosesThatNode) {
+  Group& group = open_group();
+  network_.block_route(kLeafRelay, kNode0);
+  for (int count = 0; count < 40; ++count) {
+    scheduler_.run_for(250ms);
+    ASSERT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15") << count;
+  }
+  EXPECT_NE(cluster_.get_parent_host(kNode0), kLeafRelay);
+  EXPECT_EQ(cluster_.get_parent_host(kNode1), kLeafRelay);
+}
+
+TEST_F(ProbeTest, NobodyKeepsConnectingToADeadDaemon) {
+  cluster_.crash_daemon(kNode0);
+  scheduler_.run_for(5s);
+  for (const HostIndex host : {kFrontEndHost, kLeafRelay}) cluster_.get_daemon(host).take_usage();
+  scheduler_.run_for(1min);
+  for (const HostIndex host : {kFrontEndHost, kLeafRelay})
+    EXPECT_EQ(cluster_.get_daemon(host).take_usage().new_link_count, 0) << host;
+}
+
+TEST_F(ProbeTest, DaemonsBehindAFirewallThatRejectsCountAgain) {
+  for (const HostIndex host : {kFrontEndHost, kLeafRelay}) {
+    cluster_.get_daemon(host).set_local_failure(Packet::Kind::kRefusal);
+    for (int count = 0; count < 100; ++count) {
+      cluster_.get_daemon(host).reset_random_link();
+      scheduler_.run_for(50ms);
+    }
+    scheduler_.run_for(20s);
+    cluster_.get_daemon(host).set_local_failure({});
+    cluster_.wait_until_healthy(15s);
+  }
+}
+
 }  // namespace
 }  // namespace tgfs::simulation

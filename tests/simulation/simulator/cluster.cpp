@@ -35,11 +35,12 @@ void Cluster::launch() {
   wait_until_healthy(5s);
 }
 
-void Cluster::start_daemon(HostIndex host) {
-  if (hosts_[host].process == nullptr || !get_daemon(host).is_alive()) replace_daemon(host);
+void Cluster::start_daemon(HostIndex host, bool should_join_directly) {
+  if (hosts_[host].process == nullptr || !get_daemon(host).is_alive())
+    replace_daemon(host, should_join_directly);
 }
 
-void Cluster::replace_daemon(HostIndex host) {
+void Cluster::replace_daemon(HostIndex host, bool should_join_directly) {
   Host& record = hosts_[host];
   record.process = &processes_.emplace_back(scheduler_, network_, host);
   record.address = allocate_address(host);
@@ -53,10 +54,11 @@ void Cluster::replace_daemon(HostIndex host) {
                                 .address = record.address,
                                 .incarnation = uint64_t{scheduler_.draw_below(UINT32_MAX)} << 32 | pid,
                                 .preferred_parent = record.preferred_parent};
-  record.process->start(create_state_machine(host, {.identity = identity,
-                                                    .join_address = kFrontEndAddress,
-                                                    .join_relay_address = choose_join_relay(host),
-                                                    .timing = options_.timing}));
+  record.process->start(
+      create_state_machine(host, {.identity = identity,
+                                  .join_address = kFrontEndAddress,
+                                  .join_relay_address = should_join_directly ? "" : choose_join_relay(host),
+                                  .timing = options_.timing}));
 }
 
 void Cluster::delete_session_directory(bool has_summary) { restore_session_directory({}, has_summary); }
@@ -138,6 +140,7 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
   ++epoch_;
   FrontEndConfig front_end_config{
       .epoch = ++saved_epoch_,
+      .start_time_us = static_cast<uint64_t>(scheduler_.get_time().time_since_epoch() / 1us),
       .fan_out = options_.fan_out,
       .has_fixed_port = true,
       .saved_record = saved_record_,

@@ -36,9 +36,9 @@ class Cluster {
   void launch();
   // Starts a new incarnation, unless the daemon is alive. It may get the address of any daemon that has
   // ended.
-  void start_daemon(HostIndex host);
+  void start_daemon(HostIndex host, bool should_join_directly = false);
   // Starts a new incarnation, and leaves the previous one running.
-  void replace_daemon(HostIndex host);
+  void replace_daemon(HostIndex host, bool should_join_directly = false);
   // The next front end starts without the saved roster and epoch. `has_summary` keeps the record beside the
   // key.
   void delete_session_directory(bool has_summary = false);

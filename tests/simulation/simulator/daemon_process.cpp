@@ -64,6 +64,7 @@ LinkId DaemonProcess::add_socket(const Socket& socket, bool is_announced) {
   socket->link = ++last_link_;
   links_.emplace(last_link_, Link{socket, is_announced});
   ++usage_.new_link_count;
+  if (!is_announced) ++usage_.accepted_link_count;
   usage_.max_link_count = std::max<uint64_t>(usage_.max_link_count, links_.size());
   return last_link_;
 }
@@ -134,6 +135,7 @@ void DaemonProcess::run_blocking(std::function<void()> work, std::function<void(
 
 void DaemonProcess::request_exit(Status status) {
   scheduler_.print_trace("host {} exits: {}", host_, status ? "success" : status.error().message);
+  if (on_exit_) on_exit_(status);
   scheduler_.schedule_after({}, [this] { terminate(/*should_flush=*/true, /*should_notify_peers=*/true); });
 }
 

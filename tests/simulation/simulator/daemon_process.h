@@ -15,6 +15,7 @@ struct Usage {
   uint64_t received_message_count = 0;
   uint64_t received_bytes = 0;
   uint64_t new_link_count = 0;
+  uint64_t accepted_link_count = 0;
   uint64_t max_link_count = 0;
   Duration cpu_time{};  // Real time; only with `measure_cpu_time`.
 };
@@ -33,6 +34,8 @@ class DaemonProcess final : public Environment {
   void reset_random_link();
   // Makes each `open_link` fail with `kind`, until a call without one.
   void set_local_failure(std::optional<Packet::Kind> kind) { local_failure_ = kind; }
+
+  void set_exit_handler(std::function<void(const Status&)> on_exit) { on_exit_ = std::move(on_exit); }
 
   HostIndex get_host() const { return host_; }
   bool is_alive() const { return state_machine_ != nullptr; }
@@ -77,6 +80,7 @@ class DaemonProcess final : public Environment {
   bool is_paused_ = false;
   bool is_measuring_cpu_time_ = false;
   Usage usage_;
+  std::function<void(const Status&)> on_exit_;
   std::vector<std::function<void()>> paused_tasks_;
   std::unique_ptr<StateMachine> state_machine_;
 };

@@ -25,15 +25,18 @@ FaultInjector::FaultInjector(Scheduler& scheduler, Cluster& cluster, History& hi
   offer_fault(20, [this] { hang_machine(); });
   offer_fault(50, [this] { slow_down_process(); });
   offer_fault(50, [this] { replace_process(); });
+  offer_fault(30, [this] { fail_roster_saves(); });
   if (scheduler.draw_percent(40)) return;
   offer_daemon_faults(30, Role::kFrontEnd);
   offer_fault(20, [this] { fail_new_links(kFrontEndHost); });
   offer_fault(20, [this] { reboot_front_end_host(); });
+  offer_fault(40, [this] { restore_old_state(); });
   offer_fault(50, [this] { partition_network(); });
   offer_fault(50, [this] { enable_message_faults(); });
 }
 
 void FaultInjector::inject_fault() {
+  if (!old_directory_ || scheduler_.draw_percent(10)) old_directory_ = cluster_.copy_session_directory();
   if (!faults_.empty()) faults_[scheduler_.draw_below(faults_.size())]();
 }
 
@@ -48,7 +51,28 @@ void FaultInjector::crash_daemon(HostIndex host) {
     history_.node_faults[host - cluster_.get_node_host(0)].last_crash_time = scheduler_.get_time();
   }
   const bool is_permanent = cluster_.get_role(host) == Role::kRelay && scheduler_.draw_percent(20);
-  if (!is_permanent) scheduler_.schedule_after(duration, [this, host] { cluster_.start_daemon(host); });
+  if (!is_permanent) scheduler_.schedule_after(duration, [this, host] { restart_daemon(host); });
+}
+
+void FaultInjector::restart_daemon(HostIndex host) {
+  if (cluster_.get_daemon(host).is_alive()) return;
+  const ClusterOptions& options = cluster_.get_options();
+  const bool should_join_directly =
+      host == kFrontEndHost || !options.has_relayed_joins || scheduler_.draw_percent(70);
+  cluster_.start_daemon(host, should_join_directly);
+  if (!should_join_directly) {
+    // The relay may have failed. The daemon checks its timeout at each attempt to join.
+    const Duration duration = options.timing.relayed_join_timeout + options.timing.rejoin_timeout;
+    join_deadline_ = scheduler_.get_time() + duration;
+    record_impairment(host, duration);
+  }
+  // A front end that cannot save its roster refuses a new daemon, which its supervisor then starts again.
+  cluster_.get_daemon(host).set_exit_handler([this, host](const Status& status) {
+    if (status || status.error().code != ENOSPC) return;
+    constexpr Duration kRestartDelay = 500ms;
+    record_impairment(host, kRestartDelay);
+    scheduler_.schedule_after(kRestartDelay, [this, host] { restart_daemon(host); });
+  });
 }
 
 void FaultInjector::pause_daemon(HostIndex host) {
@@ -121,6 +145,21 @@ void FaultInjector::reboot_front_end_host() {
   record_impairment(kFrontEndHost, kMaxFaultDuration + kRejoinTime * cluster_.get_options().relay_count);
 }
 
+// The next front end starts with an earlier roster and epoch, as from a backup.
+void FaultInjector::restore_old_state() {
+  crash_daemon(kFrontEndHost);
+  cluster_.restore_session_directory(old_directory_.value(), /*has_summary=*/scheduler_.draw_percent(50));
+  record_impairment(kFrontEndHost, kMaxFaultDuration + kRejoinTime * cluster_.get_options().relay_count);
+}
+
+// Only a join needs a save, so a node server restarts meanwhile.
+void FaultInjector::fail_roster_saves() {
+  const Duration duration = draw_fault_duration();
+  scheduler_.print_trace("saves of the roster fail for {} s", to_seconds(duration));
+  cluster_.fail_roster_saves(duration);
+  crash_daemon(draw_host(Role::kNode));
+}
+
 // Holds a relay's requests to a node, and then fails the relay, so that later requests overtake them.
 void FaultInjector::delay_requests() {
   if (!cluster_.get_daemon(kFrontEndHost).is_alive()) return;
@@ -148,7 +187,10 @@ void FaultInjector::partition_network() {
       if (!is_one_way) block_route(right, left, duration);
     }
   }
-  record_impairment(kFrontEndHost, duration);
+  // The front end is the first host of its side, whose nodes have no excuse.
+  const bool is_front_end_left = !sides[0].empty() && sides[0].front() == kFrontEndHost;
+  for (const HostIndex host : sides[is_front_end_left ? 1 : 0])
+    record_impairment(host, duration + kRejoinTime - kRecoveryTime);
 }
 
 void FaultInjector::enable_message_faults() {
@@ -175,7 +217,8 @@ void FaultInjector::slow_down_process() {
   // A node server may read the delay once, at the open, so only a new process can have one.
   ModelProcess& delayed_process = cluster_.get_model().spawn_process(process.node, process.rank);
   delayed_process.delay = duration;
-  delayed_process.slow_until = kNever;
+  // The calls of all clients queue for the process, so only a short delay leaves each one enough time.
+  if (duration > 50ms) delayed_process.slow_until = kNever;
 }
 
 void FaultInjector::replace_process() {

@@ -18,9 +18,12 @@ class FaultInjector {
   FaultInjector(Scheduler& scheduler, Cluster& cluster, History& history);
 
   void inject_fault();
+  // Returns when the last join through a relay has fallen back to the front end.
+  TimePoint get_join_deadline() const { return join_deadline_; }
 
  private:
   void crash_daemon(HostIndex host);
+  void restart_daemon(HostIndex host);
   void pause_daemon(HostIndex host);
   void isolate_host(HostIndex host);
   void fail_new_links(HostIndex host);
@@ -28,6 +31,8 @@ class FaultInjector {
   void crash_half_of_relays();
   void hang_machine();
   void reboot_front_end_host();
+  void restore_old_state();
+  void fail_roster_saves();
   void delay_requests();
   void partition_network();
   void enable_message_faults();
@@ -44,6 +49,8 @@ class FaultInjector {
   Cluster& cluster_;
   History& history_;
   std::vector<std::function<void()>> faults_;
+  std::optional<Cluster::SessionDirectory> old_directory_;
+  TimePoint join_deadline_;
 };
 
 }  // namespace tgfs::simulation

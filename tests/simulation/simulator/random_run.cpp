@@ -8,7 +8,7 @@ namespace {
 
 ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   ClusterOptions options;
-  options.model.node_count = 1 + scheduler.draw_below(12);
+  options.model.node_count = 1 + scheduler.draw_below(scheduler.draw_percent(10) ? 48 : 12);
   options.model.rank_count = 1 + scheduler.draw_below(size_t{3} * options.model.node_count);
   options.model.is_cyclic = scheduler.draw_percent(50);
   options.model.class_count = scheduler.draw_one({1, 3, 50});
@@ -19,7 +19,6 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.has_preferred_parents = scheduler.draw_percent(50);
   options.model.has_symbols = scheduler.draw_percent(50);
   options.has_relayed_joins = scheduler.draw_percent(50);
-  options.timing.relayed_join_timeout = kRecoveryTime / 2;  // Here restarted daemons join through relays too.
   options.timing.max_bypass_link_count = scheduler.draw_one<size_t>({0, 4, Timing{}.max_bypass_link_count});
   return options;
 }
@@ -44,7 +43,10 @@ void run_fault_phase(Scheduler& scheduler, Model& model, FaultInjector& injector
 // The checker requires every healthy member to be `ok`, in a new group and in those that are still open.
 void check_recovery(Scheduler& scheduler, Cluster& cluster, Recorder& recorder) {
   History& history = recorder.get_history();
-  scheduler.run_for(std::max(kRecoveryTime, history.impaired_until - scheduler.get_time()) + 1ms);
+  TimePoint impaired_until = history.impaired_until;
+  for (const NodeFaults& faults : history.node_faults)
+    impaired_until = std::max(impaired_until, faults.impaired_until);
+  scheduler.run_for(std::max(kRecoveryTime, impaired_until - scheduler.get_time()) + 1ms);
   cluster.wait_until_healthy(kRejoinTime);
   const auto wait_for_operations = [&] {
     const auto is_idle = [&] {
@@ -83,6 +85,7 @@ RunResult run_seed(uint64_t seed, bool is_tracing) {
   try {
     cluster.launch();
     run_fault_phase(scheduler, cluster.get_model(), injector, clients);
+    scheduler.run_for(std::max(injector.get_join_deadline() - scheduler.get_time(), Duration{}));
     check_recovery(scheduler, cluster, recorder);
   } catch (const std::exception& error) {
     scheduler.check(false, "exception: {}", error.what());

@@ -67,6 +67,28 @@ TEST_F(TlsStreamTest, LeavesNoRecordBehindAnEmptySocket) {
   }
 }
 
+TEST_F(TlsStreamTest, UpdatesItsKeyAlsoWhileTheSocketIsFull) {
+  static int update_count;
+  update_count = 0;
+  SSL_CTX_set_msg_callback(context_->get_native(),
+                           [](int is_sent, int, int type, const void* message, size_t, SSL*, void*) {
+                             if (is_sent == 0 && type == SSL3_RT_HANDSHAKE &&
+                                 *static_cast<const unsigned char*>(message) == SSL3_MT_KEY_UPDATE)
+                               ++update_count;
+                           });
+  connect_streams();
+  writer_->set_max_records_per_key(2);
+  std::string expected;
+  std::string input;
+  for (int index = 0; index < 1001; ++index) {
+    const std::string record(index % 3 == 0 ? 1 : kMaxPlaintextBytes, static_cast<char>(index));
+    while (writer_->write(record).value() == 0) input += read_ready_input();
+    expected += record;
+  }
+  EXPECT_TRUE(input + read_ready_input() == expected);
+  EXPECT_EQ(update_count, 500);
+}
+
 TEST_F(TlsStreamTest, DeliversTheLastRecordBeforeTheEndOfTheStream) {
   const std::string record(kMaxPlaintextBytes, 'x');
   ASSERT_TRUE(writer_->write(record));
