@@ -1,10 +1,13 @@
 """Checks of each call's duration and error."""
 
+import statistics
 from collections.abc import Iterator
 
 from tgfs_history.events import Event, Fault, History, Violation
 
 REPLY_MARGIN_S = 2  # The library waits this long after a call's deadline.
+MIN_MEDIAN_CALL_COUNT = 8
+MAX_MEDIAN_EXCESS_S = 0.1
 
 
 def _compute_overlap(faults: list[Fault], kind: str, start: float, end: float) -> float:
@@ -14,11 +17,24 @@ def _compute_overlap(faults: list[Fault], kind: str, start: float, end: float) -
 
 
 def check_deadlines(history: History, tolerance_s: float) -> Iterator[Violation]:
-    """The front end enforces deadlines, so the time for which it was paused does not count."""
+    """The front end enforces deadlines, so the time for which it was paused does not count.
+
+    `tolerance_s` is for single calls that were not scheduled. Most calls that wait must not need it.
+    """
+    excesses_s = []
     for event in history.events:
-        excess_s = event.end - event.start - event.timeout_s - tolerance_s
-        if event.timeout_s and excess_s > _compute_overlap(history.faults, "pause", event.start, event.end):
+        if not event.timeout_s:
+            continue
+        pause_s = _compute_overlap(history.faults, "pause", event.start, event.end)
+        excess_s = event.end - event.start - event.timeout_s - pause_s
+        if excess_s > tolerance_s:
             yield Violation("promise 5", f"{event}: returned after {event.end - event.start:.3f} s")
+        if excess_s > -event.timeout_s / 4:
+            excesses_s.append(excess_s)
+    if len(excesses_s) >= MIN_MEDIAN_CALL_COUNT and statistics.median(excesses_s) > MAX_MEDIAN_EXCESS_S:
+        yield Violation(
+            "promise 5", f"most of the {len(excesses_s)} calls that reached their deadline were late"
+        )
 
 
 def _is_documented_error(event: Event) -> bool:

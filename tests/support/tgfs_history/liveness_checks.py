@@ -19,24 +19,32 @@ def check_completeness(history: History) -> Iterator[Violation]:
             yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")
 
 
-def _explains_absence(fault: Fault, node: str, event: Event, group_open: Event) -> bool:
-    if fault.start > event.end:
-        return False
-    if fault.role == "front_end" or fault.kind not in ("kill", "pause"):
-        return fault.end + NETWORK_RECOVERY_S > event.start
-    start = group_open.start if fault.kind == "kill" else event.start
-    return fault.target == node and fault.end + NODE_RECOVERY_S > start
+def _is_absence_explained(faults: list[Fault], node: str, event: Event, group_open: Event) -> bool:
+    recent_faults = [fault for fault in faults if fault.start <= event.end]
+    # The attempts of a daemon to join back off while the front end is away.
+    may_need_join = any(
+        fault.role == "front_end" and fault.end + NETWORK_RECOVERY_S > event.start for fault in recent_faults
+    )
+    for fault in recent_faults:
+        if fault.role != "front_end" and fault.target != node:
+            continue
+        is_own_fault = fault.role != "front_end"
+        is_slow = fault.kind not in ("kill", "pause") or (is_own_fault and may_need_join)
+        start = group_open.start if is_own_fault and fault.kind == "kill" else event.start
+        if fault.end + (NETWORK_RECOVERY_S if is_slow else NODE_RECOVERY_S) > start:
+            return True
+    return False
 
 
 def check_absences(history: History) -> Iterator[Violation]:
-    """Each absent node needs a fault of its own, of the network or of the front end; never of a relay."""
+    """Each absent node needs a fault of its own or of the front end; never of a relay or of another node."""
     group_opens: dict[str, Event] = {}
     for event in history.events:
         if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group):
             group_opens[event.group] = event
     for event in history.events:
         for node in expand_names(event.missing_nodes):
-            if not any(_explains_absence(fault, node, event, event) for fault in history.faults):
+            if not _is_absence_explained(history.faults, node, event, event):
                 yield Violation("liveness", f"{event}: the healthy node {node} is missing")
         if not event.report:
             continue
@@ -44,5 +52,5 @@ def check_absences(history: History) -> Iterator[Violation]:
         absences = [(event, error["nodes"], error["message"]) for error in event.report["errors"]]
         for call, nodes, cause in (*absences, (group_open, event.report["missing_nodes"], "missing")):
             for node in expand_names(nodes) if call.timeout_s >= MIN_TIMEOUT_S else ():
-                if not any(_explains_absence(fault, node, call, group_open) for fault in history.faults):
+                if not _is_absence_explained(history.faults, node, call, group_open):
                     yield Violation("liveness", f"{call}: the healthy node {node} is absent: {cause}")

@@ -233,6 +233,31 @@ def test_relay_fault_does_not_explain_an_absent_node(history):
     history.expect_violation("liveness", "sim1 is absent")
 
 
+@pytest.mark.parametrize(
+    ("kind", "role", "target", "age_s", "is_explained"),
+    [
+        ("cut_both", "node", "sim1", 10, True),
+        ("cut_both", "node", "sim2", 0, False),
+        ("cut_both", "relay", "relay0", 0, False),
+        ("cut_both", "front_end", "front_end", 10, True),
+        ("pause", "front_end", "front_end", 2, True),
+        ("kill", "front_end", "front_end", 4, False),
+    ],
+)
+def test_fault_explains_only_the_nodes_that_it_affects(history, kind, role, target, age_s, is_explained):
+    read = history.read_sum("a", 21, ok="0-6", timed_out="7")
+    history.faults = [Fault(kind, role, target, read.start - age_s - 1, read.start - age_s)]
+    assert (check_history(history) == []) == is_explained
+
+
+@pytest.mark.parametrize(("late_count", "is_accepted"), [(3, True), (7, False)])
+def test_tolerance_does_not_cover_calls_that_are_usually_late(history, late_count, is_accepted):
+    for index in range(10):
+        read = history.read_sum("a", 28)
+        read.end = read.start + read.timeout_s + (0.5 if index < late_count else -0.25)
+    assert (check_history(history, tolerance_s=2) == []) == is_accepted
+
+
 def test_history_without_effects_is_rejected():
     assert [violation.promise for violation in check_history(History([]))] == ["liveness"]
 
