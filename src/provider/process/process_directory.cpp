@@ -89,7 +89,7 @@ class ProcessEntry : public Entry {
 
  protected:
   Status check_rank(Blocking blocking, bool needs_new_scan) const {
-    return may_become_wrapper_ ? state_->scanner.check_rank(*process_, blocking, needs_new_scan) : Status();
+    return state_->scanner.check_rank(*process_, rank_evidence_, blocking, needs_new_scan);
   }
 
   // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All of
@@ -100,7 +100,7 @@ class ProcessEntry : public Entry {
 
   StatePointer state_;
   ProcessPointer process_;
-  bool may_become_wrapper_ = false;  // It was found as a rank, and no communication library proves that.
+  RankEvidence rank_evidence_ = RankEvidence::kProof;  // At its lookup, if it was found as a rank.
 };
 
 class ProcessFile : public ProcessEntry {
@@ -194,7 +194,7 @@ class ProcessFile : public ProcessEntry {
 // Has a file of every name and lists none, so that only a read examines the process.
 class GlobalsDirectory : public ProcessEntry {
  public:
-  using ProcessEntry::ProcessEntry;
+  explicit GlobalsDirectory(const ProcessEntry& directory) : ProcessEntry(directory) {}
 
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
     return make_call_key(kGlobalsName);
@@ -213,8 +213,9 @@ class ProcessDirectory : public ProcessEntry {
       : ProcessEntry(std::move(state), std::move(process)),
         snapshot_(std::move(snapshot)),
         has_children_directory_(has_children_directory) {
-    may_become_wrapper_ = snapshot_ && snapshot_->tree.find_process(process_->get_pid())->library ==
-                                           CommunicationLibrary::kNone;
+    if (snapshot_)
+      rank_evidence_ =
+          classify_rank_evidence(snapshot_->tree, *snapshot_->tree.find_process(process_->get_pid()));
   }
 
   uint64_t get_call_key(std::span<const std::string> relative_path) const override {
@@ -223,7 +224,7 @@ class ProcessDirectory : public ProcessEntry {
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
-    if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(state_, process_);
+    if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(*this);
     const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
     if (type == kFileTypes.end()) return make_not_found_error(name);
     return std::make_shared<ProcessFile>(*this, *type);

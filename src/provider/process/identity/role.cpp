@@ -170,6 +170,19 @@ struct RoleFinder {
 
 }  // namespace
 
+RankEvidence classify_rank_evidence(const ProcessTree& tree, const ProcessInfo& rank) {
+  if (rank.library == CommunicationLibrary::kNone) {
+    const bool has_worked = rank.stat.cpu_ticks > kMaxWrapperCpuTicks && !may_be_waiting(tree, rank);
+    return has_worked ? RankEvidence::kWork : RankEvidence::kNone;
+  }
+  // See the worker of torch.multiprocessing.spawn in `find_role`.
+  const bool may_spawn_rank = rank.library != CommunicationLibrary::kMpi && rank.added_claims.empty() &&
+                              std::ranges::none_of(rank.initial_claims, [](const RankClaim& claim) {
+                                return claim.launcher <= Launcher::kTorch;
+                              });
+  return may_spawn_rank ? RankEvidence::kWork : RankEvidence::kProof;
+}
+
 std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks) {
   std::map<uint64_t, int> balances;
   for (const Task* task : tasks) {

@@ -7,6 +7,14 @@
 
 namespace tgfs::process {
 
+// What showed, at one time, that a process was the rank and no wrapper that had yet to start its program.
+enum class RankEvidence : uint8_t {
+  kNone,
+  kWork,   // It stays the rank unless a descendant turns out to be that.
+  kProof,  // It stays the rank.
+};
+RankEvidence classify_rank_evidence(const ProcessTree& tree, const ProcessInfo& rank);
+
 // Returns the keys of the programs that at least half of a job's `tasks` run without waiting for a child.
 std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks);
 

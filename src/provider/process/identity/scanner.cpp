@@ -109,7 +109,9 @@ std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
   return std::nullopt;
 }
 
-Status ProcessScanner::check_rank(const Process& process, Blocking blocking, bool needs_new_scan) {
+Status ProcessScanner::check_rank(const Process& process, RankEvidence evidence, Blocking blocking,
+                                  bool needs_new_scan) {
+  if (evidence == RankEvidence::kProof) return {};
   SnapshotPointer snapshot = needs_new_scan ? nullptr : get_snapshot_since(Clock::now() - kMaxSnapshotAge);
   if (!snapshot) {
     const auto scanned = scan_processes(blocking);
@@ -122,6 +124,10 @@ Status ProcessScanner::check_rank(const Process& process, Blocking blocking, boo
   if (info == nullptr || info->stat.is_exiting) return {};
   if (info->access == Access::kHidden) return forward_error(snapshot->open_process(info->pid));
   if (info->kind == ProgramKind::kOther && snapshot->tree.get_children(info->pid).empty()) return {};
+  const auto is_rank = [&](const ProcessInfo* other) { return snapshot->ranks.contains(other->pid); };
+  if (evidence == RankEvidence::kWork && info->kind == ProgramKind::kOther &&
+      std::ranges::none_of(snapshot->tree.list_descendants(info->pid), is_rank))
+    return {};
   return make_error(
       ESTALE, "the process is no longer known to be the rank, and may be its wrapper; open the path again");
 }

@@ -5,6 +5,7 @@
 
 #include "provider/process/identity/job_table.h"
 #include "provider/process/identity/process_table.h"
+#include "provider/process/identity/role.h"
 
 namespace tgfs::process {
 
@@ -44,7 +45,7 @@ class ProcessScanner {
   std::optional<RankIdentity> find_rank(const Process& process);
   // `process` was a rank in an earlier scan. Returns ESTALE if it has since turned out to be a wrapper, or
   // may be one. Reuses a recent snapshot unless `needs_new_scan` is set.
-  Status check_rank(const Process& process, Blocking blocking, bool needs_new_scan);
+  Status check_rank(const Process& process, RankEvidence evidence, Blocking blocking, bool needs_new_scan);
   // As ProcessSnapshot::list_descendants, after a scan.
   Result<std::vector<ProcessPointer>> list_descendants(const Process& process);
 
