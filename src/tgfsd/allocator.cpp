@@ -1,6 +1,8 @@
 #include "tgfsd/allocator.h"
 
 #include <malloc.h>
+#include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <new>
@@ -16,7 +18,18 @@ void configure_allocator(Role role) {
   // and so cause no page faults.
   const bool is_front_end = role == Role::kFrontEnd;
   const int mmap_threshold_bytes = is_front_end ? 8 << 20 : 4 << 20;
-  ::mallopt(M_ARENA_MAX, is_front_end ? 2 : 8);
+  // Each further arena takes 64 MiB of address space.
+  rlimit limit{};
+  const bool is_address_space_small =
+      ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < (rlim_t{2} << 30);
+  const int arena_count = is_front_end ? 2 : 8;
+  ::mallopt(M_ARENA_MAX, is_address_space_small ? 1 : arena_count);
+  if (pthread_attr_t attributes; is_address_space_small && ::pthread_attr_init(&attributes) == 0) {
+    ::pthread_attr_setstacksize(&attributes,
+                                size_t{2} << 20);  // The default of glibc with `ulimit -s unlimited`.
+    ::pthread_setattr_default_np(&attributes);
+    ::pthread_attr_destroy(&attributes);
+  }
   ::mallopt(M_MMAP_THRESHOLD, mmap_threshold_bytes);
   ::mallopt(M_TRIM_THRESHOLD, 2 * mmap_threshold_bytes);
 }

@@ -14,12 +14,14 @@
 #include <utility>
 #include <vector>
 
+#include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
 
 namespace tgfs {
 namespace {
 
 constexpr size_t kMaxEventCount = 64;
+constexpr Duration kRegistrationRetryInterval = std::chrono::milliseconds(50);
 
 int check_system_call(int return_value, const char* name) {
   if (return_value < 0) throw std::system_error(errno, std::generic_category(), name);
@@ -28,7 +30,10 @@ int check_system_call(int return_value, const char* name) {
 
 class EpollLoop final : public EventLoop {
  public:
-  explicit EpollLoop(void (*on_wakeup)()) : on_wakeup_(on_wakeup) {}
+  explicit EpollLoop(void (*on_wakeup)()) : on_wakeup_(on_wakeup) {
+    if (!timer_watch_.is_registered())
+      throw std::system_error(ENOSPC, std::generic_category(), "epoll_ctl");  // No retry could run.
+  }
   ~EpollLoop() override { tasks_.clear(); }  // A task may own a timer or a watch.
 
   std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor,
@@ -66,22 +71,18 @@ class EpollLoop final : public EventLoop {
       set_interest(true, false);
     }
     ~Watch() override {
-      if (interest_ != 0) epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+      if (registered_interest_ != 0) epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
       for (epoll_event& event : loop_.events_) {
         if (event.data.ptr == this) event.data.ptr = nullptr;
       }
     }
 
     void set_interest(bool is_reading, bool is_writing) override {
-      epoll_event event{(is_reading ? EPOLLIN : 0U) | (is_writing ? EPOLLOUT : 0U), {this}};
-      if (event.events == interest_) return;
-      // epoll reports a hangup even without an interest.
-      const int change = event.events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
-      check_system_call(
-          epoll_ctl(loop_.epoll_.get(), interest_ == 0 ? EPOLL_CTL_ADD : change, descriptor_, &event),
-          "epoll_ctl");
-      interest_ = event.events;
+      interest_ = (is_reading ? EPOLLIN : 0U) | (is_writing ? EPOLLOUT : 0U);
+      register_interest();
     }
+
+    bool is_registered() const { return registered_interest_ == interest_; }
 
     void handle_event(const epoll_event& event) {
       const uint32_t ready =
@@ -93,9 +94,30 @@ class EpollLoop final : public EventLoop {
     }
 
    private:
+    // The kernel may lack memory, or the user may have reached fs.epoll.max_user_watches. The descriptor then
+    // waits.
+    void register_interest() {
+      if (interest_ == registered_interest_) return;
+      epoll_event event{interest_, {this}};
+      // epoll reports a hangup even without an interest.
+      const int change = interest_ == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+      if (epoll_ctl(loop_.epoll_.get(), registered_interest_ == 0 ? EPOLL_CTL_ADD : change, descriptor_,
+                    &event) == 0) {
+        registered_interest_ = interest_;
+        return;
+      }
+      if (!retry_timer_) {
+        log_event("{}; retrying", make_system_error("epoll_ctl").value().message);
+        retry_timer_ = loop_.create_timer([this] { register_interest(); });
+      }
+      retry_timer_->set_expiry(Clock::now() + kRegistrationRetryInterval);
+    }
+
     EpollLoop& loop_;
     int descriptor_;
     uint32_t interest_ = 0;
+    uint32_t registered_interest_ = 0;
+    std::unique_ptr<Timer> retry_timer_;
     std::function<void(bool, bool)> on_ready_;
   };
 

@@ -30,6 +30,16 @@ TEST(EventLoop, CallbackCanDestroyItsWatchAndKeepItsCaptures) {
   EXPECT_EQ(output, std::string(100, 'x'));
 }
 
+TEST(EventLoop, WatchRetriesAFailedRegistration) {
+  const auto loop = create_event_loop();
+  const FileDescriptor descriptor(open("/dev/null", O_RDONLY));  // epoll_ctl refuses it.
+  bool is_ready = false;
+  const auto watch = loop->watch_descriptor(descriptor.get(), [&](bool, bool) { is_ready = true; });
+  const FileDescriptor event(eventfd(1, 0));
+  ASSERT_EQ(dup2(event.get(), descriptor.get()), descriptor.get());
+  EXPECT_TRUE(run_until(*loop, [&] { return is_ready; }));
+}
+
 TEST(EventLoop, TimerUsesOnlyItsLastExpiry) {
   const auto loop = create_event_loop();
   std::vector<TimePoint> call_times;
