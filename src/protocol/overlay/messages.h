@@ -141,8 +141,9 @@ struct Request {
   Duration send_time{};          // As in Heartbeat.
   Duration min_probe_timeout{};  // See Timing::get_probe_timeout_floor.
 
-  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, operation, proxy_depth, host_silence,
-              send_time, min_probe_timeout)
+  // `operation` is last, so that the send queues of links can share it.
+  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, proxy_depth, host_silence, send_time,
+              min_probe_timeout, operation)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "runtime/transport/tcp_socket.h"
+#include "runtime/transport/unsent_bytes.h"
 
 namespace tgfs {
 
@@ -105,34 +106,33 @@ std::string_view Link::write_bytes(std::string_view data) {
 void Link::send_bytes(std::string_view data) {
   if (stream_ && send_queue_.empty()) data = write_bytes(data);
   if (data.empty()) return;
-  send_queue_.emplace_back(data);
-  queue_memory_.force_size(queue_memory_.size() + data.size());
+  append_unsent_bytes(send_queue_, data);
+  queued_byte_count_ += data.size();
   if (stream_) watch_->set_interest(true, true);
   if (!stall_timer_) start_stall_timer();
 }
 
 // The queue of a paused peer would otherwise keep its part of the budget from all clients.
 void Link::start_stall_timer() {
-  if (queue_memory_.size() <= kMaxSmallMessageBytes) return stall_timer_.reset();
+  if (queued_byte_count_ <= kMaxSmallMessageBytes) return stall_timer_.reset();
   has_flushed_bytes_ = false;
   stall_timer_ = loop_.create_timer([this] {
     if (stream_) flush_queue();  // This process may be the one that was paused.
     if (has_flushed_bytes_) return start_stall_timer();
-    schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queue_memory_.size())});
+    schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queued_byte_count_)});
   });
   stall_timer_->set_expiry(Clock::now() + config_.stall_timeout);
 }
 
 void Link::flush_queue() {
   while (!send_queue_.empty()) {
-    const std::string_view data = std::string_view(send_queue_.front()).substr(sent_prefix_bytes_);
+    std::string_view& data = send_queue_.front().view;
     const size_t sent_size = data.size() - write_bytes(data).size();
-    queue_memory_.force_size(queue_memory_.size() - sent_size);
-    sent_prefix_bytes_ += sent_size;
+    queued_byte_count_ -= sent_size;
     has_flushed_bytes_ |= sent_size > 0;
-    if (sent_size < data.size()) break;
+    data.remove_prefix(sent_size);
+    if (!data.empty()) break;
     send_queue_.pop_front();
-    sent_prefix_bytes_ = 0;
   }
   watch_->set_interest(true, !send_queue_.empty());
   if (is_finishing_output_ && send_queue_.empty()) shutdown(stream_->get_descriptor(), SHUT_WR);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/common/bytes.h"
 #include "base/common/environment.h"
 #include "base/common/memory_budget.h"
 #include "runtime/transport/event_loop.h"
@@ -73,9 +74,8 @@ class Link : public std::enable_shared_from_this<Link> {
   Duration round_trip_time_{};  // Of the handshake. Later values include delayed acknowledgments.
   std::optional<TlsStream> stream_;
   FrameDecoder decoder_{config_.replace_message};
-  std::list<std::string> send_queue_;
-  size_t sent_prefix_bytes_ = 0;                          // Of the queue's first element.
-  MemoryReservation queue_memory_{get_process_budget()};  // Its size is that of the unsent bytes.
+  std::list<Bytes> send_queue_;
+  uint64_t queued_byte_count_ = 0;
   std::unique_ptr<DescriptorWatch> watch_;
   std::unique_ptr<Timer> failure_timer_;
   std::unique_ptr<Timer> stall_timer_;

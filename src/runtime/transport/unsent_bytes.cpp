@@ -1,0 +1,56 @@
+#include "runtime/transport/unsent_bytes.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/common/memory_budget.h"
+
+namespace tgfs {
+namespace {
+
+constexpr size_t kMinSharedBytes = size_t{16} << 10;
+constexpr size_t kMaxCandidateCount = 16;
+
+struct Copy {
+  explicit Copy(std::string_view data) : text(data) { memory.force_size(text.size()); }
+
+  const std::string text;
+  MemoryReservation memory{get_process_budget()};
+};
+
+size_t get_common_suffix_size(std::string_view left, std::string_view right) {
+  constexpr size_t kBlockBytes = 1024;
+  size_t size = 0;
+  while (std::min(left.size(), right.size()) >= size + kBlockBytes &&
+         left.substr(left.size() - size - kBlockBytes, kBlockBytes) ==
+             right.substr(right.size() - size - kBlockBytes, kBlockBytes))
+    size += kBlockBytes;
+  return size;
+}
+
+}  // namespace
+
+void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data) {
+  thread_local std::deque<std::weak_ptr<const Copy>> candidates;  // Newest first.
+  Bytes suffix;
+  if (data.size() >= kMinSharedBytes) {
+    std::erase_if(candidates, [](const std::weak_ptr<const Copy>& copy) { return copy.expired(); });
+    for (const std::weak_ptr<const Copy>& candidate : candidates) {
+      const std::shared_ptr<const Copy> copy = candidate.lock();
+      const size_t size = get_common_suffix_size(copy->text, data);
+      // A link that shares a small part of a copy would keep all of it.
+      if (size > std::max({suffix.view.size(), data.size() / 2, copy->text.size() / 2}))
+        suffix = {std::string_view(copy->text).substr(copy->text.size() - size), copy};
+    }
+    data.remove_suffix(suffix.view.size());
+  }
+  if (!data.empty()) {
+    const auto copy = std::make_shared<const Copy>(data);
+    queue.push_back({copy->text, copy});
+    if (suffix.view.empty() && data.size() >= kMinSharedBytes) candidates.emplace_front(copy);
+    if (candidates.size() > kMaxCandidateCount) candidates.pop_back();
+  }
+  if (!suffix.view.empty()) queue.push_back(std::move(suffix));
+}
+
+}  // namespace tgfs
