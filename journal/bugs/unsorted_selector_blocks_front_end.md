@@ -6,7 +6,7 @@
 
 **Cause:** Ranges that do not ascend were searched linearly for each rank.
 
-**Fix:** `NameSet` keeps an interval tree of such ranges, at 8 bytes each. Many bracketed terms with one prefix, as in
-`n[1],n[2]`, are still searched in turn.
+**Fix:** `NameSet` keeps an interval tree of such ranges, at 8 bytes each. Adjacent terms such as `n[1],n[2]`
+become one. Terms with one prefix and several brackets are still searched in turn.
 
 **Test:** `tests/cases/deadlines/unsorted_selector_blocks_front_end.sh`.

@@ -5,9 +5,6 @@
 namespace tgfs {
 namespace {
 
-// The front end keeps a path's deadline itself. This margin only detects a front end that hangs.
-constexpr Duration kReplyMargin = std::chrono::seconds(2);
-
 thread_local std::string last_error_message;
 
 }  // namespace

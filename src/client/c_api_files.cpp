@@ -69,10 +69,11 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
     // A long write to a single file takes several operations.
     const size_t part_count = size == 0 ? 1 : (size - 1) / tgfs::kMaxWriteBytes + 1;
     const auto reply = file->connection->send_request(protocol::WriteFileRequest{file->id, offset, bytes},
-                                                      file->timeout * part_count);
+                                                      file->timeout, {}, part_count);
     file->has_unsent_write = !reply;
     file->has_written = true;
-    if (!reply && (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
+    if (!reply && file->connection->is_closed() &&
+        (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
       file->is_complete = false;
       return tgfs::make_error(reply.error().code, "{}; the outcome of the write is unknown for every member",
                               reply.error().message);

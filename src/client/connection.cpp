@@ -19,17 +19,45 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_
   if (!socket) return forward_error(socket);
   const Result<ucred> peer = client_protocol::get_peer_credentials(socket->get());
   if (!peer) return forward_error(peer);
-  return std::make_shared<Connection>(std::move(*socket), peer->pid);
+  return std::make_shared<Connection>(std::move(*socket), peer->pid, session_directory);
+}
+
+Result<Connection::Turn> Connection::take_turn(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  const auto position = turns_.emplace(turns_.end());
+  const auto is_first = [&] { return turns_.begin() == position; };
+  if (deadline == kNever) position->wait(lock, is_first);
+  if (!is_first() && !position->wait_until(lock, deadline, is_first)) {
+    turns_.erase(position);
+    return make_error(ETIMEDOUT,
+                      "other threads used the session for this call's whole timeout, so it was not sent; "
+                      "give each thread its own session");
+  }
+  lock.unlock();
+  return Turn(this, [this](void* /*connection*/) {
+    const std::scoped_lock end_lock(mutex_);
+    turns_.pop_front();
+    if (!turns_.empty()) turns_.front().notify_one();
+  });
+}
+
+// Only a probe that the front end does not answer is evidence.
+bool Connection::is_front_end_hung() const {
+  const auto probe = open(session_directory_);
+  if (!probe || (*probe)->front_end_pid_ != front_end_pid_) return false;
+  const auto reply = (*probe)->send_request(client_protocol::CountersRequest{}, kReplyMargin);
+  return !reply && reply.error().code == ETIMEDOUT;
 }
 
 Status Connection::wait_until_closed(Duration timeout) {
-  const std::scoped_lock lock(mutex_);
+  const Result<Turn> turn = take_turn(kNever);
+  probe_interval_.reset();
   deadline_ = Clock::now() + timeout;
   return wait_for_event(POLLRDHUP);
 }
 
 void Connection::close() {
-  const std::scoped_lock lock(mutex_);
+  const Result<Turn> turn = take_turn(kNever);
   close_socket();
 }
 
@@ -37,17 +65,18 @@ void Connection::close() {
 void Connection::close_socket() {
   if (socket_ && ::getpid() == owner_pid_) ::shutdown(socket_.get(), SHUT_RDWR);
   socket_.reset();
+  is_closed_ = true;
 }
 
-Result<std::string> Connection::exchange_frames(std::string_view frame, Duration timeout,
+Result<std::string> Connection::exchange_frames(std::string_view frame, Duration timeout, size_t part_count,
                                                 const PayloadAllocator& allocate_payload) {
   if (frame.size() > client_protocol::kMaxRequestBytes) {
     return make_error(EFBIG, "a request takes at most {} bytes, got {}", client_protocol::kMaxRequestBytes,
                       frame.size());
   }
-  const std::scoped_lock lock(mutex_);
   if (!socket_) return make_error(ENOTCONN, "the connection to the front end is closed");
-  deadline_ = Clock::now() + timeout;
+  deadline_ = Clock::now() + timeout * static_cast<int64_t>(part_count);
+  probe_interval_ = part_count > 1 ? std::optional(timeout - kReplyMargin) : std::nullopt;
   Result<std::string> body = send_bytes(frame).and_then([&] { return receive_frame(allocate_payload); });
   if (!body) close_socket();
   return body;
@@ -108,11 +137,15 @@ Status Connection::wait_for_event(short event) {
   while (true) {
     const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - Clock::now());
     // The minimum lets a client that was itself paused past its deadline finish receiving a large reply.
-    const int timeout_ms = static_cast<int>(std::max<int64_t>(remaining.count(), 100));
+    const bool will_probe = probe_interval_ && *probe_interval_ + kReplyMargin < remaining;
+    const auto wait_time =
+        will_probe ? std::chrono::ceil<std::chrono::milliseconds>(*probe_interval_) : remaining;
+    const int timeout_ms = static_cast<int>(std::max<int64_t>(wait_time.count(), 100));
     pollfd request{.fd = socket_.get(), .events = event};
     const int ready_count = ::poll(&request, 1, timeout_ms);
     if (ready_count > 0) return {};
     if (ready_count < 0 && errno != EINTR) return make_system_error("poll");
+    if (ready_count == 0 && will_probe && !is_front_end_hung()) continue;
     if (ready_count == 0 || remaining.count() < 0) {
       return make_error(ETIMEDOUT, "the front end (PID {}) did not answer before the deadline",
                         front_end_pid_);

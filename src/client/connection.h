@@ -1,7 +1,10 @@
 // A client's blocking connection to the front end.
 #pragma once
 
+#include <atomic>
+#include <condition_variable>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <span>
 
@@ -12,8 +15,11 @@
 
 namespace tgfs {
 
-// Thread-safe; calls run one at a time. A failure to send or receive, a timeout included, closes the
-// connection.
+// The front end keeps a path's deadline itself. This margin only detects a front end that hangs.
+inline constexpr Duration kReplyMargin = std::chrono::seconds(2);
+
+// Thread-safe; calls run one at a time, in order. A failure to send or receive, a timeout included, closes
+// the connection. A call that times out behind those of other threads sends nothing, and leaves it open.
 class Connection {
  public:
   // Returns the memory into which a payload of `size` bytes is received.
@@ -21,16 +27,27 @@ class Connection {
 
   // Takes the value of `--session`. Returns ECONNREFUSED if no front end runs there.
   static Result<std::shared_ptr<Connection>> open(const std::string& session_directory);
-  Connection(FileDescriptor socket, pid_t front_end_pid)
-      : socket_(std::move(socket)), front_end_pid_(front_end_pid) {}
+  Connection(FileDescriptor socket, pid_t front_end_pid, std::string session_directory = {})
+      : socket_(std::move(socket)),
+        front_end_pid_(front_end_pid),
+        session_directory_(std::move(session_directory)) {}
 
   pid_t get_front_end_pid() const { return front_end_pid_; }
 
+  // `timeout` includes kReplyMargin, and applies to each of the `part_count` operations that the request
+  // takes.
   template <typename Request>
   Result<typename Request::Reply> send_request(const Request& request, Duration timeout,
-                                               const PayloadAllocator& allocate_payload = {}) {
-    const Result<std::string> bytes = exchange_frames(
-        client_protocol::encode_frame(client_protocol::Request(request)), timeout, allocate_payload);
+                                               const PayloadAllocator& allocate_payload = {},
+                                               size_t part_count = 1) {
+    // A close that was not sent would leave its file open.
+    constexpr bool kMustSend = std::is_same_v<Request, client_protocol::CloseRequest>;
+    const Result<Turn> turn =
+        take_turn(kMustSend ? kNever : Clock::now() + std::max(timeout - kReplyMargin, timeout / 4));
+    if (!turn) return forward_error(turn);
+    const Result<std::string> bytes =
+        exchange_frames(client_protocol::encode_frame(client_protocol::Request(request)), timeout, part_count,
+                        allocate_payload);
     if (!bytes) return forward_error(bytes);
     auto body = decode_value<client_protocol::ReplyBody<typename Request::Reply>>(*bytes);
     if (!body) return forward_error(body);
@@ -41,21 +58,32 @@ class Connection {
   // Waits until the front end closes the connection.
   Status wait_until_closed(Duration timeout);
   void close();
+  bool is_closed() const { return is_closed_; }
 
  private:
+  // Its owner has the exclusive use of the socket.
+  using Turn = std::shared_ptr<void>;
+
+  Result<Turn> take_turn(TimePoint deadline);
   void close_socket();
-  Result<std::string> exchange_frames(std::string_view frame, Duration timeout,
+  bool is_front_end_hung() const;
+  Result<std::string> exchange_frames(std::string_view frame, Duration timeout, size_t part_count,
                                       const PayloadAllocator& allocate_payload);
   Result<std::string> receive_frame(const PayloadAllocator& allocate_payload);
   Status send_bytes(std::string_view bytes);
   Status receive_bytes(std::span<char> buffer);
   Status wait_for_event(short event);
 
-  std::mutex mutex_;
+  std::mutex mutex_;                          // Guards `turns_`.
+  std::list<std::condition_variable> turns_;  // The first is that of the running call.
   FileDescriptor socket_;
+  std::atomic<bool> is_closed_ = false;
   pid_t front_end_pid_;
+  std::string session_directory_;
   const pid_t owner_pid_ = ::getpid();
-  TimePoint deadline_;  // Of the call that holds `mutex_`.
+  // Of the running call.
+  TimePoint deadline_;
+  std::optional<Duration> probe_interval_;
 };
 
 }  // namespace tgfs

@@ -33,13 +33,14 @@ struct Dimension {
   };
   std::vector<TreeNode> tree;
 
+  void append_range(const NumberRange& range) {
+    if (!ranges.empty() && range.first <= ranges.back().last) is_ascending = false;
+    value_count = std::min(value_count + range.size(), NameSet::kMaxSize + 1);
+    ranges.push_back(range);
+  }
+
   Status add_range(std::string_view text) {
-    const auto range = parse_number_range(text);
-    if (!range) return forward_error(range);
-    if (!ranges.empty() && range->first <= ranges.back().last) is_ascending = false;
-    value_count = std::min(value_count + range->size(), NameSet::kMaxSize + 1);
-    ranges.push_back(*range);
-    return {};
+    return parse_number_range(text).map([this](const NumberRange& range) { append_range(range); });
   }
 
   void build_tree() {
@@ -118,6 +119,18 @@ Status consume_dimension(std::string_view& text, Dimension& dimension) {
   return status ? consume_literal(text, dimension.suffix) : status;
 }
 
+// Turns `n[1],n[5]` into `n[1,5]`, because terms with one prefix are searched in turn.
+void join_last_terms(std::vector<Term>& terms) {
+  if (terms.size() < 2) return;
+  Term& previous = terms[terms.size() - 2];
+  const Term& last = terms.back();
+  if (previous.dimensions.size() != 1 || last.dimensions.size() != 1 || previous.prefix != last.prefix ||
+      previous.dimensions[0].suffix != last.dimensions[0].suffix)
+    return;
+  for (const NumberRange& range : last.dimensions[0].ranges) previous.dimensions[0].append_range(range);
+  terms.pop_back();
+}
+
 Status add_term(std::string_view text, std::vector<Term>& terms) {
   if (text.empty()) return make_error(EINVAL, "a name is empty");
   if (has_range_syntax(text)) {
@@ -132,6 +145,7 @@ Status add_term(std::string_view text, std::vector<Term>& terms) {
     }
     status = consume_dimension(text, term.dimensions.emplace_back());
   }
+  if (status) join_last_terms(terms);
   return status;
 }
 

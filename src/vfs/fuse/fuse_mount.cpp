@@ -7,6 +7,7 @@
 
 #include "base/common/file_descriptor.h"
 #include "runtime/session/dead_mount.h"
+#include "vfs/fuse/init_request.h"
 #include "vfs/fuse/request.h"
 
 namespace tgfs {
@@ -102,13 +103,18 @@ class SessionMount final : public FuseMount {
         if (size != -EAGAIN && size != -EINTR) watch_.reset();
         break;
       }
-      fuse_session_process_buf(state_->session, &buffer_);
+      if (std::exchange(is_initialized_, true)) {
+        fuse_session_process_buf(state_->session, &buffer_);
+      } else {
+        fuse::process_init_request(state_->session, buffer_);
+      }
     }
     state_->read_replies.flush_replies();
   }
 
   std::shared_ptr<fuse::MountState> state_;
   fuse_buf buffer_{};
+  bool is_initialized_ = false;
   std::unique_ptr<DescriptorWatch> watch_;
 };
 

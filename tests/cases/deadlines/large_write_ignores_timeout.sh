@@ -1,8 +1,6 @@
 #!/bin/bash
-# With the front end paused, a library write of 8 MiB to one exported file is still blocked after 20 s, where a small
-# one fails after 7 s. The library waits one timeout for each 512 KiB, which is over 10 minutes for 64 MiB. Expected: if
-# the front end hangs, a call fails with ETIMEDOUT 2 s after its path's timeout.
-# expected_failure: strict
+# With the front end paused, a library write of 8 MiB to one exported file fails with ETIMEDOUT 2 s after its path's
+# timeout, as a small one does.
 . "$CASE_COMMON"
 trigger=1
 

@@ -1,9 +1,8 @@
 #!/bin/bash
-# One node's storage hangs. The kernel serializes the lookups of one directory of the mount, so each client waits for
-# the timeouts of all earlier ones: a read of a group that a healthy node has returns after 18 s instead of 5 s.
+# One node's storage hangs, and several clients look files up in one directory of the mount. No lookup waits for the
+# timeouts of the others.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage hosts/sim{0..1}

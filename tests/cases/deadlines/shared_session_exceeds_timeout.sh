@@ -1,10 +1,8 @@
 #!/bin/bash
-# Two threads share a session. One reads a hung export with a timeout of 15 s. The other's read of a healthy file, with
-# a timeout of 1 s, waits for the connection's mutex without a deadline. Expected: every call returns within its
-# timeout.
+# Two threads share a session. One reads a hung export with a timeout of 15 s. The other's open, with a timeout of 1 s,
+# does not wait that long.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_file_server

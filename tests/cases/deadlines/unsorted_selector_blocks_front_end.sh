@@ -20,7 +20,7 @@ def time_call(label, call):
 
 ranks = random.Random(1).sample(range(512000), 25600)
 ranks = sorted(ranks[:12800]) + sorted(ranks[12800:]) if sys.argv[1] == "1" else sorted(ranks)
-path = f"jobs/sim/@{','.join(map(str, ranks))}/status"
+path = f"jobs/sim/@{','.join(sys.argv[2].format(rank) for rank in ranks)}/status"
 with tgfs.Session() as reader, tgfs.Session() as writer:
     thread = threading.Thread(target=time_call, args=("read", lambda: reader.read(path, filter="count")))
     thread.start()
@@ -28,6 +28,8 @@ with tgfs.Session() as reader, tgfs.Session() as writer:
     time_call("resume", lambda: writer.write("jobs/sim/@0-3/ctl", "resume"))
     thread.join()
 END
-run_command python3 client.py "$trigger"
-expect_output '^resume: in_time complete'
-expect_output '^read: in_time complete'
+for term in '{}' '[{}]'; do
+  run_command python3 client.py "$trigger" "$term"
+  expect_output '^resume: in_time complete'
+  expect_output '^read: in_time complete'
+done
