@@ -4,8 +4,9 @@
 
 **Symptom:** With the other claimant's node silent, a write reached an ambiguous rank after the front end's restart.
 
-**Cause:** `JobHistory` is only in memory.
+**Cause:** `JobHistory` was only in memory.
 
-**Fix:** None yet.
+**Fix:** The roster's snapshot has the claims and sizes of the latest 16 jobs. An open that changes them starts a save, and
+does not wait for it.
 
 **Test:** `tests/cases/selection/recovery_forgets_second_claim.sh`.

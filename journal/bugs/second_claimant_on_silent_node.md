@@ -6,7 +6,6 @@
 
 **Cause:** The front end kept no earlier claim.
 
-**Fix:** `JobHistory` keeps an observed ambiguity until its nodes have answered or were removed. It does not survive a
-restart of the front end.
+**Fix:** `JobHistory` keeps an observed ambiguity until its nodes have answered or were removed.
 
 **Test:** `tests/cases/selection/second_claimant_on_silent_node.sh`

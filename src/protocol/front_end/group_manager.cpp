@@ -81,6 +81,7 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       filters_(std::move(plugins)),
       resources_{FilterJobs(environment), std::move(budget), run_tasks},
       lookup_(coordinator, resources_.budget),
+      job_history_(coordinator.get_roster()),
       shared_opens_(coordinator),
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
@@ -503,11 +504,15 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
   first_reads_.record_write_start();
   auto send_write =
-      [this, membership = open_handle->membership,
+      [this, handle, membership = open_handle->membership,
        write = WriteOperation{open_handle->files, std::move(request)}, deadlines, format = options.format,
        on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
           const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {
-        start_write(coordinator_, membership, std::move(write), deadlines,
+        // An operation past its deadline sends nothing.
+        const auto found = handles_.find(handle);
+        const bool is_canceled = found != handles_.end() && found->second.has_canceled_writes;
+        start_write(coordinator_, membership, std::move(write),
+                    is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
                     [this, leave_queue, leave_window, format, on_done](uint64_t operation,
                                                                        const Accounting& accounting) {
                       first_reads_.record_write_end();

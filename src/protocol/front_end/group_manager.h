@@ -38,6 +38,7 @@ class GroupManager final : public GroupService {
   void set_write_wait(GroupHandle handle, Duration duration) override {
     handles_.at(handle).write_wait = duration;
   }
+  void cancel_writes(GroupHandle handle) override { handles_.at(handle).has_canceled_writes = true; }
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
@@ -61,6 +62,7 @@ class GroupManager final : public GroupService {
     bool is_control = false;  // Its only writable files are `ctl` files.
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
+    bool has_canceled_writes = false;
   };
 
   struct SharedOpen {

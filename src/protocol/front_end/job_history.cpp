@@ -4,6 +4,55 @@
 #include <span>
 
 namespace tgfs {
+namespace {
+
+constexpr size_t kMaxSavedJobCount = 16;
+// One ID that a node has kept identifies a run.
+constexpr size_t kMaxSavedRunIdCount = 64;
+
+struct SavedJob {
+  std::string name;
+  std::vector<std::pair<uint32_t, std::vector<uint64_t>>> runs;
+  RangeSet ambiguous_ranks;
+  std::string claiming_nodes;  // Folded names, because a restored roster can have other IDs.
+
+  TGFS_FIELDS(name, runs, ambiguous_ranks, claiming_nodes)
+};
+
+}  // namespace
+
+JobHistory::JobHistory(const Roster& roster) {
+  using SavedJobs = std::vector<SavedJob>;
+  for (const SavedJob& saved : decode_value<SavedJobs>(roster.get_job_history()).value_or(SavedJobs())) {
+    JobObservations& job = update_job(saved.name);
+    for (const auto& [size, ids] : saved.runs) job.runs.push_back({size, {ids.begin(), ids.end()}});
+    job.ambiguous_ranks = saved.ambiguous_ranks;
+    for (const std::string& name :
+         expand_node_names(saved.claiming_nodes).value_or(std::vector<std::string>())) {
+      if (const NodeId node = roster.find_daemon(name); node != kNoNode) job.claiming_nodes.insert(node);
+    }
+  }
+}
+
+std::string JobHistory::encode_jobs(const Roster& roster) const {
+  std::vector<uint64_t> update_numbers;
+  for (const auto& [name, job] : jobs_) update_numbers.push_back(job.update_number);
+  std::ranges::sort(update_numbers, std::greater());
+  const uint64_t min_update_number =
+      jobs_.size() > kMaxSavedJobCount ? update_numbers[kMaxSavedJobCount - 1] : 0;
+  std::vector<SavedJob> saved_jobs;
+  for (const auto& [name, job] : jobs_) {
+    if (job.update_number < min_update_number) continue;
+    SavedJob& saved = saved_jobs.emplace_back(
+        SavedJob{name, {}, job.ambiguous_ranks, roster.format_names(job.claiming_nodes)});
+    for (const JobRun& run : job.runs) {
+      const auto count = static_cast<ptrdiff_t>(std::min(run.run_ids.size(), kMaxSavedRunIdCount));
+      saved.runs.emplace_back(run.estimated_size,
+                              std::vector(run.run_ids.begin(), std::next(run.run_ids.begin(), count)));
+    }
+  }
+  return saved_jobs.empty() ? "" : encode_value(saved_jobs);
+}
 
 uint32_t JobHistory::update_size(const std::string& job_name, uint32_t size,
                                  const std::set<uint64_t>& run_ids, bool has_missing_nodes) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/sets/range_set.h"
+#include "protocol/overlay/roster.h"
 
 namespace tgfs {
 
@@ -25,6 +26,11 @@ struct JobObservations {
 
 class JobHistory {
  public:
+  // Restores what `roster` has saved.
+  explicit JobHistory(const Roster& roster);
+
+  // Returns the saved form of the latest jobs' observations, which is empty if there are none.
+  std::string encode_jobs(const Roster& roster) const;
   // Returns the largest `size` of the job's run. The run is new if no node has kept its element of `run_ids`.
   uint32_t update_size(const std::string& job_name, uint32_t size, const std::set<uint64_t>& run_ids,
                        bool has_missing_nodes);

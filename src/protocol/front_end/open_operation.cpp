@@ -127,7 +127,7 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                   std::make_shared<MemoryReservation>(budget, choose_memory_use(path, mode))});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
-  auto report_group = [&coordinator, context, number,
+  auto report_group = [&coordinator, &history, context, number,
                        on_done = std::move(on_done)](const Coverage& coverage) {
     // Invariant: the membership is built once, from the replies so far. A node that answers later holds its
     // matches until the close, but is no target of the group's operations.
@@ -135,6 +135,7 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     auto membership = finish_open(*context, coordinator.get_roster(), coverage);
     const WriteAccess access = membership ? context->builder->get_write_access() : WriteAccess::kNone;
     context->release_builder();
+    coordinator.save_job_history(history.encode_jobs(coordinator.get_roster()));
     if (membership) return on_done(OpenedGroup{number, std::move(*membership), access});
     coordinator.remove_group(number);
     on_done(forward_error(membership));

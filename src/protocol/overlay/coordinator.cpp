@@ -281,6 +281,12 @@ void Coordinator::end_operation(uint64_t number) {
   session_.pending_operations.erase(number);
 }
 
+void Coordinator::save_job_history(std::string history) {
+  if (history == roster_.get_job_history() || is_exiting_) return;
+  roster_.set_job_history(std::move(history));
+  saver_.start_save();
+}
+
 void Coordinator::add_group(uint64_t group) {
   ++session_.version;
   session_.open_groups.insert(group);

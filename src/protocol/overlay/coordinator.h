@@ -106,6 +106,8 @@ class Coordinator final : public StateMachine {
   const Timing& get_timing() const { return timing_; }
   uint32_t get_fan_out() const { return fan_out_; }
   const Roster& get_roster() const { return roster_; }
+  // Saves `history` with the roster, if it has changed.
+  void save_job_history(std::string history);
   const SessionState& get_session() const { return session_; }
   Counters get_counters() const;
 

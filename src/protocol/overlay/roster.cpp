@@ -71,6 +71,7 @@ Status Roster::restore_daemons(std::string_view saved) {
         update.first.version.second != header_.version.second + (update.second.empty() ? 0 : 1))
       version_before_gap = header_.version;
     if (!is_snapshot) update.first.lost_node_names = std::move(header_.lost_node_names);
+    if (!is_snapshot) update.first.job_history = std::move(header_.job_history);
     header_ = std::move(update.first);
     for (RosterEntry& entry : update.second) {
       const NodeId id = latest.add_daemon(entry.identity.name, entry.identity.role);

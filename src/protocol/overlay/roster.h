@@ -84,6 +84,13 @@ class Roster {
     has_unsaved_header_ = true;
   }
 
+  // The saved form of the front end's JobHistory.
+  const std::string& get_job_history() const { return header_.job_history; }
+  void set_job_history(std::string history) {
+    header_.job_history = std::move(history);
+    request_snapshot();
+  }
+
   void reserve_daemons(size_t count);
   // Lists a node that has not joined yet.
   void expect_node(const std::string& name);
@@ -157,8 +164,9 @@ class Roster {
     RosterVersion version;
     // Folded: the nodes of a lost roster, as far as a record has named them. Only a snapshot has them.
     std::string lost_node_names;
+    std::string job_history;  // Only a snapshot has it.
 
-    TGFS_FIELDS(id, epoch, lost_plan, version, lost_node_names)
+    TGFS_FIELDS(id, epoch, lost_plan, version, lost_node_names, job_history)
   };
 
   NodeId add_daemon(const std::string& name, Role role);

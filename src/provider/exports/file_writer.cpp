@@ -63,7 +63,7 @@ Status FileWriter::collect_part(const WriteRequest& request) {
   if (!request.is_continuation && request.remaining_size > 0) {
     const uint64_t size = request.data.size() + std::min(request.remaining_size, 2 * kMaxReadBytes);
     // Without the memory, each part is written as it arrives.
-    if (auto memory = reserve_memory(get_process_budget(), size, MemoryUse::kRead))
+    if (auto memory = reserve_memory(get_process_budget(), size, MemoryUse::kFileContent))
       buffer_.emplace(CallBuffer{std::move(*memory)}).data.reserve(size);
   }
   if (!buffer_) {

@@ -22,8 +22,12 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
           std::bind_front(&ClientConnection::get_max_wait, this), std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
-  // The rest of a large write would overwrite what other clients write from now on.
-  for (const auto& [id, file] : files_) file->cancel_writes();
+  // A waiting write, or the rest of a large one, would overwrite what other clients write from now on.
+  for (const auto& [id, file] : files_) {
+    file->cancel_writes();
+    if (const ScopedGroup* group = file->find_group())
+      group->get_service().cancel_writes(group->get_handle());
+  }
   for (const auto& [id, file] : files_) file->abandon_reads();
   // Another client may have removed a group already.
   for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);

@@ -2,7 +2,6 @@
 # A rank that two hosts have claimed stays ambiguous while one is silent, also after a recovery of the front end.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_hosts n1 n2

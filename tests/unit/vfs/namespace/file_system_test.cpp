@@ -45,6 +45,7 @@ class FakeGroupService final : public GroupService {
   void abandon_reads(GroupHandle) override {}
   Duration get_timeout(GroupHandle) override { return {}; }
   void set_write_wait(GroupHandle, Duration) override {}
+  void cancel_writes(GroupHandle) override {}
   void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
   std::string format_members(GroupHandle) override { return "0-3"; }
   Undecided get_undecided(GroupHandle) override { return undecided; }
