@@ -6,6 +6,7 @@
 
 #include "base/common/host_name.h"
 #include "filter/plugin/plugin_directory.h"
+#include "runtime/session/dead_mount.h"
 #include "runtime/session/host_logs.h"
 #include "runtime/transport/host_address.h"
 #include "runtime/transport/key_grant.h"
@@ -74,8 +75,11 @@ class SettingsLoader {
     if (!session) return forward_error(session);
     settings_.session = std::move(*session);
     if (!is_front_end()) return {};
-    return settings_.session->acquire_lock().map(
-        [this](auto lock) { settings_.session_lock = std::move(lock); });
+    // The lock comes first, because the check would block on the mount of a paused front end.
+    return settings_.session->acquire_lock().and_then([this](auto lock) {
+      settings_.session_lock = std::move(lock);
+      return check_mount_point(options_.mount_point, settings_.session->get_path());
+    });
   }
 
   Status find_join_address() {

@@ -10,4 +10,8 @@ namespace tgfs {
 // Detaches the mount at `mount_point` if its front end is dead. Does nothing otherwise.
 Status remove_dead_mount(const std::string& mount_point);
 
+// Returns EINVAL if `session_path` is below `mount_point`, which may be empty. The front end would wait for
+// its own mount when it saves its state.
+Status check_mount_point(const std::string& mount_point, const std::string& session_path);
+
 }  // namespace tgfs

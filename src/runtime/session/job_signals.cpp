@@ -1,5 +1,7 @@
 #include "runtime/session/job_signals.h"
 
+#include <sys/syscall.h>
+
 #include <array>
 #include <charconv>
 #include <csignal>
@@ -20,6 +22,19 @@ void handle_signal(int number, siginfo_t* information, void* /*context*/) {
     std::raise(number);
   }
   errno = saved_errno;
+}
+
+// glibc's sigaction refuses the signals that it reserves. It installs its own handlers before it uses them.
+void ignore_reserved_signal(int number) {
+  struct {
+    sighandler_t handler;
+    uint64_t flags, restorer, mask;
+  } action{};
+  if (syscall(SYS_rt_sigaction, number, nullptr, &action, sizeof action.mask) != 0 ||
+      action.handler != SIG_DFL)
+    return;
+  action.handler = SIG_IGN;
+  syscall(SYS_rt_sigaction, number, &action, nullptr, sizeof action.mask);
 }
 
 }  // namespace
@@ -49,6 +64,7 @@ void ignore_job_signals() {
     if (!is_harmless && sigaction(number, nullptr, &current) == 0 && current.sa_handler == SIG_DFL)
       sigaction(number, &action, nullptr);
   }
+  for (int number = __SIGRTMIN; number < SIGRTMIN; ++number) ignore_reserved_signal(number);
 }
 
 }  // namespace tgfs

@@ -15,16 +15,22 @@ namespace tgfs {
 namespace {
 
 // Returns the hosts of one line as a comma-separated set.
-std::string normalize_line(std::string line) {
-  static const RE2 kAttribute(R"(\s[\w-]+\s*=\s*\S*)");
-  static const RE2 kSlotCount(R"((^|[\s,])([^\s:]+):\d+(:\w+=\S*)?\b)");
+Result<std::string> normalize_line(std::string line) {
+  // A comma ends the value, except in a list of numbers such as `binding=user:0,1`.
+  static const RE2 kAttribute(R"((?:\s[\w-]+\s*=\s*|(:\d+):\w+=)[^\s,]*(?:,\d[\d:+*-]*)*(\s|,|$))");
+  static const RE2 kColonInBrackets(R"(\[[^\]]*:)");
+  static const RE2 kSlotCount(R"(([^\s,:]):\d+(\s|,|$))");
   // LSF's `cn1 4 cn2 4`, and Grid Engine's `cn1 4 all.q@cn1 UNDEFINED`.
   static const RE2 kSeparateSlotCount(
       R"(([A-Za-z.\]][\w.-]*)\s+(?:0|[1-9]\d*)(\s+\S+@\S+(\s+\S+)?$)?(\s|,|$))");
   static const RE2 kSeparators(R"([\s,]+)");
   line = line.substr(0, line.find('#'));
   absl::StripAsciiWhitespace(&line);
-  RE2::GlobalReplace(&line, kAttribute, "");
+  // A match includes the separator with which the next one starts.
+  while (RE2::GlobalReplace(&line, kAttribute, R"(\1\2)") > 0) {
+  }
+  if (RE2::PartialMatch(line, kColonInBrackets))
+    return make_error(EINVAL, "\"{}\" has a colon in brackets; write a range as cn[01-03]", line);
   RE2::GlobalReplace(&line, kSlotCount, R"(\1\2)");
   RE2::GlobalReplace(&line, kSeparateSlotCount, R"(\1,)");
   RE2::GlobalReplace(&line, kSeparators, ",");
@@ -34,9 +40,10 @@ std::string normalize_line(std::string line) {
 Result<HostList> parse_host_line(const std::string& line) {
   // A leading `-` would make the name an option of ssh.
   static const RE2 kHostName(R"(\w[\w.-]{0,252})");
-  const std::string set_text = normalize_line(line);
-  if (set_text.empty()) return HostList{};
-  const Result<NameSet> names = NameSet::parse(set_text);
+  const Result<std::string> set_text = normalize_line(line);
+  if (!set_text) return forward_error(set_text);
+  if (set_text->empty()) return HostList{};
+  const Result<NameSet> names = NameSet::parse(*set_text);
   if (!names) return forward_error(names);
   size_t host_count = 0;
   for (const NameRun& run : names->get_runs()) host_count += run.count;

@@ -16,7 +16,8 @@ std::optional<LaunchPlan> load_plan(const SessionDirectory& session) {
   return std::move(*plan);
 }
 
-std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested) {
+std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested,
+                                                   const std::vector<std::string>& given_options) {
   std::vector<std::string_view> options;
   if (requested.describes_cluster()) {
     if (saved.remote.slurm_job != requested.remote.slurm_job) options.emplace_back("--slurm-job");
@@ -29,11 +30,11 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
     if (saved.node.plugin_directory != requested.node.plugin_directory)
       options.emplace_back("--plugin-directory");
   }
-  const auto compare_option = [&, defaults = LaunchPlan{}](std::string_view name, auto field) {
-    if (requested.*field != defaults.*field && requested.*field != saved.*field) options.push_back(name);
+  const auto compare_option = [&](std::string_view name, auto field) {
+    if (std::ranges::count(given_options, name) > 0 && requested.*field != saved.*field)
+      options.push_back(name);
   };
-  if (requested.listen_address != kDefaultListenAddress)
-    compare_option("--listen", &LaunchPlan::listen_address);
+  compare_option("--listen", &LaunchPlan::listen_address);
   compare_option("--network", &LaunchPlan::network);
   compare_option("--fan-out", &LaunchPlan::fan_out);
   compare_option("--hedge-delay", &LaunchPlan::hedge_delay);

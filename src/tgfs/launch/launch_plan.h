@@ -83,9 +83,10 @@ struct LaunchPlan {
 Status save_plan(const SessionDirectory& session, const LaunchPlan& plan);
 std::optional<LaunchPlan> load_plan(const SessionDirectory& session);
 
-// Returns the options of `tgfs up` in which `requested` contradicts `saved`. An omitted option does not,
-// unless it is part of the description of a cluster.
-std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested);
+// Returns the options of `tgfs up` in which `requested` contradicts `saved`. One that is not in
+// `given_options` does not, unless it is part of the description of a cluster.
+std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested,
+                                                   const std::vector<std::string>& given_options);
 
 // Whether a front end ran here and did not end its session.
 bool has_saved_roster(const SessionDirectory& session);

@@ -124,7 +124,7 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
 
 Status check_same_options(const SessionDirectory& session, const LaunchPlan& saved,
                           const StartRequest& request) {
-  std::vector<std::string_view> options = find_changed_options(saved, request.plan);
+  std::vector<std::string_view> options = find_changed_options(saved, request.plan, request.given_options);
   const Result<SessionKey> key = load_key(session.find_key_file());
   if (request.key && key && *key != *request.key) options.emplace_back("--key-file");
   if (options.empty()) return {};

@@ -11,9 +11,10 @@ namespace tgfs {
 
 struct StartRequest {
   LaunchPlan plan;
-  std::string key_file;           // The absolute path from which `key` was read.
-  std::optional<SessionKey> key;  // Default: a new key.
-  Duration timeout{};             // For the launch on other hosts.
+  std::string key_file;                    // The absolute path from which `key` was read.
+  std::optional<SessionKey> key;           // Default: a new key.
+  Duration timeout{};                      // For the launch on other hosts.
+  std::vector<std::string> given_options;  // The names of those on the command line.
 };
 
 // Returns EBUSY if the session is running.

@@ -1,7 +1,9 @@
 // `tgfs sim start` and `tgfs sim join`.
 #include <filesystem>
+#include <set>
 #include <thread>
 
+#include "base/sets/name_set.h"
 #include "runtime/session/session_key.h"
 #include "tgfs/command/options.h"
 #include "tgfs/launch/agent.h"
@@ -58,6 +60,23 @@ Result<ExitStatus> wait_for_new_incarnations(AdminClient& client, IncarnationsBy
   return ExitStatus::kPartial;
 }
 
+// Adds the relays above the daemons of `options.daemon_set` that the session has not had so far.
+Result<std::vector<PlannedDaemon>> plan_with_new_relays(const LaunchPlan& plan, DaemonOptions& options,
+                                                        const std::vector<DaemonStatus>& topology) {
+  std::set<std::string> known_names = {""};
+  for (const DaemonStatus& daemon : topology) known_names.insert(daemon.identity.name);
+  for (;;) {
+    auto daemons = plan_simulated_daemons(plan, options);
+    if (!daemons || plan.kind != SessionKind::kSimulated) return daemons;
+    std::vector<std::string> relays;
+    for (const PlannedDaemon& daemon : *daemons) {
+      if (known_names.insert(daemon.preferred_parent).second) relays.push_back(daemon.preferred_parent);
+    }
+    if (relays.empty()) return daemons;
+    options.daemon_set += "," + fold_names(relays);
+  }
+}
+
 Result<ExitStatus> run_simulation_start(const CommandContext& context, const std::string& daemon_set) {
   Result<AdminClient> client = AdminClient::connect(context.session_directory);
   if (!client) return forward_error(client);
@@ -72,7 +91,7 @@ Result<ExitStatus> run_simulation_start(const CommandContext& context, const std
   }
   DaemonOptions options = make_local_daemon_options(*session, *plan, DaemonMode::kSimulation);
   options.daemon_set = daemon_set;
-  const auto daemons = plan_simulated_daemons(*plan, options);
+  const auto daemons = plan_with_new_relays(*plan, options, *topology);
   if (!daemons) return forward_error(daemons);
 
   const IncarnationsByName previous_incarnations = kill_previous_instances(*session, *daemons, *topology);

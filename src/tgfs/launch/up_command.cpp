@@ -24,6 +24,7 @@ struct UpOptions {
   std::string key_file;
   bool is_front_end_only = false;
   Duration timeout = kDefaultLaunchTimeout;
+  const CLI::App* command = nullptr;
 };
 
 SessionKind choose_session_kind(const UpOptions& options, const LaunchPlan& plan) {
@@ -90,6 +91,8 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
     plan->listen_address = kDefaultListenAddress;
 
   StartRequest request{.plan = std::move(*plan), .timeout = options.timeout};
+  for (const CLI::Option* option : options.command->parse_order())
+    request.given_options.push_back(option->get_name());
   if (!options.key_file.empty()) {
     const Result<SessionKey> key = load_key(options.key_file);
     if (!key) return forward_error(key);
@@ -107,15 +110,9 @@ Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& option
   }
   const Result<StartRequest> request = resolve_up_options(options);
   if (!request) return forward_error(request);
-  // The front end would wait for its own mount when it saves its state.
-  const std::string& mount_point = request->plan.mount_point;
-  std::error_code error;
-  const std::string session_path =
-      std::filesystem::weakly_canonical(resolve_session_path(context.session_directory), error);
-  if (!mount_point.empty() &&
-      (session_path + "/").starts_with((std::filesystem::path(mount_point) / "").string())) {
-    return make_error(EINVAL, "--mount {} would hide the session directory {}", mount_point, session_path);
-  }
+  const Status checked =
+      check_mount_point(request->plan.mount_point, resolve_session_path(context.session_directory));
+  if (!checked) return forward_error(checked);
   const Result<SessionDirectory> session = SessionDirectory::create(context.session_directory);
   if (!session) return forward_error(session);
   return start_session(*session, *request);
@@ -156,6 +153,7 @@ void add_up_command(CommandLine& command_line) {
   CLI::App& command = command_line.add_command(
       "up", "Starts a session, and returns when it is ready.",
       [options](const CommandContext& context) { return run_up(context, *options); });
+  options->command = &command;
   add_text_option(command, "--mount", "DIR", options->mount_point, "Mounts the namespace on this directory.");
   add_cluster_options(command, options->cluster);
   add_host_options(command, *options);

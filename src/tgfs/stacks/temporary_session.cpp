@@ -33,7 +33,7 @@ Status run_subcommand(const std::string& name, const std::string& session_direct
 
 struct TemporarySession {
   std::string directory;
-  std::unique_ptr<CleanupProcess> cleanup;  // Runs `tgfs down` and removes `directory`.
+  std::unique_ptr<CleanupProcess> cleanup;  // Runs `tgfs down` and then removes `directory`.
 };
 
 // In a container, /tmp can be read-only or lack the sticky bit. Returns the error of /tmp if no parent is
@@ -60,6 +60,13 @@ Result<TemporarySession> start_temporary_session(std::vector<std::string> launch
   const std::string& directory = *created;
   auto cleanup = CleanupProcess::start([&] {
     Status status = run_subcommand("down", directory, {});
+    // Only this state can resume the processes on a host that has not confirmed.
+    if (const auto session = SessionDirectory::open(directory);
+        session && session->has_state(SavedState::kLaunchPlan)) {
+      print_diagnostic(
+          fmt::format("the temporary session has not ended; run `tgfs down --session {}`", directory));
+      return status;
+    }
     std::error_code error;
     std::filesystem::remove_all(directory, error);
     return status;

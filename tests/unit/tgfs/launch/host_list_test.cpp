@@ -17,6 +17,8 @@ TEST(HostListTest, ReadsTheFormsThatOtherLaunchersTake) {
            "cn1 slots=4 max-slots=8\ncn2\tslots = 4\n  cn3 max_slots=2  # spare\n",
            "cn1:4\ncn2:16 binding=user:0,1\ncn3:2:ifhn=cn3-ib\n",
            "cn1:4,cn2:4,cn3:4",
+           "cn1 slots=4,cn2 slots=4 max-slots=8,cn3 slots=4",
+           "cn1:2:binding=x,cn2:2:binding=user:0,1,cn3:2",
            "cn1 4 cn2 16 cn3 4 ",
            "cn[1-2] 4\ncn3\t8\n",
            "cn1 4 all.q@cn1 UNDEFINED\ncn2 4 all.q@cn2 0,0:0,1\ncn3 4 all.q@cn3 <NULL>\n",
@@ -35,12 +37,13 @@ TEST(HostListTest, ZeroIsASlotCount) {
 TEST(HostListTest, KeepsSimilarNamesApart) {
   EXPECT_THAT(*parse_host_list("n1 n01 n001,0 gpu-a.rack-1.example 192.0.2.7"),
               ElementsAre("n1", "n01", "n001", "0", "gpu-a.rack-1.example", "192.0.2.7"));
+  EXPECT_THAT(*parse_host_list("a slots=4,192.0.2.7 slots=4,4b"), ElementsAre("a", "192.0.2.7", "4b"));
   EXPECT_THAT(*parse_host_list("a,4, 5 6"), ElementsAre("a", "4", "5", "6"));
 }
 
 TEST(HostListTest, NamesTheLineOfABadHost) {
-  for (const std::string host :
-       {"-v", "cn1;cn2", "user@cn1", "cn[1-", "cn%20a", "slots=4", "cn[0-9999999]"}) {
+  for (const std::string host : {"-v", "cn1;cn2", "user@cn1", "cn[1-", "cn%20a", "slots=4", "cn[0-9999999]",
+                                 "cn[01:03]", "cn[1,3:5,7]", "cn1:4-8"}) {
     const Result<HostList> hosts = parse_host_list("cn0\n" + host);
     ASSERT_FALSE(hosts) << host;
     EXPECT_THAT(hosts.error().message, HasSubstr("line 2"));
