@@ -3,6 +3,8 @@
 import json
 import re
 import subprocess
+import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -41,6 +43,21 @@ def test_spinning_ring_has_three_classes_and_takes_commands(session, tmp_path, i
         control.close()
         session.run("down")
         assert psutil.STATUS_STOPPED not in job.get_states()
+
+
+@pytest.mark.parametrize("implementation", IMPLEMENTATIONS)
+def test_stacks_are_complete_without_perf_events(session, tmp_path, implementation):
+    script = Path(__file__).with_name("without_new_system_calls.py")
+    subprocess.run([sys.executable, script, session.program, "up"], env=session.environment, check=True)
+    with run_hung_ring(tmp_path, implementation, 6) as job:
+        job_path = f"jobs/{job.find_name(session)}"
+        for _ in range(20):
+            report = json.loads(session.run("read", f"{job_path}/@all:cut=MPI_:format=json/stack").stdout)
+            assert report["status"] == "complete"
+            assert [entry["members"] for entry in report["result"]] == ["3-5", "0,2", "1"]
+        for name in ["thread_stacks", "registers"]:
+            report = json.loads(session.run("read", f"{job_path}/@all:format=json/{name}").stdout)
+            assert report["status"] == "complete"
 
 
 @pytest.mark.parametrize("implementation", IMPLEMENTATIONS)

@@ -19,7 +19,21 @@ constexpr auto kResumableSystemCalls = std::to_array<uint64_t>({
 
 constexpr uint64_t kMinAddress = 65536;
 
+constexpr auto kInterruptedSystemCalls = std::to_array<uint64_t>({
+#ifdef SYS_epoll_wait
+    SYS_epoll_wait,
+#endif
+    SYS_epoll_pwait,  SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,         SYS_semtimedop,
+    SYS_io_getevents, SYS_accept,       SYS_accept4,         SYS_recvfrom,      SYS_recvmsg,
+    SYS_recvmmsg,     SYS_sendto,       SYS_sendmsg,         SYS_sendmmsg,      SYS_read,
+    SYS_readv,        SYS_write,        SYS_writev,          SYS_preadv2,       SYS_pwritev2,
+    SYS_sendfile,     SYS_splice,       SYS_connect,         SYS_io_uring_enter});
+
 }  // namespace
+
+bool can_end_at_wakeup(uint64_t system_call) {
+  return std::ranges::count(kInterruptedSystemCalls, system_call) > 0;
+}
 
 bool is_exactly_resumable(uint64_t system_call, const Registers& registers) {
   // The stop would lengthen a timeout, and lift a signal mask until the call has restarted.

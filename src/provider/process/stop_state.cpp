@@ -207,7 +207,7 @@ bool is_debugger(pid_t tracer_id) {
 }
 
 int seize_thread(pid_t thread_id, bool is_sleeping) {
-  thread_local const pid_t tracer_id = gettid();
+  const pid_t tracer_id = gettid();  // Successive tracers share their thread-local variables.
   uint64_t call_number = 0;
   get_records().update_record(thread_id,
                               [&](ThreadRecord& record) { call_number = ++record.started_call_count; });

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank blocks all signals for a critical section of about 50 us, and collects the pending ones with sigtimedwait or
 # from a signalfd before it unblocks them. Reads of `registers` add no signal to the job.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'

@@ -26,6 +26,8 @@ inline constexpr std::array<uint8_t, 8> kCallArgumentRegisters = {0, 1, 2, 3, 4,
 inline constexpr std::array kArgumentRegisters = {kX0, kX1, kX2, kX3, kX4, kX5};
 inline constexpr unsigned kFirstVectorRegister = 64;
 
+inline constexpr bool kCanRestartSystemCalls = false;  // See restart_system_call.
+
 inline constexpr size_t kMaxInstructionBytes = 12;
 
 inline constexpr uint64_t kPthreadThreadIdOffset = 208;

@@ -28,6 +28,8 @@ inline constexpr std::array kCallArgumentRegisters = {kRdi, kRsi, kRdx, kRcx, kR
 inline constexpr unsigned kFirstVectorRegister = 17;
 
 // The most that decode_instruction reads.
+inline constexpr bool kCanRestartSystemCalls = true;  // See restart_system_call.
+
 inline constexpr size_t kMaxInstructionBytes = 15;
 
 // Of `tid` in glibc's thread descriptor. glibc publishes it to libthread_db as _thread_db_pthread_tid.

@@ -11,6 +11,8 @@
 #include <cstring>
 #include <string>
 
+#include "provider/arch/system_calls.h"
+
 namespace tgfs::arch {
 namespace {
 
@@ -31,14 +33,6 @@ constexpr auto kRegisterNames = std::to_array<std::pair<std::string_view, Regist
                                                                                             {"r13", kR13},
                                                                                             {"r14", kR14},
                                                                                             {"r15", kR15}});
-
-// After a stop, these calls fail with EINTR, without any effect, instead of restarting (signal(7)).
-constexpr std::array kInterruptedSystemCalls = {
-    SYS_epoll_wait, SYS_epoll_pwait,  SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,
-    SYS_semtimedop, SYS_io_getevents, SYS_accept,       SYS_accept4,         SYS_recvfrom,
-    SYS_recvmsg,    SYS_recvmmsg,     SYS_sendto,       SYS_sendmsg,         SYS_sendmmsg,
-    SYS_read,       SYS_readv,        SYS_write,        SYS_writev,          SYS_preadv2,
-    SYS_pwritev2,   SYS_sendfile,     SYS_splice,       SYS_connect,         SYS_io_uring_enter};
 
 }  // namespace
 
@@ -104,7 +98,7 @@ std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
 void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
   constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
   if (static_cast<int64_t>(registers.general.rax) == -EINTR &&
-      std::ranges::count(kInterruptedSystemCalls, static_cast<int64_t>(registers.general.orig_rax)) > 0) {
+      can_end_at_wakeup(registers.general.orig_rax)) {
     ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
   }
 }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 
 #include "provider/arch/system_calls.h"
 #include "provider/process/capture/remote_memory.h"
@@ -20,6 +21,11 @@ constexpr uint64_t kThreadSignals =
     get_signal_bit(SIGSYS) | get_signal_bit(32) | get_signal_bit(33);
 // Python and UCX handle these in every process, and need no particular thread for that.
 constexpr uint64_t kRuntimeSignals = get_signal_bit(SIGINT) | get_signal_bit(SIGHUP);
+// Shells and `nohup` make each background job ignore these.
+constexpr uint64_t kTerminalSignals = kRuntimeSignals | get_signal_bit(SIGQUIT) | get_signal_bit(SIGTSTP) |
+                                      get_signal_bit(SIGTTIN) | get_signal_bit(SIGTTOU);
+
+constexpr Duration kMaxChildListAge = std::chrono::microseconds(500);
 
 // `arguments` are those of `poll`.
 bool has_closed_descriptor(const Process& process, pid_t thread_id,
@@ -33,20 +39,40 @@ bool has_closed_descriptor(const Process& process, pid_t thread_id,
   return !memory;
 }
 
-// Returns the children of each process. /proc/PID/task/TID/children depends on an option of the kernel.
-std::multimap<pid_t, pid_t> list_children_by_parent() {
-  thread_local std::map<std::pair<pid_t, uint64_t>, pid_t> parents;  // By PID and inode number.
-  auto previous_parents = std::exchange(parents, {});
-  std::multimap<pid_t, pid_t> children;
-  for (const auto& entry : list_id_entries("/proc").value_or(std::vector<std::pair<pid_t, uint64_t>>())) {
-    if (!parents.insert(previous_parents.extract(entry)).inserted) {
+// /proc/PID/task/TID/children depends on an option of the kernel.
+std::vector<pid_t> list_children(pid_t parent_pid) {
+  struct Cache {
+    std::mutex mutex;
+    std::map<std::pair<pid_t, uint64_t>, pid_t> parents;  // By PID and inode number.
+    TimePoint update_time;
+  };
+  static auto* const cache = new Cache();  // Blocked threads may outlive static destructors.
+  const std::lock_guard lock(cache->mutex);
+  if (Clock::now() - cache->update_time > kMaxChildListAge) {
+    auto previous_parents = std::exchange(cache->parents, {});
+    for (const auto& entry : list_id_entries("/proc").value_or(std::vector<std::pair<pid_t, uint64_t>>())) {
+      if (cache->parents.insert(previous_parents.extract(entry)).inserted) continue;
       // Unlike `stat`, `status` does not wait for an execve.
       const std::string status = read_file(fmt::format("/proc/{}/status", entry.first)).value_or("");
-      parents[entry] = static_cast<pid_t>(parse_leading_number(find_field(status, "PPid").value_or("")));
+      cache->parents[entry] =
+          static_cast<pid_t>(parse_leading_number(find_field(status, "PPid").value_or("")));
     }
-    children.emplace(parents[entry], entry.first);
+    cache->update_time = Clock::now();
   }
-  return children;
+  std::vector<pid_t> pids;
+  for (const auto& [entry, pid] : cache->parents) {
+    if (pid == parent_pid) pids.push_back(entry.first);
+  }
+  return pids;
+}
+
+// Whether `predicate` holds for another thread of the process than `thread_id`.
+bool has_other_thread(const Process& process, pid_t thread_id,
+                      absl::FunctionRef<bool(pid_t, const ThreadStatus&)> predicate) {
+  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t other_id) {
+    const auto other = read_thread_status(process, other_id);
+    return other_id != thread_id && other && predicate(other_id, *other);
+  });
 }
 
 }  // namespace
@@ -55,9 +81,8 @@ bool may_divert_signal(const Process& process, pid_t thread_id, const ThreadStat
                        uint64_t signals) {
   signals &= thread.caught_signals & ~thread.blocked_signals & ~kThreadSignals;
   if (thread_id != process.get_pid() || thread.thread_count <= 1 || signals == 0) return false;
-  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t other_id) {
-    const auto other = read_thread_status(process, other_id);
-    return other_id != thread_id && other && (signals & ~other->blocked_signals) != 0;
+  return has_other_thread(process, thread_id, [&](pid_t /*other_id*/, const ThreadStatus& other) {
+    return (signals & ~other.blocked_signals) != 0;
   });
 }
 
@@ -89,25 +114,35 @@ bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadSt
         return false;
     }
   }
+  const uint64_t ignored_signals = thread.ignored_signals & ~thread.blocked_signals & ~kThreadSignals &
+                                   ~kTerminalSignals & ~get_signal_bit(SIGCHLD);
+  if (thread_id == process.get_pid() && ignored_signals != 0 &&
+      has_other_thread(process, thread_id, [&](pid_t other_id, const ThreadStatus& other) {
+        return would_end_call(process, other_id, other, ignored_signals);
+      }))
+    return false;
   return !may_divert_signal(process, thread_id, thread, has_timeout ? ~kRuntimeSignals : UINT64_MAX);
 }
 
-std::vector<ProcessPointer> list_untraced_descendants(std::vector<pid_t> pids) {
-  std::vector<ProcessPointer> descendants;
-  if (pids.empty()) return descendants;
-  auto children = list_children_by_parent();
-  for (size_t index = 0; index < pids.size(); ++index) {
-    while (const auto child = children.extract(pids[index])) {
-      const auto process = Process::open_directory(child.mapped());
-      if (!process) continue;
-      const auto status = read_thread_status(**process, child.mapped());
-      if (!status || status->has_tgfs_name) continue;
-      pids.push_back(child.mapped());
-      if (status->tracer_id == 0 && status->state != 'T' && !status->has_exited())
-        descendants.push_back(*process);
-    }
-  }
-  return descendants;
+bool would_end_call(const Process& process, pid_t thread_id, const ThreadStatus& thread, uint64_t signals) {
+  if ((signals & ~thread.blocked_signals) == 0) return false;
+  const auto context = read_blocked_context(process, thread_id);
+  const uint64_t call = context ? context->system_call.value_or(UINT64_MAX) : UINT64_MAX;
+  if (call != SYS_read && call != SYS_readv) return arch::can_end_at_wakeup(call);
+  const uint64_t descriptor = context->registers[arch::kArgumentRegisters[0]].value_or(0);
+  return process.read_link(fmt::format("fd/{}", descriptor)).starts_with("socket:");
+}
+
+bool has_young_child(const Process& process, Duration max_age) {
+  return std::ranges::any_of(list_children(process.get_pid()), [&](pid_t pid) {
+    // The child's `stat` would wait for its execve, which a child in the state D may be in.
+    const auto child = Process::open_directory(pid);
+    const auto status = child.and_then([&](const auto& pinned) { return read_thread_status(*pinned, pid); });
+    if (!status || status->has_exited() || status->state == 'D') return false;
+    const auto stat = (*child)->read_stat();
+    return stat && std::chrono::duration<double>(get_uptime_seconds() -
+                                                 convert_to_seconds(stat->start_ticks)) < max_age;
+  });
 }
 
 }  // namespace tgfs::process

@@ -14,7 +14,11 @@ bool may_divert_signal(const Process& process, pid_t thread_id, const ThreadStat
 bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadStatus& thread,
                          const BlockedContext& context);
 
-// Returns the descendants of `pids` that are not stopped or traced, parents first. Does not block.
-std::vector<ProcessPointer> list_untraced_descendants(std::vector<pid_t> pids);
+// Linux queues even an ignored signal for a traced thread, and wakes another thread for it. Returns whether
+// one of `signals`, a mask, would end the current call of the thread `thread_id` in that way.
+bool would_end_call(const Process& process, pid_t thread_id, const ThreadStatus& thread, uint64_t signals);
+
+// Whether a live child of the process has started within `max_age`.
+bool has_young_child(const Process& process, Duration max_age);
 
 }  // namespace tgfs::process

@@ -5,6 +5,8 @@
 #include <climits>
 #include <csignal>
 
+#include "provider/process/capture/stop_hazards.h"
+
 namespace tgfs::process {
 namespace {
 
@@ -21,16 +23,29 @@ constexpr Duration kUserModeInterval = 500ms;
 // A thread that has made a transfer within this time is expected to make another.
 constexpr Duration kTransferInterval = 1s;
 
-// /proc/PID/io counts `write`, but neither `send` nor `recv`.
-bool has_blocking_socket(const Process& process) {
+// A process that has reaped a child within this time is expected to reap those that are as young.
+constexpr Duration kChildExitInterval = 2s;
+
+bool has_descriptor(const Process& process, absl::FunctionRef<bool(int, std::string_view)> predicate) {
   const auto descriptors = list_ids(process.get_pinned_path("fd").c_str());
   return !descriptors || std::ranges::any_of(*descriptors, [&](int descriptor) {
-    if (descriptor <= STDERR_FILENO ||
-        !process.read_link(fmt::format("fd/{}", descriptor)).starts_with("socket:"))
-      return false;
+    return predicate(descriptor, process.read_link(fmt::format("fd/{}", descriptor)));
+  });
+}
+
+// /proc/PID/io counts `write`, but neither `send` nor `recv`, nor `epoll_wait`.
+bool has_uncounted_blocking_descriptor(const Process& process) {
+  return has_descriptor(process, [&](int descriptor, std::string_view target) {
+    if (!arch::kCanRestartSystemCalls && target == "anon_inode:[eventpoll]") return true;
+    if (descriptor <= STDERR_FILENO || !target.starts_with("socket:")) return false;
     const std::string info = process.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
     return (parse_leading_number(find_field(info, "flags").value_or(""), 8) & O_NONBLOCK) == 0;
   });
+}
+
+uint64_t read_io_counter(const Process& process, pid_t thread_id, std::string_view name) {
+  const std::string counters = process.read_thread_file(thread_id, "io").value_or("");
+  return parse_leading_number(find_field(counters, name).value_or(""));
 }
 
 }  // namespace
@@ -51,19 +66,51 @@ TimePoint TransferHistory::update_interrupt_time(const Process& process, pid_t t
                                                  const ThreadStatus& status) {
   const std::lock_guard lock(mutex_);
   const TimePoint previous_time = std::exchange(observation_time_, Clock::now());
-  // A signal shortens a transfer only where that would sleep.
-  if (std::exchange(sleep_count_, status.sleep_count) >= status.sleep_count) return interrupt_time_;
-  const std::string counters = process.read_thread_file(thread_id, "io").value_or("");
-  const uint64_t byte_count = parse_leading_number(find_field(counters, "wchar").value_or(""));
-  if (byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF || has_blocking_socket(process))
+  bool may_have_transferred = has_read_device(process, thread_id);
+  has_new_device_read_ = false;
+  // A signal shortens any other transfer only where that would sleep.
+  if (std::exchange(sleep_count_, status.sleep_count) < status.sleep_count) {
+    const uint64_t byte_count = read_io_counter(process, thread_id, "wchar");
+    may_have_transferred |= byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF ||
+                            has_uncounted_blocking_descriptor(process);
+  }
+  if (may_have_transferred)
     interrupt_time_ = std::max(observation_time_ + kObservationTime, previous_time + kTransferInterval);
   return interrupt_time_;
+}
+
+bool TransferHistory::has_read_device(const Process& process, pid_t thread_id) {
+  // A read of these never sleeps, but ends at a signal after each page.
+  const auto is_memory_device = [](int /*descriptor*/, std::string_view target) {
+    return target == "/dev/urandom" || target == "/dev/random" || target == "/dev/zero" ||
+           target == "/dev/full";
+  };
+  const uint64_t byte_count = read_io_counter(process, thread_id, "rchar");
+  if (byte_count - read_byte_count_.exchange(byte_count) > PIPE_BUF &&
+      has_descriptor(process, is_memory_device))
+    has_new_device_read_ = true;
+  return has_new_device_read_;
 }
 
 void TransferHistory::record_stop(bool was_sleeping) {
   const std::lock_guard lock(mutex_);
   sleep_count_ += was_sleeping ? 2 : 1;
   observation_time_ = Clock::now();
+}
+
+TimePoint ChildExitHistory::update_quiet_time(const Process& process, absl::FunctionRef<bool()> is_cautious) {
+  const uint64_t count = process.read_stat().value_or(ProcessStat()).child_page_fault_count;
+  const TimePoint now = Clock::now();
+  std::unique_lock lock(mutex_);
+  if (const auto previous_count = std::exchange(child_page_fault_count_, count);
+      previous_count.value_or(0) != count) {
+    change_time_ = now;
+    if (previous_count || is_cautious()) quiet_time_ = now + TransferHistory::kObservationTime;
+  }
+  was_recently_active_ = now - change_time_ <= kChildExitInterval;
+  if (quiet_time_ > now || !was_recently_active_) return quiet_time_;
+  lock.unlock();
+  return has_young_child(process, kChildExitInterval) ? now + TransferHistory::kObservationTime : TimePoint();
 }
 
 bool InterruptPolicy::allows_interrupt(const Process& process, pid_t thread_id, const ThreadStatus& status,

@@ -20,6 +20,8 @@ class TransferHistory {
 
   // Returns the time from which the thread may be interrupted, unless it makes another transfer.
   TimePoint update_interrupt_time(const Process& process, pid_t thread_id, const ThreadStatus& status);
+  // The part of that test which applies to a thread that has not slept.
+  bool has_read_device(const Process& process, pid_t thread_id);
   // The kernel counts a stop as a sleep, and also the return to an interrupted sleep.
   void record_stop(bool was_sleeping);
 
@@ -27,8 +29,28 @@ class TransferHistory {
   std::mutex mutex_;
   uint64_t sleep_count_ = 0;
   uint64_t written_byte_count_ = 0;
+  std::atomic<uint64_t> read_byte_count_ = 0;
+  std::atomic<bool> has_new_device_read_ = false;
   TimePoint observation_time_;
   TimePoint interrupt_time_;
+};
+
+// Tracks whether children of a process keep exiting. While a thread is traced, the SIGCHLD of its child is
+// not ignored, and can end a system call. Thread-safe.
+class ChildExitHistory {
+ public:
+  // Returns the time from which no exit is expected, unless the process reaps another child. The first
+  // observation cannot tell when it last did, and assumes that it was just now if `is_cautious`.
+  TimePoint update_quiet_time(const Process& process, absl::FunctionRef<bool()> is_cautious);
+  // Whether the last update found a recent exit.
+  bool was_recently_active() const { return was_recently_active_; }
+
+ private:
+  std::mutex mutex_;
+  std::optional<uint64_t> child_page_fault_count_;
+  TimePoint change_time_;  // When a new count was last seen.
+  TimePoint quiet_time_;
+  std::atomic<bool> was_recently_active_ = false;
 };
 
 // Decides when a running thread that cannot have such a timer gets a PTRACE_INTERRUPT. Thread-safe.

@@ -29,6 +29,7 @@ struct ThreadRecord {
   TimerSlot timer;
   InterruptPolicy interrupts;
   TransferHistory transfers;
+  ChildExitHistory child_exits;
   // A thread that blocks the timer's signal could accept it through `sigwait` or a signalfd.
   std::atomic<uint64_t> ever_blocked_signals = 0;
   std::atomic<uint64_t> mask_observation_count = 0;

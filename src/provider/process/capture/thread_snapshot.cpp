@@ -74,6 +74,11 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       co_return tl::unexpected(explain_trace_error(process_, thread_id_, is_complete.error()));
     if (now >= options.deadline) {
       stop_.reset();
+      if (expects_child_exit_) {
+        co_return make_error(ETIMEDOUT,
+                             "children of the process keep exiting, and one's SIGCHLD during a stop of the "
+                             "thread would end a system call: stop the process first");
+      }
       if (may_be_in_transfer_) {
         co_return make_error(
             ETIMEDOUT, "the thread may be in a transfer, which an interrupt would shorten, and {}",
@@ -130,8 +135,9 @@ Result<bool> SnapshotTaker::start_attempt() {
   thread.state = 'R';
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
   if (record->was_sampled && request_sample()) return false;
-  if (is_first_attempt && record->timer.is_refused() &&
-      record->interrupts.has_only_computed(process_, thread_id_))
+  if (is_first_attempt && record->timer.is_refused() && !record->child_exits.was_recently_active() &&
+      record->interrupts.has_only_computed(process_, thread_id_) &&
+      !record->transfers.has_read_device(process_, thread_id_))
     return start_stop(0);
   const auto status = read_thread_status(process_, thread_id_);
   if (!status) return forward_error(status);
@@ -168,7 +174,8 @@ std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
   if (!options.needs_all_registers || !can_get_all_registers()) return false;
   if (thread.state == 'T' || options.forbids_stop) return true;
   if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) return false;
-  const TimePoint interrupt_time = record->transfers.update_interrupt_time(process_, thread_id_, thread);
+  const TimePoint interrupt_time =
+      std::max(record->transfers.update_interrupt_time(process_, thread_id_, thread), find_child_safe_time());
   const TimePoint now = Clock::now();
   if (interrupt_time <= now) return true;
   if (has_slept || interrupt_time > std::min(start_time_ + 2 * TransferHistory::kObservationTime,
@@ -176,6 +183,39 @@ std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
     return false;
   retry_time_ = now + 1ms;
   return std::nullopt;
+}
+
+TimePoint SnapshotTaker::find_child_safe_time() {
+  constexpr uint64_t kSignal = get_signal_bit(SIGCHLD);
+  // Linux sends no SIGCHLD after SIG_IGN, and queues a handled or blocked one without a tracer too.
+  if (((thread.ignored_signals | thread.caught_signals | thread.blocked_signals) & kSignal) != 0) return {};
+  const auto makes_transfers = [&](pid_t thread_id, const ThreadStatus& status) {
+    return target_.get_thread_record(thread_id)->transfers.update_interrupt_time(process_, thread_id,
+                                                                                 status) > Clock::now();
+  };
+  const TimePoint quiet_time =
+      record->child_exits.update_quiet_time(process_, [&] { return makes_transfers(thread_id_, thread); });
+  if (quiet_time <= Clock::now()) return {};
+  const auto is_affected = [&](pid_t thread_id) {
+    const auto status = read_thread_status(process_, thread_id);
+    return status && (status->blocked_signals & kSignal) == 0 &&
+           (would_end_call(process_, thread_id, *status, kSignal) || makes_transfers(thread_id, *status));
+  };
+  return std::ranges::any_of(process_.list_threads().value_or(std::vector<pid_t>()), is_affected)
+             ? quiet_time
+             : TimePoint();
+}
+
+bool SnapshotTaker::has_observed_signal_mask() {
+  if (record->mask_observation_count >= kMinMaskObservationCount) return true;
+  // The mask of a thread that waits for a CPU stays the same.
+  if (mask_timer_ && !mask_timer_->find_sample()) return false;
+  mask_timer_.reset();
+  if (++record->mask_observation_count >= kMinMaskObservationCount)
+    return false;  // Reads the mask once more.
+  mask_timer_ = record->timer.take_timer(process_, thread_id_).value_or(nullptr);
+  if (mask_timer_ && !(mask_timer_->can_sample() && mask_timer_->arm(0))) mask_timer_.reset();
+  return false;
 }
 
 // Returns false if the thread needs a stop.
@@ -216,8 +256,15 @@ Result<bool> SnapshotTaker::request_stop(bool has_slept) {
   thread.blocked_signals |= record->ever_blocked_signals;
   const int signal_number = record->uses_signal_wait ? 0 : choose_ignored_signal(thread);
   if (signal_number != 0 && !snapshot.blocked_context && !options.forbids_stop &&
-      !record->timer.is_refused() && ++record->mask_observation_count < kMinMaskObservationCount) {
+      !record->timer.is_refused() && !has_observed_signal_mask()) {
     retry_time_ = Clock::now() + kSamplePollInterval;
+    return false;
+  }
+  mask_timer_.reset();
+  expects_child_exit_ =
+      !snapshot.blocked_context && !options.forbids_stop && find_child_safe_time() > Clock::now();
+  if (expects_child_exit_) {
+    retry_time_ = Clock::now() + 1ms;
     return false;
   }
   auto timer = signal_number != 0 ? record->timer.take_timer(process_, thread_id_) : nullptr;
@@ -237,8 +284,7 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
   auto timer = std::move(timer_);
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
   stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
-                            snapshot.blocked_context, thread.state != 'T' && thread.thread_count != 1,
-                            options.keeps_registers,
+                            snapshot.blocked_context, options.keeps_registers,
                             std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause)});
   return false;
 }

@@ -44,6 +44,7 @@ class SnapshotTaker {
                 StackCopy* stack = nullptr, const SnapshotHook* hook = nullptr)
       : options(initial_options),
         record(target.get_thread_record(thread_id)),
+        target_(target),
         process_(*target.process),
         thread_id_(thread_id),
         stack_(stack),
@@ -80,9 +81,14 @@ class SnapshotTaker {
 
   // Returns nothing if the sleeping thread must be observed for longer.
   std::optional<bool> should_stop_sleeping_thread(bool has_slept);
+  // Returns the time from which the exit of a child during a stop is not expected to end a system call.
+  TimePoint find_child_safe_time();
+  // Whether the thread's signal mask was read often enough, with a run of the thread between any two reads.
+  bool has_observed_signal_mask();
   bool request_sample();
   void copy_thread_memory();
 
+  CaptureTarget& target_;
   const Process& process_;
   const pid_t thread_id_;
   StackCopy* const stack_;
@@ -92,7 +98,9 @@ class SnapshotTaker {
   TimePoint retry_time_;
   bool was_running_ = false;
   bool may_be_in_transfer_ = false;  // That has prevented an interrupt.
+  bool expects_child_exit_ = false;  // That has prevented a stop.
   std::unique_ptr<UserModeTimer> timer_;
+  std::unique_ptr<UserModeTimer> mask_timer_;  // Sends no signal. Fires once the thread has run.
   std::optional<ThreadStop> stop_;
 };
 

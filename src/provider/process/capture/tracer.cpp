@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -14,7 +15,6 @@
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
 #include "base/common/thread_pool.h"
-#include "provider/process/capture/stop_hazards.h"
 #include "provider/process/helper_process.h"
 #include "provider/process/stop_state.h"
 
@@ -36,6 +36,8 @@ constexpr Duration kStopTimeout = 5s;
 // For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
 constexpr Duration kDeliveryTimeout = 500ms;
 constexpr std::chrono::nanoseconds kPollInterval = 5ms;
+// The tracer shares the locks of the node server, so it blocks if that is paused while it holds one.
+constexpr timeval kStallCheckInterval{.tv_usec = 200'000};
 
 ThreadPool& get_tracers() {
   // There is one job for each round.
@@ -74,17 +76,6 @@ class Tracee : private StopRequest {
     if (const int error_code = seize_thread(thread_id, expected_context.has_value())) fail(error_code);
   }
 
-  // Traces the thread without a stop, so that its parent learns of its exit only when the tracer has exited.
-  void defer_exit_signal() {
-    state = seize_thread(thread_id, /*is_sleeping=*/false) == 0 ? State::kEnding : State::kEnded;
-  }
-
-  // Adds the PID if SIGCHLD would wake another thread. Linux queues even an ignored signal for a traced
-  // thread.
-  void add_threaded_pid(std::vector<pid_t>& pids) const {
-    if (has_other_threads && state != State::kEnded) pids.push_back(process->get_pid());
-  }
-
   void fail(int error_code) {
     result.error_code = error_code;
     state = State::kEnded;
@@ -113,6 +104,23 @@ class Tracee : private StopRequest {
     if (state == State::kWaiting && deadline_ == kNever) cancel_stop();
   }
 
+  // For a signal handler, which may have interrupted any other method. Ends a stop without a lock or
+  // allocation.
+  void force_detach() {
+    siginfo_t info{};
+    if (syscall(SYS_ptrace, PTRACE_GETSIGINFO, thread_id, nullptr, &info) != 0) return;
+    was_detached = true;
+    const bool is_event = info.si_code >> 8 == PTRACE_EVENT_STOP;
+    const bool is_from_timer = info.si_signo == signal_number && UserModeTimer::is_timer_code(info.si_code);
+    if (!is_event || info.si_signo == SIGTRAP) {
+      if (const auto registers = arch::read_user_registers(thread_id))
+        arch::restart_system_call(thread_id, *registers);
+    }
+    syscall(SYS_ptrace, PTRACE_DETACH, thread_id, nullptr,
+            is_event || is_from_timer ? 0L : int64_t{info.si_signo});
+  }
+
+  std::atomic<bool> was_detached = false;  // By force_detach, so the thread runs even in kStopped.
   // Only the tracer changes it. The thread stays in kEnding if it is abandoned.
   std::atomic<State> state = State::kWaiting;
   std::atomic<bool> is_released = false;
@@ -232,17 +240,6 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     return std::ranges::count_if(tracees_, [state](const Tracee& tracee) { return tracee.state == state; });
   }
 
-  // Requires the seizure timer. Children come first, because the exit of the tracer detaches in reverse
-  // order.
-  void seize_descendants() {
-    std::vector<pid_t> pids;
-    for (const Tracee& tracee : tracees_) tracee.add_threaded_pid(pids);
-    for (auto processes = list_untraced_descendants(std::move(pids)); !processes.empty();
-         processes.pop_back())
-      descendants_.emplace_back(StopRequest{processes.back(), processes.back()->get_pid()})
-          .defer_exit_signal();
-  }
-
   void run_tracer() {
     [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
     if (const int error_code = run_in_helper_process([this] { trace_threads(); }, SIGKILL)) {
@@ -252,11 +249,30 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     end_polling_rounds();
   }
 
+  // The timer and the handler end with the tracer.
+  void start_stall_timer() {
+    thread_local TraceRound* round;
+    round = this;
+    struct sigaction action {};
+    action.sa_flags = SA_RESTART;
+    action.sa_handler = [](int /*signal_number*/) {
+      const int saved_errno = errno;
+      if (round->is_stalled_.exchange(true)) std::ranges::for_each(round->tracees_, &Tracee::force_detach);
+      errno = saved_errno;
+    };
+    const itimerval period{kStallCheckInterval, kStallCheckInterval};
+    sigset_t signals{};
+    sigaddset(&signals, SIGALRM);
+    set_immediate_handler(SIGALRM, &action, nullptr);
+    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    setitimer(ITIMER_REAL, &period, nullptr);
+  }
+
   void trace_threads() {
     tracer_id_ = gettid();
+    start_stall_timer();
     // No thread is stopped yet while a seizure waits.
     if (timer_t timer{}; start_seizure_timer(tracer_id_, timer)) {
-      seize_descendants();
       for (const Tracee* previous = &tracees_.front(); Tracee & tracee : tracees_)
         tracee.seize(*std::exchange(previous, &tracee));
       timer_delete(timer);
@@ -271,21 +287,14 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
   void serve_tracees() {
     const TimePoint start_time = Clock::now();
     TimePoint check_time = start_time + kFirstCheckDelay;
-    for (size_t reported_count = tracees_.size(), stopped_count = 0;;) {
+    for (size_t reported_count = tracees_.size();;) {
+      is_stalled_ = false;
       const uint32_t release_count = releases.get_count();
       const TimePoint now = Clock::now();
       const Duration interval = (now - start_time) / 2;
       const bool is_check_due = now >= check_time;
       if (is_check_due) check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 1ms);
       for (Tracee& tracee : tracees_) tracee.advance(now, is_check_due);
-      for (Tracee& descendant : descendants_) descendant.advance(now, is_check_due);
-      // A thread may have forked just before its stop.
-      if (const size_t count = count_tracees(State::kStopped); count > std::exchange(stopped_count, count)) {
-        if (timer_t timer{}; start_seizure_timer(tracer_id_, timer)) {
-          seize_descendants();
-          timer_delete(timer);
-        }
-      }
       // An abandoned thread stays seized until the tracer exits, and a signal that it ignores would wake it.
       if (is_check_due && count_tracees(State::kEnding) > 0)
         std::ranges::for_each(tracees_, &Tracee::cancel_unless_pending);
@@ -302,9 +311,9 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 
   std::mutex mutex_;  // Guards `start_time_`, and `tracees_` until then.
   std::deque<Tracee> tracees_;
-  std::deque<Tracee> descendants_;  // Only for the tracer.
   TimePoint start_time_ = kNever;
   std::atomic<pid_t> tracer_id_ = 0;
+  std::atomic<bool> is_stalled_ = false;  // The tracer's loop has not run since the last SIGALRM.
 };
 
 ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
@@ -316,7 +325,9 @@ ThreadStop::~ThreadStop() {
 
 State ThreadStop::poll_state() {
   round_->start_tracer();
-  return round_->has_tracer_exited ? State::kEnded : tracee_.state.load();
+  if (round_->has_tracer_exited) return State::kEnded;
+  const State state = tracee_.state;
+  return state == State::kStopped && tracee_.was_detached ? State::kEnding : state;
 }
 
 TimePoint ThreadStop::get_next_poll_time() const {

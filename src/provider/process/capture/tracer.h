@@ -17,7 +17,6 @@ struct StopRequest {
   std::unique_ptr<UserModeTimer> timer;
   int signal_number = 0;
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
-  bool has_other_threads = false;
   bool needs_vector_registers = false;
   Duration max_pause{};
 };
@@ -33,8 +32,7 @@ class Tracee;
 class TraceRound;
 
 // No call waits. A helper process is the tracer, so no thread stays stopped if its inspection blocks or this
-// process is paused. The
-// kernel resumes it if this process is killed.
+// process is paused. The kernel resumes it if this process is killed.
 //
 // The stops that one thread creates share a tracer, which starts at the first `poll_state` of any of them.
 class ThreadStop {

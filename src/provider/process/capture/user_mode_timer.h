@@ -37,9 +37,11 @@ class UserModeTimer {
   bool arm(int signal_number);
   // Returns false if the timer may have fired.
   bool cancel();
+  static bool is_timer_code(int si_code) {
+    return si_code == POLL_HUP || si_code == POLL_IN || si_code == SI_SIGIO;
+  }
   bool has_sent(const siginfo_t& signal) const {
-    return (signal.si_code == POLL_HUP || signal.si_code == POLL_IN || signal.si_code == SI_SIGIO) &&
-           signal.si_fd == event_.get();
+    return is_timer_code(signal.si_code) && signal.si_fd == event_.get();
   }
   // Returns nothing until the timer has fired. Makes no system call.
   std::optional<StackSample> find_sample() const;

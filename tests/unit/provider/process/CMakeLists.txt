@@ -21,4 +21,7 @@ target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:st
                                                 RELOADING_PROGRAM="$<TARGET_FILE:reloading_target>"
                                                 TRANSFER_PROGRAM="$<TARGET_FILE:transfer_target>"
                                                 TARGET_LIBRARY="$<TARGET_FILE:stack_target_library>")
+add_test(NAME disturbance_without_perf_events
+         COMMAND python3 ${PROJECT_SOURCE_DIR}/tests/e2e/without_new_system_calls.py $<TARGET_FILE:process_test>
+                 --gtest_filter=DisturbanceTest.EndsNoCallOfRunningThread)
 add_subdirectory(identity)

@@ -6,7 +6,6 @@
 #include "fixture.h"
 #include "provider/entry/file_query.h"
 #include "provider/process/capture/thread_capture.h"
-#include "provider/process/capture/user_mode_timer.h"
 
 namespace tgfs::process {
 namespace {
@@ -94,8 +93,7 @@ TEST_F(DisturbanceTest, DeliversNoSignalToHandlerThatWasInstalledDuringTheRead) 
 }
 
 TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
-  if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
-  for (const char* arguments : {"200 0", "200 500"}) {
+  for (const char* arguments : {"200 0", "200 500", "200 500 block-signals"}) {
     for (int read_count = 0; read_count < 200;) {
       Target target = start_program(TRANSFER_PROGRAM, arguments);
       while (read_path(target.get_path("thread_stacks")).starts_with("thread 0")) ++read_count;

@@ -1,5 +1,7 @@
 #include "provider/process/capture/tracer.h"
 
+#include <sys/syscall.h>
+
 #include "base/common/polling_round.h"
 #include "fixture.h"
 
@@ -22,6 +24,38 @@ TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
     ASSERT_EQ(read_thread_status(*process, target.get_pid()).value().tracer_id, 0) << "in round " << index;
   }
 }
+
+// A running thread can enter any call just before its interrupt.
+class RestartTest : public testing::TestWithParam<std::pair<const char*, int>> {};
+
+TEST_P(RestartTest, InterruptedCallEndsAtItsTimeout) {
+  if (!arch::kCanRestartSystemCalls) GTEST_SKIP() << "the architecture cannot restart a call";
+  const auto [name, system_call] = GetParam();
+  Target target(fmt::format("exec '{}' timeout {}", BLOCKING_PROGRAM, name));
+  const auto process = Process::open(target.get_pid()).value();
+  std::optional<BlockedContext> context;
+  ASSERT_TRUE(wait_until(kTestTimeout, [&, system_call = system_call] {
+    context = read_blocked_context(*process, target.get_pid());
+    return (context && context->system_call == system_call) || target.get_state() == 'Z';
+  }));
+  if (target.get_state() == 'Z' && system_call == SYS_io_uring_enter) GTEST_SKIP() << "no io_uring";
+  ThreadStop stop({.process = process,
+                   .thread_id = target.get_pid(),
+                   .expected_context = context,
+                   .max_pause = kTestTimeout});
+  run_steps([&] {
+    return stop.poll_state() != ThreadStop::State::kWaiting ? NextStep() : stop.get_next_poll_time();
+  });
+  ASSERT_EQ(stop.poll_state(), ThreadStop::State::kStopped);
+  stop.release();
+  EXPECT_EQ(target.read_number(), system_call == SYS_io_uring_enter ? ETIME : EAGAIN);
+}
+
+INSTANTIATE_TEST_SUITE_P(Calls, RestartTest,
+                         testing::Values(std::pair{"preadv2", SYS_preadv2},
+                                         std::pair{"pwritev2", SYS_pwritev2},
+                                         std::pair{"sendfile", SYS_sendfile}, std::pair{"splice", SYS_splice},
+                                         std::pair{"io_uring_enter", SYS_io_uring_enter}));
 
 }  // namespace
 }  // namespace tgfs::process

@@ -1,12 +1,15 @@
 // Blocks in the call that its argument names, and writes that call's result. SIGUSR1 lets the call complete.
 #include <fcntl.h>
 #include <linux/futex.h>
+#include <linux/io_uring.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/select.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -74,6 +77,33 @@ int count_handled_signals() {
   return signal_count;
 }
 
+// Waits in the call `name` until its timeout of 2 s, and returns its errno. A stop fails each with EINTR.
+int wait_for_timeout(std::string_view name) {
+  std::array<int, 2> sockets{};
+  std::array<int, 2> pipe_ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()) != 0 || pipe(pipe_ends.data()) != 0) return errno;
+  const timeval timeout{.tv_sec = 2};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+    setsockopt(sockets[0], SOL_SOCKET, option, &timeout, sizeof timeout);
+  std::array<char, 4096> buffer{};
+  while (send(sockets[0], buffer.data(), buffer.size(), MSG_DONTWAIT) > 0) {
+  }
+  const iovec segment{buffer.data(), buffer.size()};
+  if (name == "preadv2") preadv2(sockets[0], &segment, 1, -1, 0);
+  if (name == "pwritev2") pwritev2(sockets[0], &segment, 1, -1, 0);
+  if (name == "sendfile") sendfile(sockets[0], open("/proc/self/exe", O_RDONLY), nullptr, 1);
+  if (name == "splice") splice(sockets[0], nullptr, pipe_ends[1], nullptr, 1, 0);
+  if (name == "io_uring_enter") {
+    io_uring_params parameters{};
+    const auto ring = syscall(SYS_io_uring_setup, 1, &parameters);
+    const timespec ring_timeout{.tv_sec = 2};
+    // IORING_ENTER_EXT_ARG and its argument, of Linux 5.11.
+    const std::array<uint64_t, 3> argument = {0, 0, std::bit_cast<uint64_t>(&ring_timeout)};
+    syscall(SYS_io_uring_enter, ring, 0, 1, IORING_ENTER_GETEVENTS | 8U, argument.data(), sizeof argument);
+  }
+  return errno;
+}
+
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
@@ -99,6 +129,12 @@ int main(int /*argument_count*/, char** arguments) {
   if (mode == "late_handler") {
     dprintf(STDOUT_FILENO, "%d\n", getpid());
     dprintf(STDOUT_FILENO, "%d\n", count_handled_signals());
+    return 0;
+  }
+
+  if (mode == "timeout") {
+    dprintf(STDOUT_FILENO, "%d\n", getpid());
+    dprintf(STDOUT_FILENO, "%d\n", wait_for_timeout(arguments[2]));
     return 0;
   }
 

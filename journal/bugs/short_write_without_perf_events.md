@@ -1,0 +1,11 @@
+# Short write without perf events
+
+**Found by** an independent tester (a model), on 5760c04.
+
+**Symptom.** Without perf events, with all signals blocked, or just after a sleep, a read shortened a blocking `write`, or a `read` of `/dev/urandom`.
+
+**Cause.** PTRACE_INTERRUPT followed 3 ms of computation, or a check that the thread could outrun.
+
+**Fix.** `TransferHistory` forbids an interrupt for 1 s after a possible transfer. Cost: such a thread is read in its sleep, or fails with `ETIMEDOUT`.
+
+**Test.** `tests/cases/read_effects/short_write_without_perf_events.sh`, `tests/cases/read_effects/short_write_with_blocked_signals.sh`, `tests/cases/read_effects/short_write_after_sleep.sh`, `tests/cases/read_effects/short_transfer_without_sleep.sh`.
