@@ -23,8 +23,10 @@ class JoiningDaemon {
 
   DaemonConfig build_config() {
     DaemonConfig config = runtime_.get_config();
-    config.on_join = [this] {
+    config.on_join = [this](uint64_t replaced_incarnation) {
       join_timer_.reset();
+      if (settings_.on_admission)
+        settings_.on_admission(runtime_.get_config().identity, replaced_incarnation);
       log_event("joined the front end at {}; tgfs {} listens on {}", settings_.config.join_address,
                 TGFS_VERSION, runtime_.get_config().identity.address);
       if (on_readiness_) std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
 
 #include "base/common/event_log.h"
 #include "base/common/isolated_fork.h"
@@ -32,15 +33,31 @@ void open_standard_streams() {
   }
 }
 
-void acquire_node_names(const DaemonSettings& settings) {
+// Ends the predecessors on this host. One that was paused would otherwise apply the writes in its socket
+// buffers after later ones.
+Status acquire_node_names(const DaemonSettings& settings, uint64_t replaced_incarnation) {
   const DaemonConfig& config = settings.config;
-  // The front end has one key and one port at all of its addresses.
-  const std::string port = config.join_address.substr(config.join_address.rfind(':') + 1);
-  Status status = acquire_node_name(
-      fmt::format("{} {} {}", fmt::join(settings.tls_context->get_key(), ","), port, config.identity.name));
-  // A session that has lost its directory has another key and port than its predecessor, but the same tag.
-  if (const char* session_tag = std::getenv(process::kSessionTagVariable); status && session_tag != nullptr)
-    status = acquire_node_name(fmt::format("{} {}", session_tag, config.identity.name));
+  // A predecessor with the same tag leaves its stop record to this server. SIGTERM would resume its
+  // processes.
+  if (const char* session_tag = std::getenv(process::kSessionTagVariable)) {
+    const std::string lock_id = fmt::format("{} {}", session_tag, config.identity.name);
+    if (Status status = acquire_node_name(lock_id, {SIGKILL}); !status) return status;
+  }
+  end_lock_holders(format_incarnation_lock_id(replaced_incarnation), {SIGTERM, SIGKILL});
+  // The front end does not know a predecessor that was removed, or that is missing from a lost roster.
+  std::error_code error;
+  const std::string network = SocketAddress::parse(config.join_address)->is_loopback()
+                                  ? std::filesystem::read_symlink("/proc/self/ns/net", error).string()
+                                  : "";
+  return acquire_node_name(fmt::format("{} {} {} {}", fmt::join(settings.tls_context->get_key(), ","),
+                                       network, config.join_address, config.identity.name),
+                           {SIGTERM, SIGKILL});
+}
+
+void acquire_daemon_locks(const DaemonSettings& settings, const DaemonIdentity& identity,
+                          uint64_t replaced_incarnation) {
+  Status status = acquire_daemon_lock(format_incarnation_lock_id(identity.incarnation));
+  if (status && identity.role == Role::kNode) status = acquire_node_names(settings, replaced_incarnation);
   if (!status) log_event("{}", status.error().message);
 }
 
@@ -52,11 +69,13 @@ Status run_daemon(const DaemonOptions& options) {
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
   // The launcher sends this when the front end is ready.
   if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
-  const auto settings = load_settings(options, startup);
+  auto settings = load_settings(options, startup);
   if (!settings) return forward_error(settings);
   if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, *settings, startup);
   if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
 
+  // The admission follows authentication, so a wrong key ends no server, and it precedes the first request.
+  settings->on_admission = std::bind_front(acquire_daemon_locks, std::cref(*settings));
   const auto report_readiness = [&startup](const Result<std::string>& address) {
     address ? startup.report_ready(*address) : print_error(address.error().message);
   };
@@ -66,13 +85,11 @@ Status run_daemon(const DaemonOptions& options) {
   request_prompt_wakeups();
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);
-  // Readiness follows authentication, so a wrong key ends no server, and it precedes the first request.
   const DaemonConfig& config = settings->config;
   const auto provider = create_real_process_provider(config.identity.name, options.slurm_job);
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
     if (address) {
-      const std::string server_id = fmt::format("{} {}", config.join_address, config.identity.name);
-      acquire_node_names(*settings);
+      const std::string server_id = format_server_id(config.join_address, config.identity.name);
       // A launched server's record outlives the front end's address, and `tgfs down` finds it.
       const char* session_tag = std::getenv(process::kSessionTagVariable);
       provider->attach_stop_record(session_tag != nullptr ? session_tag : server_id);

@@ -5,15 +5,22 @@
 #include <csignal>
 
 #include "provider/process/polling.h"
-#include "provider/process/process.h"
 
 namespace tgfs {
 namespace {
 
 constexpr Duration kExitTimeout = std::chrono::milliseconds(800);
+// An ID is a read lock on one byte of this inode, which is the same in every network and mount namespace.
+// Nobody can open it for writing, so no lock conflicts.
+constexpr const char* kLockPath = "/proc/self/ns/user";
 
-off_t compute_lock_offset(std::string_view server_id) {
-  const std::string text = fmt::format("tgfs-node {} {}", ::geteuid(), server_id);
+int get_lock_descriptor() {
+  static const int descriptor = ::open(kLockPath, O_RDONLY | O_CLOEXEC);
+  return descriptor;
+}
+
+off_t compute_lock_offset(std::string_view lock_id) {
+  const std::string text = fmt::format("tgfs-node {} {}", ::geteuid(), lock_id);
   std::array<uint64_t, SHA256_DIGEST_LENGTH / sizeof(uint64_t)> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(),
          reinterpret_cast<unsigned char*>(digest.data()));
@@ -35,35 +42,52 @@ std::vector<pid_t> list_lock_holders(off_t offset) {
   return pids;
 }
 
-void terminate_server(pid_t pid) {
-  const auto server = process::Process::open(pid);
-  if (!server || pid == ::getpid() || !process::is_owned_by_current_user(pid) || !(*server)->is_tgfs_daemon())
-    return;
-  for (const int signal_number : {SIGTERM, SIGKILL}) {
-    (*server)->try_send_signal(signal_number);
-    (*server)->try_send_signal(SIGCONT);
+}  // namespace
+
+std::string format_incarnation_lock_id(uint64_t incarnation) {
+  return fmt::format("incarnation {}", incarnation);
+}
+
+std::string format_server_id(std::string_view join_address, std::string_view name) {
+  return fmt::format("{} {}", join_address, name);
+}
+
+Status acquire_daemon_lock(std::string_view lock_id) {
+  struct flock range = {.l_type = F_RDLCK, .l_start = compute_lock_offset(lock_id), .l_len = 1};
+  if (::fcntl(get_lock_descriptor(), F_SETLK, &range) != 0)
+    return make_system_error(fmt::format("cannot lock the daemon's name in {}", kLockPath));
+  return {};
+}
+
+std::vector<process::ProcessPointer> find_lock_holders(std::string_view lock_id) {
+  const off_t offset = compute_lock_offset(lock_id);
+  struct flock range = {.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
+  std::vector<process::ProcessPointer> daemons;
+  if (::fcntl(get_lock_descriptor(), F_GETLK, &range) != 0 || range.l_type == F_UNLCK) return daemons;
+  for (const pid_t pid : list_lock_holders(offset)) {
+    const auto daemon = process::Process::open(pid);
+    if (daemon && pid != ::getpid() && process::is_owned_by_current_user(pid) && (*daemon)->is_tgfs_daemon())
+      daemons.push_back(*daemon);
+  }
+  return daemons;
+}
+
+void end_lock_holders(std::string_view lock_id, std::initializer_list<int> signal_numbers) {
+  for (const process::ProcessPointer& daemon : find_lock_holders(lock_id)) {
     const auto has_exited = [&] {
-      return (*server)->read_stat().map(&process::ProcessStat::is_zombie).value_or(true);
+      return daemon->read_stat().map(&process::ProcessStat::is_zombie).value_or(true);
     };
-    if (process::wait_until(kExitTimeout, has_exited)) return;
+    for (const int signal_number : signal_numbers) {
+      daemon->try_send_signal(signal_number);
+      daemon->try_send_signal(SIGCONT);
+      if (process::wait_until(kExitTimeout, has_exited)) break;
+    }
   }
 }
 
-}  // namespace
-
-Status acquire_node_name(std::string_view server_id) {
-  // An ID is a read lock on one byte of this inode, which is the same in every network and mount namespace.
-  // Nobody can open it for writing, so no lock conflicts.
-  constexpr const char* kPath = "/proc/self/ns/user";
-  static const int descriptor = ::open(kPath, O_RDONLY | O_CLOEXEC);
-  const off_t offset = compute_lock_offset(server_id);
-  struct flock range = {.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
-  if (::fcntl(descriptor, F_GETLK, &range) == 0 && range.l_type != F_UNLCK)
-    std::ranges::for_each(list_lock_holders(offset), terminate_server);
-  range = {.l_type = F_RDLCK, .l_start = offset, .l_len = 1};
-  if (::fcntl(descriptor, F_SETLK, &range) != 0)
-    return make_system_error(fmt::format("cannot lock the node name in {}", kPath));
-  return {};
+Status acquire_node_name(std::string_view lock_id, std::initializer_list<int> signal_numbers) {
+  end_lock_holders(lock_id, signal_numbers);
+  return acquire_daemon_lock(lock_id);
 }
 
 }  // namespace tgfs

@@ -1,13 +1,26 @@
-// Keeps two node servers of one name from controlling the same processes.
+// Finds a daemon on this host however it was started, so that two node servers of one name do not control the
+// same processes, and `tgfs down` ends a paused one.
+//
+// A daemon holds a lock for each of its IDs until it exits. Other users see only a digest of an ID, and
+// cannot reserve it.
 #pragma once
 
-#include "base/common/error.h"
+#include <vector>
+
+#include "provider/process/process.h"
 
 namespace tgfs {
 
-// Ends this user's earlier node servers with this `server_id` on this host, and waits for their exit. One
-// that was paused would otherwise apply the writes in its socket buffers after later ones. This process then
-// has the ID until it exits. Other users see only a digest of `server_id`, and cannot reserve it.
-Status acquire_node_name(std::string_view server_id);
+std::string format_incarnation_lock_id(uint64_t incarnation);
+// Names the StopRecord of a node server that has no session tag.
+std::string format_server_id(std::string_view join_address, std::string_view name);
+
+Status acquire_daemon_lock(std::string_view lock_id);
+// Returns the other daemons of this user that have the lock.
+std::vector<process::ProcessPointer> find_lock_holders(std::string_view lock_id);
+// Sends them each signal in turn, and waits briefly for their exit after each.
+void end_lock_holders(std::string_view lock_id, std::initializer_list<int> signal_numbers);
+// Ends the holders of the lock, and takes it.
+Status acquire_node_name(std::string_view lock_id, std::initializer_list<int> signal_numbers);
 
 }  // namespace tgfs

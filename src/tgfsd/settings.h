@@ -25,6 +25,8 @@ struct DaemonSettings {
   std::string log_directory;                  // Empty unless the log is in a directory of tgfs.
   std::optional<SessionDirectory> session;    // The daemon ends when this is deleted.
   std::shared_ptr<SessionLock> session_lock;  // Only for the front end.
+  // Optional. As DaemonConfig::on_join.
+  std::function<void(const DaemonIdentity&, uint64_t replaced_incarnation)> on_admission;
 };
 
 // How often a daemon checks whether its session directory still exists.

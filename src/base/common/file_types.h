@@ -102,10 +102,11 @@ struct WriteRequest {
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
   std::vector<FileVersion> refused_files;
+  uint64_t lease_owner = 0;         // For `ctl`; see LeaseOwner.
   TimePoint arrival_time = kNever;  // At the node server. Not sent.
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
-              sequence_number, is_continuation, remaining_size, creation_token, refused_files)
+              sequence_number, is_continuation, remaining_size, creation_token, refused_files, lease_owner)
 };
 
 enum class OpenMode : uint8_t {

@@ -11,8 +11,16 @@ void LeaseSet::add_lease(LeaseOwner owner, TimePoint expiry) {
 
 bool LeaseSet::renew_lease(LeaseOwner owner, TimePoint expiry) {
   const auto lease = find_lease(owner);
-  if (lease != leases_.end()) lease->expiry = std::max(lease->expiry, expiry);
-  return lease != leases_.end();
+  if (lease == leases_.end()) return false;
+  Lease& renewed = owner == kNoLeaseOwner ? leases_.back() : *lease;
+  if (owner == kNoLeaseOwner && expiry > renewed.expiry) {
+    for (Lease& other : leases_) {
+      if (std::ranges::count(other.owners, renewed.owners.front()) == 0)
+        other.owners.push_back(renewed.owners.front());
+    }
+  }
+  renewed.expiry = std::max(renewed.expiry, expiry);
+  return true;
 }
 
 void LeaseSet::release_lease(LeaseOwner owner) {

@@ -8,15 +8,13 @@
 
 namespace tgfs {
 
-// The front end gives one to each descriptor or named group at its first `stop_for`, and sends it as the
-// `offset` of each write to `ctl`.
+// The front end gives one to each descriptor or named group at its first `stop_for`, and sends it with
+// each later command.
 using LeaseOwner = uint64_t;
 inline constexpr LeaseOwner kNoLeaseOwner = 0;
-// A lower `offset` is a file position, as in a write through a view.
-inline constexpr LeaseOwner kMinLeaseOwner = uint64_t{1} << 63U;
 
 // An owner changes only its own unexpired leases, and kNoLeaseOwner changes anyone's. Of several, that is the
-// one which expires first, so that no other client's stop gets shorter.
+// one which expires first, so that no other client's stop gets shorter. kNoLeaseOwner renews the last one.
 class LeaseSet {
  public:
   void add_lease(LeaseOwner owner, TimePoint expiry);
@@ -28,8 +26,8 @@ class LeaseSet {
 
  private:
   struct Lease {
-    // A `release` without an owner may have been meant for another lease than it ended. So the owners of the
-    // ended lease share the others.
+    // A command without an owner may have been meant for another lease than it changed. So the owner of that
+    // lease shares the others.
     std::vector<LeaseOwner> owners;
     TimePoint expiry;
   };

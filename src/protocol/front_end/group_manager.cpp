@@ -478,9 +478,11 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   if (const Status status = check_write(open_handle->is_control, request); !status)
     return on_done(forward_error(status));
-  if (open_handle->is_control)
-    request.offset =
-        queues_.update_lease_owner(open_handle->queue, parse_control_command(request.data)->kind);
+  // Only the nodes know whether a file of a view is `ctl`.
+  if (classify_path(open_handle->path) != PathKind::kExported) {
+    if (const auto command = parse_control_command(request.data))
+      request.lease_owner = queues_.update_lease_owner(open_handle->queue, command->kind);
+  }
   // The encoded request, and a copy for each link.
   uint64_t transit_bytes =
       request.data.size() *

@@ -23,7 +23,7 @@ LeaseOwner OperationQueues::update_lease_owner(QueueId id, ControlCommand::Kind 
     owner = last_lease_owner_ =
         std::max<LeaseOwner>(last_lease_owner_ + 1, coordinator_.get_time().time_since_epoch().count());
   }
-  return owner == kNoLeaseOwner ? owner : kMinLeaseOwner + owner;
+  return owner;
 }
 
 void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter start, GroupHandle reader,

@@ -37,7 +37,10 @@ void ChildDaemon::handle_join_reply(const JoinReply& reply) {
   if (reply.offered_generation != 0) {
     // Invariant: the generation is fixed from the admission on. An offer that answers a delayed Join would
     // otherwise let this daemon replace its own replacement.
-    if (!has_been_admitted_) generation_ = std::max(generation_, reply.offered_generation);
+    if (!has_been_admitted_ && reply.offered_generation > generation_) {
+      generation_ = reply.offered_generation;
+      replaced_incarnation_ = reply.replaced_incarnation;
+    }
     return send_join();
   }
   if (reply.refusal) return exit_with_error(*reply.refusal);
@@ -161,7 +164,7 @@ void ChildDaemon::record_contact() {
     log_event("joined through the relay at {}", config_.join_relay_address);
   if (should_keep_join_link()) join_link_ = kNoLink;
   close_join_link();
-  if (!std::exchange(has_been_admitted_, true) && config_.on_join) config_.on_join();
+  if (!std::exchange(has_been_admitted_, true) && config_.on_join) config_.on_join(replaced_incarnation_);
   parent_loss_time_ = environment_.get_time() + config_.timing.rejoin_timeout;
   next_join_time_ = parent_loss_time_;
   join_interval_ = {};

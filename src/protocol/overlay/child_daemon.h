@@ -75,6 +75,7 @@ class ChildDaemon : public StateMachine {
       kNoLink;  // Set, even after its close, if the last heartbeat came from the front end.
   bool is_joining_through_relay_ = false;
   uint64_t generation_ = 0;
+  uint64_t replaced_incarnation_ = 0;
   bool has_been_admitted_ = false;
   PlanSummary plan_;
   std::string join_failure_ = "no answer";

@@ -215,9 +215,13 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
     schedule_plan(kJoinPlanDelayPerDaemon);  // A relay ignores a plan of a lower epoch than its last.
   }
   if (admission->needs_plan) schedule_plan(kJoinPlanDelayPerDaemon);
-  return {.offered_generation = admission->offered_generation,
-          .return_path = join.return_path,
-          .first_generation = roster_.get_first_generation()};
+  JoinReply reply{.offered_generation = admission->offered_generation,
+                  .return_path = join.return_path,
+                  .first_generation = roster_.get_first_generation()};
+  if (const NodeId id = roster_.find_daemon(join.identity.name);
+      reply.offered_generation != 0 && id != kNoNode)
+    reply.replaced_incarnation = roster_.get_entries()[id].identity.incarnation;
+  return reply;
 }
 
 void Coordinator::schedule_plan(Duration delay_per_daemon) {

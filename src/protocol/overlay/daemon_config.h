@@ -18,7 +18,8 @@ struct DaemonConfig {
   std::shared_ptr<PluginSource> plugins;  // Null allows only the built-in filters.
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>();
   Timing timing;
-  std::function<void()> on_join;  // Optional. Runs once, at the admission and before any request.
+  // Optional. Runs once, at the admission and before any request. `replaced_incarnation` may be 0.
+  std::function<void(uint64_t replaced_incarnation)> on_join;
 };
 
 }  // namespace tgfs

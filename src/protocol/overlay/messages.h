@@ -55,10 +55,11 @@ struct JoinReply {
   std::optional<Error> refusal;
   // If not 0, another incarnation has the name, and a Join with this generation replaces it.
   uint64_t offered_generation = 0;
+  uint64_t replaced_incarnation = 0;  // That other incarnation.
   std::vector<LinkId> return_path;
   uint64_t first_generation = 0;  // For an admitted daemon that has no generation yet.
 
-  TGFS_FIELDS(refusal, offered_generation, return_path, first_generation)
+  TGFS_FIELDS(refusal, offered_generation, replaced_incarnation, return_path, first_generation)
 };
 
 // A daemon to the relay through which it joins, or a relay to its parent.

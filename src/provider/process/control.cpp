@@ -16,6 +16,10 @@ constexpr auto kStopTimeout = std::chrono::seconds(2);
 // A stopped thread uses less CPU time than this, and than the second for each wake-up by a tracer.
 constexpr Duration kMaxStoppedCpuTime = std::chrono::milliseconds(20);
 constexpr Duration kMaxWakeupCpuTime = std::chrono::microseconds(200);
+// A debugger stays attached for longer than this.
+constexpr Duration kDebuggerPollInterval = std::chrono::milliseconds(10);
+// After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
+constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
 
 Result<int> get_signal_number(const ControlCommand& command) {
   switch (command.kind) {
@@ -37,6 +41,14 @@ Result<int> get_signal_number(const ControlCommand& command) {
 
 bool is_stop_signal(int number) {
   return number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
+}
+
+// Whether the process is stopped already, and ignores or handles the signal, which then is no further stop.
+bool is_handled_after_stop(const Process& process, int signal_number) {
+  if (signal_number == SIGSTOP) return false;
+  const ThreadStatus status = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
+  return ((status.ignored_signals | status.caught_signals) & get_signal_bit(signal_number)) != 0 &&
+         read_stop_state(process).value_or(StopState::kRunning) != StopState::kRunning;
 }
 
 Status send_and_log_signal(const Process& process, int signal_number, std::string_view cause) {
@@ -61,9 +73,9 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   if (*signal_number != SIGCONT && process->is_tgfs_daemon()) {
     return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
   }
-  if (!is_stop_signal(*signal_number)) return send_other_signal(*process, *signal_number);
+  if (!is_stop_signal(*signal_number) || is_handled_after_stop(*process, *signal_number))
+    return send_other_signal(*process, *signal_number);
 
-  if (owner < kMinLeaseOwner) owner = kNoLeaseOwner;
   const TimePoint expiry = Clock::now() + command->lease_duration;
   if (command->kind == ControlCommand::Kind::kRenew) return change_lease(*process, owner, expiry);
   if (command->kind == ControlCommand::Kind::kRelease) return change_lease(*process, owner, std::nullopt);
@@ -83,8 +95,12 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
   std::unique_lock lock(mutex_);
   const auto stop = find_stop(process);
   if (stop == stops_.end()) {
+    LeaseSet& leases = external_leases_[process.get_key()];
+    if (!expiry) leases.release_lease(owner);
+    const bool has_expired = expiry && !leases.renew_lease(owner, *expiry);
     lock.unlock();
-    return status.and_then(check_stopped);  // Detects a lease that expired after the first check.
+    status = status.and_then(check_stopped);  // Detects a lease that expired after the first check.
+    return status && has_expired ? make_expired_lease_error() : status;
   }
   if (stop->second.is_permanent) return {};
   LeaseSet& leases = stop->second.leases;
@@ -100,16 +116,18 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
 
 Status ProcessController::stop_process(const ProcessPointer& process, int signal_number, LeaseOwner owner,
                                        TimePoint lease_expiry) {
-  // A debugger's stop serves a snapshot, but a `stop` must outlast it.
-  const auto needs_signal = [&](StopState state) {
-    return state == StopState::kRunning || (state == StopState::kDebugged && lease_expiry == kNever);
+  // A tracer such as strace ends its stop at any time.
+  const auto needs_signal = [](StopState state) {
+    return state == StopState::kRunning || state == StopState::kDebugged;
   };
   FileDescriptor state_lock = lock_stop_state(*process);
   // A process that another program stopped is not recorded, so it stays stopped after the session.
   Result<StopState> state = read_stop_state(*process);
-  if (state && !needs_signal(*state)) {
-    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry);
+  const bool is_debugged_lease = state == StopState::kDebugged && lease_expiry != kNever;
+  if (state && (!needs_signal(*state) || is_debugged_lease)) {
+    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, !is_debugged_lease);
     if (!is_extended) return forward_error(is_extended);
+    if (*is_extended && is_debugged_lease) return {};
     if (*is_extended && *state == StopState::kStopped)
       return wait_until_stopped(*process, std::move(state_lock));
     if (!*is_extended) state = read_stop_state(*process);  // A lease may have expired after the first check.
@@ -127,6 +145,8 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
     }
   }
   return send_stop_signal(process, SIGSTOP, origin, owner, lease_expiry).and_then([&] {
+    // No thread runs, and the first that the tracer continues takes the signal.
+    if (state == StopState::kDebugged && lease_expiry != kNever) return Status();
     return wait_until_stopped(*process, std::move(state_lock));
   });
 }
@@ -147,12 +167,28 @@ Status ProcessController::wait_until_stopped(const Process& process, FileDescrip
   if (!state) return forward_error(state);
   const Confirmation confirmation = read_confirmation(process);
   state_lock.reset();
-  const std::lock_guard lock(mutex_);
+  bool has_other_holder = false;
+  std::unique_lock lock(mutex_);
   if (const auto stop = stops_.find(process.get_key()); stop != stops_.end()) {
-    stop->second.confirmation = confirmation;
-    stop->second.hold->confirm_stop();
+    has_other_holder = stop->second.hold->has_other_holder();
+    confirm_stop(stop->second, confirmation);
   }
+  lock.unlock();
+  // Until the other session's watchdog has seen this hold, a crash of either session can resume the process.
+  if (has_other_holder) std::this_thread::sleep_for(3 * LeaseWatchdog::kCheckInterval);
   return {};
+}
+
+void ProcessController::confirm_stop(Stop& stop, const Confirmation& confirmation) {
+  stop.confirmation = confirmation;
+  stop.hold->confirm_stop();
+  stop.hold->observe_other_holders();
+  try {
+    start_lease_thread();
+  } catch (const std::system_error& error) {
+    log_event("cannot start the thread that observes stopped processes: {}", error.what());
+  }
+  schedule_wakeup(Clock::now() + kDebuggerPollInterval);
 }
 
 ProcessController::Confirmation ProcessController::read_confirmation(const Process& process) {
@@ -162,17 +198,40 @@ ProcessController::Confirmation ProcessController::read_confirmation(const Proce
           read_blocked_context(process, pid)};
 }
 
-bool ProcessController::was_resumed(const Stop& stop) {
+void ProcessController::observe_main_thread(Stop& stop) {
+  if (!stop.confirmation) return;
+  const Process& process = stop.hold->get_process();
+  Confirmation& confirmation = *stop.confirmation;
+  const TimePoint previous_time = std::exchange(confirmation.observation_time, Clock::now());
+  // An attach wakes the thread.
+  const uint64_t run_count = read_scheduler_counters(process, process.get_pid()).run_count;
+  if (std::exchange(confirmation.run_count, run_count) == run_count && run_count != 0 &&
+      !confirmation.may_be_debugged)
+    return;
+  const ThreadStatus status = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
+  confirmation.has_slept |= status.state == 'S' && status.tracer_id == 0;
+  if (confirmation.has_slept) return;
+  confirmation.may_be_debugged |= Clock::now() - previous_time > kMaxObservationGap ||
+                                  (status.tracer_id != 0 && is_debugger(status.tracer_id));
+  if (!confirmation.may_be_debugged || status.state != 'T') return;
+  const TimePoint stop_time = confirmation.time;
+  confirmation = read_confirmation(process);
+  confirmation.time = stop_time;
+}
+
+bool ProcessController::was_resumed(Stop& stop) {
   if (stop.hold->is_obsolete()) return true;
   if (!stop.confirmation) return false;
   const Process& process = stop.hold->get_process();
   const Confirmation& first = *stop.confirmation;
   if (was_resumed_since(process, first.time)) return true;
+  observe_main_thread(stop);
+  if (first.has_slept) return true;
   const Confirmation last = read_confirmation(process);
-  // A debugger runs a thread without ending the stop. A counter is 0 if it was unreadable.
+  // A counter is 0 if it was unreadable.
   const auto status = read_thread_status(process, process.get_pid());
-  if (!status || status->has_exited() || (status->tracer_id != 0 && is_debugger(status->tracer_id)) ||
-      first.sleep_count == 0 || first.cpu_time == Duration() || last.sleep_count < first.sleep_count)
+  if (!status || status->has_exited() || first.may_be_debugged || first.sleep_count == 0 ||
+      first.cpu_time == Duration() || last.sleep_count < first.sleep_count)
     return false;
   const auto wakeup_count = static_cast<int64_t>(last.sleep_count - first.sleep_count);
   return (first.context && last.context && first.context != last.context) ||
@@ -220,8 +279,7 @@ Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint exp
     });
   }
   try {
-    if (!lease_thread_.joinable())
-      lease_thread_ = std::jthread([this](const std::stop_token& stop_token) { expire_leases(stop_token); });
+    start_lease_thread();
     const auto lease = stop.lease ? stop.lease : watchdog_.create_stop_lease(stop.hold);
     if (!lease) return forward_error(lease);
     stop.lease = *lease;
@@ -233,12 +291,20 @@ Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint exp
   return {};
 }
 
-void ProcessController::update_expiry(Stop& stop) {
-  const TimePoint expiry = stop.leases.get_expiry();
-  stop.hold->set_expiry(expiry);
-  if (expiry >= next_expiry_) return;
-  next_expiry_ = expiry;
+void ProcessController::start_lease_thread() {
+  if (!lease_thread_.joinable())
+    lease_thread_ = std::jthread([this](const std::stop_token& stop_token) { expire_leases(stop_token); });
+}
+
+void ProcessController::schedule_wakeup(TimePoint time) {
+  if (time >= next_expiry_) return;
+  next_expiry_ = time;
   lease_added_.notify_one();
+}
+
+void ProcessController::update_expiry(Stop& stop) {
+  stop.hold->set_expiry(stop.leases.get_expiry());
+  schedule_wakeup(stop.hold->get_expiry());
 }
 
 Status ProcessController::send_other_signal(const Process& process, int signal_number) {
@@ -249,11 +315,15 @@ Status ProcessController::send_other_signal(const Process& process, int signal_n
   return {};
 }
 
-Result<bool> ProcessController::extend_stop(const ProcessPointer& process, LeaseOwner owner,
-                                            TimePoint expiry) {
+Result<bool> ProcessController::extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,
+                                            bool accepts_external_stop) {
   const std::lock_guard lock(mutex_);
   const auto stop = find_stop(*process);
-  if (stop == stops_.end() && !StopHold::has_holder(*process)) return false;
+  if (stop == stops_.end() && !StopHold::has_holder(*process)) {
+    if (accepts_external_stop && expiry != kNever)
+      external_leases_[process->get_key()].add_lease(owner, expiry);
+    return false;
+  }
   const Status status = stop == stops_.end()
                             ? add_stop(process, StopHold::Origin::kExistingStop, owner, expiry)
                             : add_holder(stop->second, owner, expiry);
@@ -268,7 +338,10 @@ ProcessController::Stops::iterator ProcessController::find_stop(const Process& p
 }
 
 void ProcessController::resume_process(Stops::iterator stop, std::string_view cause) {
-  if (!was_resumed(stop->second) && stop->second.hold->end_hold())
+  // The hold of a crashed node server has ended, but not its `stop`.
+  const bool is_held = stop_record_ && stop->second.hold->has_seen_permanent_holder() &&
+                       stop_record_->is_in_other_record(stop->first);
+  if (!is_held && !was_resumed(stop->second) && stop->second.hold->end_hold())
     log_event("resumed PID {} {}", extract_pid(stop->first), cause);
   remove_stop(stop);
 }
@@ -288,9 +361,12 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
       if (stop->second.hold->get_expiry() <= Clock::now()) {
         resume_process(stop++, "at the end of its lease");
       } else {
+        observe_main_thread(stop->second);
+        stop->second.hold->observe_other_holders();
         expiry = std::min(expiry, stop++->second.hold->get_expiry());
       }
     }
+    if (!stops_.empty()) expiry = std::min(expiry, Clock::now() + kDebuggerPollInterval);
     next_expiry_ = expiry;
     lease_added_.wait_until(lock, stop_token, expiry, [&] { return next_expiry_ < expiry; });
   }
@@ -298,6 +374,8 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
 
 void ProcessController::remove_exited_processes() {
   const std::lock_guard lock(mutex_);
+  std::erase_if(external_leases_,
+                [](const auto& entry) { return entry.second.get_expiry() <= Clock::now(); });
   for (auto next = stops_.begin(); next != stops_.end();) {
     if (const auto stop = next++; stop->second.hold->get_process().has_exited()) remove_stop(stop);
   }
@@ -312,8 +390,15 @@ void ProcessController::resume_stopped_processes() {
 void ProcessController::attach_stop_record(StopRecord record) {
   const std::lock_guard lock(mutex_);
   for (const uint64_t key : record.load_keys()) {
-    if (const auto process = Process::reopen(key))
-      std::ignore = add_stop(*process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever);
+    const auto process = Process::reopen(key);
+    if (!process) continue;
+    const StopState state = read_stop_state(**process).value_or(StopState::kStopping);
+    if (state == StopState::kRunning) {
+      std::ignore = record.save_key(key, /*is_stopped=*/false);
+    } else if (add_stop(*process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever) &&
+               state == StopState::kStopped) {
+      confirm_stop(stops_.at(key), read_confirmation(**process));
+    }
   }
   if (stops_.empty()) record.discard(/*should_resume=*/false);
   stop_record_ = std::move(record);
@@ -322,7 +407,7 @@ void ProcessController::attach_stop_record(StopRecord record) {
 void ProcessController::leave_processes_stopped() {
   const std::lock_guard lock(mutex_);
   while (!stops_.empty()) {
-    const Stop& stop = stops_.begin()->second;
+    Stop& stop = stops_.begin()->second;
     // The other session takes the pending signal for another program's, and so does not resume the process.
     if (stop.is_permanent && stop.hold->has_other_holder() && !was_resumed(stop))
       stop.hold->get_process().try_send_signal(SIGSTOP);

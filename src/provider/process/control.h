@@ -36,6 +36,11 @@ class ProcessController {
     Duration cpu_time;
     uint64_t sleep_count;
     std::optional<BlockedContext> context;
+    // Of the last search for a debugger.
+    TimePoint observation_time = time;
+    uint64_t run_count = 0;
+    bool may_be_debugged = false;  // A debugger may have run the thread since `context` was read.
+    bool has_slept = false;        // Outside the stop, and without a debugger.
   };
   struct Stop {
     std::shared_ptr<StopHold> hold;
@@ -48,7 +53,10 @@ class ProcessController {
 
   static Confirmation read_confirmation(const Process& process);
   // Whether another program or session has resumed the process, even if it is stopped again.
-  static bool was_resumed(const Stop& stop);
+  static bool was_resumed(Stop& stop);
+  // A debugger runs a thread without ending the stop, and /proc shows that only while it is attached. Updates
+  // the confirmation after it has detached. Also notices a main thread that has left the stop for a sleep.
+  static void observe_main_thread(Stop& stop);
 
   // `lease_expiry` is kNever for a stop without a lease.
   Status stop_process(const ProcessPointer& process, int signal_number, LeaseOwner owner,
@@ -60,13 +68,19 @@ class ProcessController {
   Status wait_until_stopped(const Process& process, FileDescriptor state_lock);
   // `renew` if `expiry` is set, else `release`.
   Status change_lease(const Process& process, LeaseOwner owner, std::optional<TimePoint> expiry);
-  // Adds a holder to the stop of any session. Returns whether there is such a stop.
-  Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry);
+  // Adds a holder to the stop of any session. Returns whether there is such a stop. If not, and with
+  // `accepts_external_stop`, adds a lease to `external_leases_`.
+  Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,
+                           bool accepts_external_stop);
+  // Also calls observe_main_thread.
   void expire_leases(const std::stop_token& stop_token);
 
   // These require `mutex_`.
   Status add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner, TimePoint expiry);
   Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
+  void confirm_stop(Stop& stop, const Confirmation& confirmation);
+  void start_lease_thread();             // Throws std::system_error.
+  void schedule_wakeup(TimePoint time);  // Of that thread.
   // Applies a change of the stop's leases.
   void update_expiry(Stop& stop);
   // Forgets a stop that another program has ended, since a later stop is that program's.
@@ -78,10 +92,11 @@ class ProcessController {
   bool is_shut_down_ = false;
   LeaseWatchdog watchdog_;
   Stops stops_;
+  std::map<uint64_t, LeaseSet> external_leases_;  // On the stops of other programs, by process key.
   std::optional<StopRecord> stop_record_;
   TimePoint next_expiry_ = kNever;
   std::condition_variable_any lease_added_;
-  std::jthread lease_thread_;  // Started by the first lease.
+  std::jthread lease_thread_;  // Started by the first stop.
 };
 
 }  // namespace tgfs::process

@@ -92,6 +92,14 @@ bool StopHold::has_other_holder() const {
   return find_lock(lock_file_, start_offset_ + convert_to_offset(Clock::now()), 1).has_value();
 }
 
+bool StopHold::observe_other_holders() {
+  const off_t last_offset = convert_to_offset(kNever) - 1;
+  if (!find_lock(lock_file_, start_offset_ + std::min(convert_to_offset(expiry_), last_offset), 1))
+    return false;
+  if (find_lock(lock_file_, start_offset_ + last_offset, 1)) has_seen_permanent_holder_ = true;
+  return true;
+}
+
 bool StopHold::end_hold() {
   if (has_ended_) return false;
   const FileDescriptor lock = lock_stop_state(*process_);

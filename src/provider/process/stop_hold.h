@@ -36,6 +36,10 @@ class StopHold {
   void set_expiry(TimePoint expiry);
   // Whether another session has an unexpired hold on the same stop.
   bool has_other_holder() const;
+  // Returns whether another session holds the same stop for longer.
+  bool observe_other_holders();
+  // Whether such a call has found another session's `stop`.
+  bool has_seen_permanent_holder() const { return has_seen_permanent_holder_; }
   // Resumes the process, unless another session or program holds it. Returns whether it did.
   bool end_hold();
 
@@ -46,6 +50,7 @@ class StopHold {
   bool has_own_pending_signal_ = false;
   std::atomic<TimePoint> expiry_ = kNever;
   std::atomic<bool> is_confirmed_ = false;
+  std::atomic<bool> has_seen_permanent_holder_ = false;
   std::atomic<bool> has_ended_ = false;
 };
 

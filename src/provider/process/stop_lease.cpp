@@ -9,7 +9,6 @@
 namespace tgfs::process {
 namespace {
 
-constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
 // After an expiry, the node server has this long to end the lease itself, and to log that.
 constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
 // Sent at the exit of the helper's parent thread, so also if another thread hangs.
@@ -22,8 +21,15 @@ struct LeaseWatchdog::Lease {
     for (const int descriptor : {pipe.first.get(), pipe.second.get()}) fcntl(descriptor, F_SETOWN, 0);
   }
 
+  void enable_signal(bool is_enabled) const {
+    if (std::exchange(is_signal_enabled, is_enabled) == is_enabled) return;
+    for (const int descriptor : {pipe.first.get(), pipe.second.get()})
+      fcntl(descriptor, F_SETFL, is_enabled ? O_ASYNC : 0);
+  }
+
   std::shared_ptr<StopHold> hold;
   DescriptorPair pipe;
+  mutable bool is_signal_enabled = true;  // Only for the helper.
 };
 
 struct LeaseWatchdog::Slot {
@@ -89,8 +95,9 @@ void LeaseWatchdog::end_overdue_leases(pid_t server_pid) {
     for (Slot* slot = first_slot_; slot != nullptr; slot = slot->next) {
       examined_slot_ = slot;
       const Lease* lease = slot->lease;
-      if (lease == nullptr || (is_server_alive && lease->hold->get_expiry() > Clock::now() - kExpiryDelay))
-        continue;
+      if (lease == nullptr) continue;
+      lease->enable_signal(!lease->hold->observe_other_holders());
+      if (is_server_alive && lease->hold->get_expiry() > Clock::now() - kExpiryDelay) continue;
       lease->hold->end_hold();
       lease->disarm_pipe();
     }

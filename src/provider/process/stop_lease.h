@@ -13,9 +13,12 @@ namespace tgfs::process {
 using StopLease = std::shared_ptr<const void>;
 
 // Runs a helper process while there are leases, because this process may be paused, or may hang in its exit.
-// If both are killed, the kernel sends SIGCONT. Not thread-safe. Must outlive its leases.
+// If both are killed, the kernel sends SIGCONT, unless another session holds the process for longer. Not
+// thread-safe. Must outlive its leases.
 class LeaseWatchdog {
  public:
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
+
   LeaseWatchdog() = default;
   LeaseWatchdog(const LeaseWatchdog&) = delete;
   ~LeaseWatchdog();

@@ -2,18 +2,24 @@
 
 #include <sys/stat.h>
 
+#include <filesystem>
+
 #include "base/common/digest.h"
 #include "provider/process/stop_hold.h"
 
 namespace tgfs::process {
+namespace {
 
 constexpr uint64_t kResumedFlag = uint64_t{1} << 63U;
+
+std::string get_path_prefix() { return fmt::format("/tmp/tgfs-stopped-{}-", geteuid()); }
+
+}  // namespace
 
 StopRecord::StopRecord(std::string_view server_id) {
   // A process key is unique only within one boot. TMPDIR is ignored, because a restart may change it.
   const std::string boot_id = read_file("/proc/sys/kernel/random/boot_id").value_or("");
-  path_ = fmt::format("/tmp/tgfs-stopped-{}-{:x}", geteuid(),
-                      compute_digest(boot_id + std::string(server_id)).low);
+  path_ = fmt::format("{}{:x}", get_path_prefix(), compute_digest(boot_id + std::string(server_id)).low);
 }
 
 FileDescriptor StopRecord::open_file(int flags) const {
@@ -34,6 +40,18 @@ std::set<uint64_t> StopRecord::load_keys() const {
     if ((entry & kResumedFlag) == 0) keys.insert(entry);
   }
   return keys;
+}
+
+bool StopRecord::is_in_other_record(uint64_t key) const {
+  const std::string prefix = get_path_prefix();
+  StopRecord other = *this;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/tmp", error), end; entry != end; entry.increment(error)) {
+    other.path_ = entry->path();
+    if (other.path_ != path_ && other.path_.starts_with(prefix) && other.load_keys().contains(key))
+      return true;
+  }
+  return false;
 }
 
 Status StopRecord::save_key(uint64_t key, bool is_stopped) const {

@@ -21,6 +21,8 @@ class StopRecord {
 
   const std::string& get_path() const { return path_; }
   std::set<uint64_t> load_keys() const;
+  // Whether the record of another node server has `key`.
+  bool is_in_other_record(uint64_t key) const;
   Status save_key(uint64_t key, bool is_stopped) const;
   // Removes the file, after resuming its processes that no one else holds if `should_resume`.
   void discard(bool should_resume) const;

@@ -33,7 +33,7 @@ SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uin
       pid_(pid),
       delay_ms_(context.table->get_delay_ms(*context.job, rank)) {}
 
-Status SimulatedProcess::apply_command(const ControlCommand& command) {
+Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner owner) {
   switch (command.kind) {
     case ControlCommand::Kind::kStep:
       ++step_count_;
@@ -41,15 +41,19 @@ Status SimulatedProcess::apply_command(const ControlCommand& command) {
       return {};
     case ControlCommand::Kind::kRenew:
       if (!is_stopped()) return make_no_lease_error();
+      if (history_->stop_expiry != kNever &&
+          !history_->leases.renew_lease(owner, Clock::now() + command.lease_duration))
+        return make_expired_lease_error();
       extend_stop(Clock::now() + command.lease_duration);
       break;
     case ControlCommand::Kind::kStopFor:
       extend_stop(Clock::now() + command.lease_duration);
-      ++history_->lease_holder_count;
+      history_->leases.add_lease(owner, Clock::now() + command.lease_duration);
       break;
     case ControlCommand::Kind::kRelease:
       if (!is_stopped()) return make_no_lease_error();
-      if (history_->stop_expiry != kNever && --history_->lease_holder_count == 0) apply_signal(SIGCONT);
+      history_->leases.release_lease(owner);
+      if (history_->stop_expiry != kNever) history_->stop_expiry = history_->leases.get_expiry();
       break;
     case ControlCommand::Kind::kStop:
       apply_signal(SIGSTOP);
@@ -76,7 +80,7 @@ bool SimulatedProcess::is_stopped() const {
 
 void SimulatedProcess::extend_stop(TimePoint expiry) {
   if (!history_) history_ = std::make_unique<History>();
-  if (!is_stopped()) history_->lease_holder_count = 0;
+  if (!is_stopped()) history_->leases = {};
   history_->stop_expiry = is_stopped() ? std::max(history_->stop_expiry, expiry) : expiry;
   state_ = State::kStopped;
 }

@@ -9,6 +9,7 @@
 #include <map>
 #include <mutex>
 #include "base/common/control_command.h"
+#include "base/common/lease_set.h"
 #include "base/evidence/evidence.h"
 #include "provider/simulated/workload_table.h"
 
@@ -43,7 +44,7 @@ class SimulatedProcess {
   Duration get_delay() const { return std::chrono::milliseconds(delay_ms_); }
   bool has_exited() const { return state_ == State::kExited; }
 
-  Status apply_command(const ControlCommand& command);
+  Status apply_command(const ControlCommand& command, LeaseOwner owner);
   void resume_if_stopped();
 
   Bytes read_stack() const;
@@ -69,7 +70,7 @@ class SimulatedProcess {
     std::string lines;  // A line that is a number stands for so many `step` commands.
     uint64_t step_count = 0;
     TimePoint stop_expiry = kNever;  // Of the last stop.
-    uint64_t lease_holder_count = 0;
+    LeaseSet leases;                 // Unless `stop_expiry` is kNever.
   };
 
   std::string format_evidence(std::string_view stack, std::optional<bool> has_stepped) const;

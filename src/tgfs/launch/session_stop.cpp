@@ -1,8 +1,11 @@
 #include "tgfs/launch/session_stop.h"
 
+#include <csignal>
 #include <set>
 
+#include "base/common/host_name.h"
 #include "base/sets/name_set.h"
+#include "provider/process/stop_record.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
@@ -12,6 +15,7 @@
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/shutdown_record.h"
 #include "tgfs/launch/srun_launcher.h"
+#include "tgfsd/node_name_lock.h"
 
 namespace tgfs {
 namespace {
@@ -45,6 +49,7 @@ class SessionShutdown {
     if (has_plan_ || has_saved_roster(session_)) save_record();
     kill_front_end(session_);
     std::ignore = remove_stale_mount(session_);
+    end_unconfirmed_local_daemons();
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
     for (const Status& status : {log_in_to_hosts(), end_local_processes(), remove_stale_mount(session_)}) {
       if (!status) return forward_error(status);
@@ -151,6 +156,24 @@ class SessionShutdown {
     std::ignore = save_shutdown_record(
         session_, {should_resume_, list_names(login_hosts_), list_names(unconfirmed_nodes_),
                    list_names(removed_nodes_), unconfirmed_daemons_});
+  }
+
+  // Also finds those that have no readable tag, such as daemons that the user has started with `tgfsd`.
+  void end_unconfirmed_local_daemons() const {
+    if (plan_.kind == SessionKind::kSimulated) return;
+    const std::string address = session_.load_state(SavedState::kAddress).value_or("");
+    const std::string host = get_host_name();
+    for (const DaemonIdentity& daemon : unconfirmed_daemons_) {
+      if (daemon.host != host) continue;
+      const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
+      if (daemon.role == Role::kNode) {
+        end_lock_holders(lock_id, {SIGKILL});
+        process::StopRecord(format_server_id(address, daemon.name)).discard(should_resume_);
+      } else {
+        // It ends its subtree when it gets the exit message.
+        for (const auto& relay : find_lock_holders(lock_id)) relay->try_send_signal(SIGCONT);
+      }
+    }
   }
 
   Status log_in_to_hosts() {
