@@ -18,6 +18,7 @@ constexpr Duration kMaxStoppedCpuTime = std::chrono::milliseconds(20);
 constexpr Duration kMaxWakeupCpuTime = std::chrono::microseconds(200);
 // A debugger stays attached for longer than this.
 constexpr Duration kDebuggerPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kHandlerTimeout = std::chrono::milliseconds(700);
 // After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
 constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
 
@@ -43,12 +44,25 @@ bool is_stop_signal(int number) {
   return number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
 }
 
-// Whether the process is stopped already, and ignores or handles the signal, which then is no further stop.
-bool is_handled_after_stop(const Process& process, int signal_number) {
-  if (signal_number == SIGSTOP) return false;
+// False if the process ignores the signal, or handles it and is stopped already.
+bool may_cause_stop(const Process& process, int signal_number) {
+  if (signal_number == SIGSTOP) return true;
   const ThreadStatus status = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
-  return ((status.ignored_signals | status.caught_signals) & get_signal_bit(signal_number)) != 0 &&
-         read_stop_state(process).value_or(StopState::kRunning) != StopState::kRunning;
+  return is_stop_signal(signal_number) && (status.ignored_signals & get_signal_bit(signal_number)) == 0 &&
+         ((status.caught_signals & get_signal_bit(signal_number)) == 0 ||
+          read_stop_state(process).value_or(StopState::kRunning) == StopState::kRunning);
+}
+
+// A stop keeps descriptors, and must leave enough for its `resume`.
+Status check_descriptor_reserve(size_t stop_count) {
+  constexpr int64_t kMinFreeCount = 48;
+  const int64_t limit = sysconf(_SC_OPEN_MAX);
+  // A new descriptor has the lowest free number, so a high one shows that the table is nearly full.
+  const FileDescriptor probe(open("/", O_PATH | O_CLOEXEC));
+  if (probe && probe.get() < limit - kMinFreeCount) return {};
+  return make_error(EMFILE,
+                    "{} stops leave too few of {} descriptors to resume them; raise the hard `ulimit -n`",
+                    stop_count, limit);
 }
 
 Status send_and_log_signal(const Process& process, int signal_number, std::string_view cause) {
@@ -73,8 +87,7 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   if (*signal_number != SIGCONT && process->is_tgfs_daemon()) {
     return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
   }
-  if (!is_stop_signal(*signal_number) || is_handled_after_stop(*process, *signal_number))
-    return send_other_signal(*process, *signal_number);
+  if (!may_cause_stop(*process, *signal_number)) return send_other_signal(*process, *signal_number);
 
   const TimePoint expiry = Clock::now() + command->lease_duration;
   if (command->kind == ControlCommand::Kind::kRenew) return change_lease(*process, owner, expiry);
@@ -89,6 +102,7 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
     return read_stop_state(process).and_then(
         [](StopState state) { return state == StopState::kRunning ? make_no_lease_error() : Status(); });
   };
+  const auto state_lock = expiry ? std::nullopt : lock_stop_state(process);
   Status status = check_stopped();
   // A release does not depend on a readable state.
   if (!status && expiry) return status;
@@ -120,7 +134,7 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   const auto needs_signal = [](StopState state) {
     return state == StopState::kRunning || state == StopState::kDebugged;
   };
-  FileDescriptor state_lock = lock_stop_state(*process);
+  FileDescriptor state_lock = lock_stop_state(*process).value_or(FileDescriptor());
   // A process that another program stopped is not recorded, so it stays stopped after the session.
   Result<StopState> state = read_stop_state(*process);
   const bool is_debugged_lease = state == StopState::kDebugged && lease_expiry != kNever;
@@ -153,7 +167,9 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
 
 Status ProcessController::wait_until_stopped(const Process& process, FileDescriptor state_lock) {
   Result<StopState> state;
+  const TimePoint unlock_time = Clock::now() + kStateLockTimeout / 2;
   const bool is_decided = wait_until(kStopTimeout, [&] {
+    if (Clock::now() > unlock_time) state_lock.reset();
     state = read_stop_state(process);
     return state ? *state == StopState::kStopped : state.error().code == ESRCH;
   });
@@ -183,6 +199,11 @@ void ProcessController::confirm_stop(Stop& stop, const Confirmation& confirmatio
   stop.confirmation = confirmation;
   stop.hold->confirm_stop();
   stop.hold->observe_other_holders();
+  stop.handler_deadline = kNever;
+  start_observation();
+}
+
+void ProcessController::start_observation() {
   try {
     start_lease_thread();
   } catch (const std::system_error& error) {
@@ -253,6 +274,11 @@ Status ProcessController::send_stop_signal(const ProcessPointer& process, int si
   const auto stop = stops_.find(process->get_key());
   // The watchdog has ended the lease if this process was paused before the signal.
   if (stop->second.lease && stop->second.hold->has_ended()) process->try_send_signal(SIGCONT);
+  const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
+  if ((thread.caught_signals & get_signal_bit(signal_number)) != 0) {
+    stop->second.handler_deadline = Clock::now() + kHandlerTimeout;
+    start_observation();
+  }
   if (!status) remove_stop(stop);
   return status;
 }
@@ -260,6 +286,7 @@ Status ProcessController::send_stop_signal(const ProcessPointer& process, int si
 Status ProcessController::add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner,
                                    TimePoint expiry) {
   if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
+  if (Status status = check_descriptor_reserve(stops_.size()); !status) return status;
   const auto hold = StopHold::create(process, origin, expiry);
   if (!hold) return forward_error(hold);
   Stop stop{*hold};
@@ -358,8 +385,18 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     TimePoint expiry = kNever;
     for (auto stop = stops_.begin(); stop != stops_.end();) {
-      if (stop->second.hold->get_expiry() <= Clock::now()) {
-        resume_process(stop++, "at the end of its lease");
+      const StopHold& hold = *stop->second.hold;
+      if (const TimePoint now = Clock::now(); hold.get_expiry() <= now) {
+        // The holder of that lock may be waiting for `mutex_`. The next poll tries again.
+        const auto state_lock = lock_stop_state(hold.get_process(), now);
+        const auto expired_stop = stop++;
+        if (state_lock || now - hold.get_expiry() > kStateLockTimeout)
+          resume_process(expired_stop, "at the end of its lease");
+      } else if (stop->second.handler_deadline <= now) {
+        stop->second.handler_deadline = kNever;
+        const auto thread = read_thread_status(hold.get_process(), hold.get_process().get_pid());
+        if (thread && thread->tracer_id == 0 && (thread->state == 'R' || thread->state == 'S'))
+          remove_stop(stop++);
       } else {
         observe_main_thread(stop->second);
         stop->second.hold->observe_other_holders();
@@ -383,7 +420,10 @@ void ProcessController::remove_exited_processes() {
 
 void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
-  while (!stops_.empty()) resume_process(stops_.begin(), "at shutdown");
+  for (const TimePoint deadline = Clock::now() + kStateLockTimeout; !stops_.empty();) {
+    const auto state_lock = lock_stop_state(stops_.begin()->second.hold->get_process(), deadline);
+    resume_process(stops_.begin(), "at shutdown");
+  }
   is_shut_down_ = true;
 }
 
@@ -406,8 +446,9 @@ void ProcessController::attach_stop_record(StopRecord record) {
 
 void ProcessController::leave_processes_stopped() {
   const std::lock_guard lock(mutex_);
-  while (!stops_.empty()) {
+  for (const TimePoint deadline = Clock::now() + kStateLockTimeout; !stops_.empty();) {
     Stop& stop = stops_.begin()->second;
+    const auto state_lock = lock_stop_state(stop.hold->get_process(), deadline);
     // The other session takes the pending signal for another program's, and so does not resume the process.
     if (stop.is_permanent && stop.hold->has_other_holder() && !was_resumed(stop))
       stop.hold->get_process().try_send_signal(SIGSTOP);

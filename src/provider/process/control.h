@@ -48,6 +48,8 @@ class ProcessController {
     StopLease lease;  // Null after a `stop`.
     bool is_permanent = false;
     std::optional<Confirmation> confirmation;
+    // After a signal with a handler, which may stop the process. A later stop is another program's.
+    TimePoint handler_deadline = kNever;
   };
   using Stops = std::map<uint64_t, Stop>;  // By process key.
 
@@ -79,12 +81,14 @@ class ProcessController {
   Status add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner, TimePoint expiry);
   Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
   void confirm_stop(Stop& stop, const Confirmation& confirmation);
+  void start_observation();              // Makes `lease_thread_` poll the stops.
   void start_lease_thread();             // Throws std::system_error.
   void schedule_wakeup(TimePoint time);  // Of that thread.
   // Applies a change of the stop's leases.
   void update_expiry(Stop& stop);
   // Forgets a stop that another program has ended, since a later stop is that program's.
   Stops::iterator find_stop(const Process& process);
+  // The caller has called lock_stop_state.
   void resume_process(Stops::iterator stop, std::string_view cause);
   void remove_stop(Stops::iterator stop);
 

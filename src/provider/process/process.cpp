@@ -7,6 +7,8 @@
 #include <climits>
 #include <csignal>
 #include <filesystem>
+#include <functional>
+#include <unordered_map>
 
 namespace tgfs::process {
 namespace {
@@ -29,6 +31,31 @@ struct flock make_mark_range(int type, pid_t thread_id, pid_t first_server_pid, 
 bool is_helper_command(std::string_view command) {
   return command == kTracerThreadName || command == kLeaseWatchdogName;
 }
+
+// Lets all opens of a process share its descriptors, so that a `resume` needs no new one for it.
+class SharedProcesses {
+ public:
+  ProcessPointer find_process(uint64_t key) {
+    const std::lock_guard lock(mutex_);
+    const auto position = processes_.find(key);
+    return position == processes_.end() ? nullptr : position->second.lock();
+  }
+
+  ProcessPointer add_process(ProcessPointer process) {
+    const std::lock_guard lock(mutex_);
+    if (processes_.size() >= cleanup_size_) {
+      std::erase_if(processes_, [](const auto& entry) { return entry.second.expired(); });
+      cleanup_size_ = 2 * processes_.size() + 1;
+    }
+    processes_[process->get_key()] = process;
+    return process;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<uint64_t, std::weak_ptr<const Process>> processes_;  // By key.
+  size_t cleanup_size_ = 0;
+};
 
 }  // namespace
 
@@ -57,15 +84,18 @@ Result<ProcessPointer> Process::open(pid_t pid) {
 }
 
 Result<ProcessPointer> Process::reopen(uint64_t key, uint64_t inode) {
+  static auto* const shared = new SharedProcesses();  // Blocked threads may outlive static destructors.
+  if (ProcessPointer known = shared->find_process(key); known && !known->has_exited()) return known;
   const auto process = open_directory(extract_pid(key));
   if (!process) return forward_error(process);
   // The kernel also renumbers the directory of a live process, after evicting it from its cache.
   if (struct stat status{}; fstat((*process)->directory_.get(), &status) != 0 || status.st_ino != inode) {
     const auto current = open(extract_pid(key));
-    return current && (*current)->key_ != key ? make_exited_error() : current;
+    if (current && (*current)->key_ != key) return make_exited_error();
+    return current.map(std::bind_front(&SharedProcesses::add_process, shared));
   }
   (*process)->key_ = key;
-  return *process;
+  return shared->add_process(*process);
 }
 
 std::string Process::get_pinned_path(std::string_view name) const {

@@ -8,7 +8,6 @@
 namespace tgfs::process {
 namespace {
 
-constexpr Duration kLockTimeout = std::chrono::milliseconds(200);
 // Each successive stop of a process has a range of this size. A hold is a read lock from the start of the
 // range, with one byte for each millisecond of the monotonic clock up to its expiry.
 constexpr off_t kRangeSize = off_t{1} << 40U;
@@ -55,10 +54,10 @@ uint64_t read_later_signals(const Process& process, bool is_stop_confirmed) {
 
 }  // namespace
 
-FileDescriptor lock_stop_state(const Process& process) {
+std::optional<FileDescriptor> lock_stop_state(const Process& process, TimePoint deadline) {
   FileDescriptor file = open_lock_file(process);
-  wait_until(kLockTimeout, [&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; });
-  return file;
+  const auto try_lock = [&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; };
+  return wait_until(deadline - Clock::now(), try_lock) ? std::optional(std::move(file)) : std::nullopt;
 }
 
 bool StopHold::has_holder(const Process& process) {
@@ -102,7 +101,6 @@ bool StopHold::observe_other_holders() {
 
 bool StopHold::end_hold() {
   if (has_ended_) return false;
-  const FileDescriptor lock = lock_stop_state(*process_);
   const uint64_t signals = has_own_pending_signal_ ? 0 : read_later_signals(*process_, is_confirmed_);
   const bool is_resumed = !is_obsolete() && !has_other_holder() && (signals & get_signal_bit(SIGSTOP)) == 0 &&
                           process_->try_send_signal(SIGCONT);

@@ -7,9 +7,13 @@
 
 namespace tgfs::process {
 
-// Excludes other sessions from stopping or resuming the process. Waits only briefly for a paused session.
-// Does not allocate memory.
-FileDescriptor lock_stop_state(const Process& process);
+// The holder of lock_stop_state may be paused, so others proceed without the lock after this time.
+inline constexpr Duration kStateLockTimeout = std::chrono::milliseconds(200);
+
+// Excludes other sessions from stopping or resuming the process. Returns nothing if another descriptor has
+// the lock until `deadline`. Does not allocate memory.
+std::optional<FileDescriptor> lock_stop_state(const Process& process,
+                                              TimePoint deadline = Clock::now() + kStateLockTimeout);
 
 // One session's share in the stop of a process.
 class StopHold {
@@ -40,7 +44,8 @@ class StopHold {
   bool observe_other_holders();
   // Whether such a call has found another session's `stop`.
   bool has_seen_permanent_holder() const { return has_seen_permanent_holder_; }
-  // Resumes the process, unless another session or program holds it. Returns whether it did.
+  // Resumes the process, unless another session or program holds it. Returns whether it did. The caller has
+  // called lock_stop_state.
   bool end_hold();
 
  private:

@@ -5,12 +5,14 @@
 #include <csignal>
 
 #include "provider/process/helper_process.h"
+#include "provider/process/polling.h"
 
 namespace tgfs::process {
 namespace {
 
 // After an expiry, the node server has this long to end the lease itself, and to log that.
 constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
+constexpr Duration kHelperStartTimeout = std::chrono::seconds(1);
 // Sent at the exit of the helper's parent thread, so also if another thread hangs.
 constexpr int kParentDeathSignal = SIGPWR;
 
@@ -62,6 +64,8 @@ Result<StopLease> LeaseWatchdog::create_stop_lease(std::shared_ptr<StopHold> hol
                                            });
   slot->lease = lease.get();
   if (lease_count_++ == 0) changes_.add_event();
+  // This process may be paused right after the caller's SIGSTOP.
+  wait_until(kHelperStartTimeout, [this] { return helper_state_ != HelperState::kAbsent; });
   // Closing one end of a pipe signals the owner of the other, and the kernel may close either end first.
   const Process& process = lease->hold->get_process();
   for (const int descriptor : {lease->pipe.first.get(), lease->pipe.second.get()}) {
@@ -77,7 +81,11 @@ void LeaseWatchdog::run_helpers(const std::stop_token& stop_token) {
   for (;;) {
     const uint32_t change_count = changes_.get_count();
     if (stop_token.stop_requested()) return;
-    if (lease_count_ > 0) run_in_helper_process([&] { end_overdue_leases(server_pid); }, kParentDeathSignal);
+    if (lease_count_ > 0) {
+      const int error_code =
+          run_in_helper_process([&] { end_overdue_leases(server_pid); }, kParentDeathSignal);
+      helper_state_ = error_code == 0 ? HelperState::kAbsent : HelperState::kFailed;
+    }
     examined_slot_ = nullptr;
     // With leases left, the helper has failed to start or was killed.
     changes_.wait_for_event(change_count, lease_count_ > 0 ? Clock::now() + kExpiryDelay : kNever);
@@ -85,19 +93,26 @@ void LeaseWatchdog::run_helpers(const std::stop_token& stop_token) {
 }
 
 void LeaseWatchdog::end_overdue_leases(pid_t server_pid) {
-  for (bool is_server_alive = true; is_server_alive && lease_count_ > 0;) {
+  for (bool is_server_alive = true; is_server_alive;) {
+    // In this order, a new lease either keeps this helper or waits for the next one.
+    if (lease_count_ == 0) helper_state_ = HelperState::kAbsent;
+    if (helper_state_ == HelperState::kAbsent && lease_count_ == 0) return;
+    helper_state_ = HelperState::kRunning;
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, kParentDeathSignal);
     siginfo_t signal{};
     const timespec timeout{0, std::chrono::nanoseconds(kCheckInterval).count()};
     is_server_alive = sigtimedwait(&signals, &signal, &timeout) < 0 || signal.si_pid != server_pid;
+    // The threads of a paused or dead server keep their locks.
+    const TimePoint lock_deadline = Clock::now() + kStateLockTimeout;
     for (Slot* slot = first_slot_; slot != nullptr; slot = slot->next) {
       examined_slot_ = slot;
       const Lease* lease = slot->lease;
-      if (lease == nullptr) continue;
+      if (lease == nullptr || lease->hold->has_ended()) continue;
       lease->enable_signal(!lease->hold->observe_other_holders());
       if (is_server_alive && lease->hold->get_expiry() > Clock::now() - kExpiryDelay) continue;
+      const auto state_lock = lock_stop_state(lease->hold->get_process(), lock_deadline);
       lease->hold->end_hold();
       lease->disarm_pipe();
     }

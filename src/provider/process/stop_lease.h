@@ -29,6 +29,7 @@ class LeaseWatchdog {
  private:
   struct Lease;
   struct Slot;
+  enum class HelperState : uint8_t { kAbsent, kRunning, kFailed };
 
   void run_helpers(const std::stop_token& stop_token);
   // Runs in the helper, which must not wait for a mutex of this process, nor allocate memory.
@@ -37,6 +38,7 @@ class LeaseWatchdog {
   std::atomic<Slot*> first_slot_ = nullptr;     // Of a list that only grows.
   std::atomic<Slot*> examined_slot_ = nullptr;  // The helper's hazard pointer.
   std::atomic<size_t> lease_count_ = 0;
+  std::atomic<HelperState> helper_state_ = HelperState::kAbsent;
   EventCount changes_;  // Of whether there are leases.
   std::jthread thread_;
 };

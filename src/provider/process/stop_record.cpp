@@ -66,7 +66,9 @@ void StopRecord::discard(bool should_resume) const {
     const auto hold = Process::reopen(key).and_then([](const ProcessPointer& process) {
       return StopHold::create(process, StopHold::Origin::kExistingStop, kNever);
     });
-    if (hold) (*hold)->end_hold();
+    if (!hold) continue;
+    const auto state_lock = lock_stop_state((*hold)->get_process());
+    (*hold)->end_hold();
   }
   if (open_file(O_RDONLY)) unlink(path_.c_str());
 }
