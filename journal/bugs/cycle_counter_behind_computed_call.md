@@ -6,8 +6,8 @@
 
 **Cause.** The search for `rdtsc` followed only direct calls within the files on the stack.
 
-**Fix.** It enters all libraries but the system's and MPI's. After a computed call it also searches each function whose
-address is in a register, on the stack or in the variables of the caller's file. An address that is only on the heap is
-still missed.
+**Fix.** It enters all libraries but the system's and MPI's. After a computed call it also searches the resident code of
+the caller's file, and each function whose address is in a register, on the stack or in that file's variables. Another
+library's function whose address is only on the heap is still missed: most MPI jobs load some library that has `rdtsc`.
 
-**Test.** `tests/cases/false_hung/cycle_counter_behind_computed_call.sh`.
+**Test.** `tests/cases/false_hung/cycle_counter_behind_computed_call.sh` and `cycle_counter_behind_heap_pointer.sh`.

@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 #include "provider/arch/instruction.h"
@@ -16,7 +17,17 @@ using Kind = arch::InstructionKind;
 // These read the cycle counter for their own timers.
 const re2::LazyRE2 kMpiLibraryPath{"/(lib(mpi|open-pal|uc[mpst])|mca_\\w+_\\w+\\.so)[^/]*$"};
 constexpr size_t kMaxInstructionCount = 16384;
-constexpr uint64_t kMaxDataBytes = 1 << 20;  // Of one segment.
+// Of one segment.
+constexpr uint64_t kMaxDataBytes = 1 << 20;
+constexpr uint64_t kMaxCodeBytes = 16 << 20;
+
+using Code = std::array<uint8_t, arch::kMaxInstructionBytes>;
+
+Code read_code(AddressSpace& address_space, uint64_t address) {
+  Code code{};
+  address_space.get_code_memory().read_bytes(address, std::as_writable_bytes(std::span(code)));
+  return code;
+}
 
 // Returns the next instruction of each native frame outside the system's libraries and a communication call.
 std::vector<uint64_t> list_program_addresses(const ThreadSample& sample) {
@@ -40,6 +51,37 @@ void add_variables(RemoteMemory& memory, const unwind::LoadedFile& file, std::se
   }
 }
 
+bool is_instruction_start(AddressSpace& address_space, const unwind::LoadedFilePointer& file,
+                          uint64_t address) {
+  const auto function_start = address_space.find_rules(file, address)->function_start;
+  if (!function_start) return false;
+  uint64_t position = file->load_bias + *function_start;
+  for (size_t count = 0; position < address && count < kMaxInstructionCount; ++count) {
+    const auto instruction = arch::decode_instruction(read_code(address_space, position), position);
+    if (!instruction) return false;
+    position += instruction->size;
+  }
+  return position == address;
+}
+
+// The code that a loop executes is resident.
+bool has_resident_cycle_counter_read(AddressSpace& address_space, const unwind::LoadedFilePointer& file) {
+  for (const Elf64_Phdr& segment : file->code->get_image().segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    const uint64_t start = file->load_bias + segment.p_vaddr;
+    const std::vector<uint64_t> words = read_resident_words(
+        address_space.get_memory(), start, start + std::min(segment.p_memsz + sizeof(Code), kMaxCodeBytes));
+    const auto bytes = std::as_bytes(std::span(words));
+    for (size_t offset = 0; offset + sizeof(Code) <= bytes.size(); ++offset) {
+      Code code;
+      std::memcpy(code.data(), &bytes[offset], sizeof(code));
+      if (arch::is_cycle_counter_read(code) && is_instruction_start(address_space, file, start + offset))
+        return true;
+    }
+  }
+  return false;
+}
+
 bool is_program_code(AddressSpace& address_space, uint64_t address) {
   const auto file = address_space.is_code(address) ? address_space.find_file(address) : nullptr;
   return file && classify_native_file(*file) < CodeOrigin::kSystem &&
@@ -58,8 +100,7 @@ class ClockScanner {
     };
     for (size_t index = 0; index < std::min(queue.size(), kMaxInstructionCount); ++index) {
       const uint64_t address = queue[index];
-      std::array<uint8_t, arch::kMaxInstructionBytes> code{};
-      address_space_.get_code_memory().read_bytes(address, std::as_writable_bytes(std::span(code)));
+      const Code code = read_code(address_space_, address);
       if (arch::is_cycle_counter_read(code)) return true;
       const auto instruction = arch::decode_instruction(code, address);
       if (!instruction) continue;
@@ -107,7 +148,10 @@ bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sampl
   pointers.insert(sample.stack_words.begin(), sample.stack_words.end());
   const auto& files = scanner.get_files_with_computed_calls();
   if (files.empty()) return false;
-  for (const auto& file : files) add_variables(address_space.get_memory(), *file, pointers);
+  for (const auto& file : files) {
+    if (has_resident_cycle_counter_read(address_space, file)) return true;
+    add_variables(address_space.get_memory(), *file, pointers);
+  }
   std::erase_if(pointers, [&](uint64_t pointer) { return !is_program_code(address_space, pointer); });
   return scanner.scan_paths({pointers.begin(), pointers.end()});
 }

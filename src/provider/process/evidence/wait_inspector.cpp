@@ -133,6 +133,9 @@ MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
         type->name.starts_with("re") || type->name.starts_with("accept") || type->number == SYS_preadv2;
     add_socket_option(thread_id, static_cast<int>(arguments[0]), is_receive, wait);
   }
+  // Linux ends a TCP `connect` after the retries of net.ipv4.tcp_syn_retries.
+  if (type->number == SYS_connect)
+    wait.has_unknown_timeout = memory_.read_value<sa_family_t>(arguments[1]) != AF_UNIX;
   wait.flushed_byte_count = read_flushed_byte_count(type->name);
   if (const auto timeout_ms = read_call_timeout_ms(memory_, *type, arguments))
     wait.timeout_ms = std::min(*timeout_ms, wait.timeout_ms.value_or(UINT64_MAX));
