@@ -60,19 +60,48 @@ class File(Handle):
 class Group(File):
     """A group file with a fixed membership, whose results are objects. `Session.open` returns it."""
 
+    _has_unread_report = False
+    _is_write_interrupted = False
+
+    def read_bytes(self) -> bytes:
+        if self._is_write_interrupted:
+            self._discard_report()
+        content = super().read_bytes()
+        self._has_unread_report = False
+        return content
+
+    def write_bytes(self, data: bytes, offset: int = 0) -> None:
+        self._has_unread_report = True
+        try:
+            super().write_bytes(data, offset)
+        except OSError as error:
+            self._has_unread_report = error.errno == errno.EIO and not self.is_complete
+            raise
+
     def read(self) -> Result:
         """Read every member afresh. A partial result is returned, not raised."""
         return parse_result(self.read_bytes())
 
     def write(self, data: str | bytes, offset: int = 0) -> Result:
         """Apply `data` to every member at most once. Return the report, or raise WriteError with it."""
+        data, offset = encode_data(data), _check_offset(offset)
+        self._discard_report()
+        self._is_write_interrupted = True
         try:
-            self.write_bytes(encode_data(data), offset)
-        except OSError as error:
-            if error.errno == errno.EIO and not self.is_complete:
+            self.write_bytes(data, offset)
+        except OSError:
+            self._is_write_interrupted = False
+            if self._has_unread_report:
                 raise WriteError(self.read()) from None
             raise
+        self._is_write_interrupted = False
         return self.read()
+
+    def _discard_report(self) -> None:
+        """Read the report of an earlier write, so that it is not taken for the outcome of this call."""
+        if self._has_unread_report:
+            super().read_bytes()
+        self._has_unread_report = self._is_write_interrupted = False
 
 
 def _check_offset(offset: int) -> int:

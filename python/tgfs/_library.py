@@ -130,6 +130,9 @@ class Handle:
         self._finalizer = weakref.finalize(
             self, _release_pointer, release_function_name, pointer, self._owner_pid
         )
+        self._finalizer.atexit = (
+            False  # A daemon thread may still be in a call. The exit ends the connection.
+        )
 
     def _call_function(self, name: str, *arguments: object) -> Any:
         with (lock := threading.RLock()):

@@ -18,7 +18,8 @@ struct tgfs_file {
   bool is_complete = true;
   bool has_written = false;
   bool has_unsent_write = false;
-  tgfs::ReceiveBuffer content;  // Of tgfs_read_all.
+  bool has_deferred_work = false;  // The close applies O_TRUNC, O_CREAT or an unterminated `select` line.
+  tgfs::ReceiveBuffer content;     // Of tgfs_read_all.
 };
 
 namespace tgfs {

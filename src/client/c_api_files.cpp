@@ -33,8 +33,11 @@ tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
     const tgfs::Duration timeout = tgfs::get_reply_timeout(text);
     const auto id = session->connection->send_request(protocol::OpenRequest{text, flags}, timeout);
     if (!id) return forward_error(id);
-    return new tgfs_file{session->connection, *id, timeout,
-                         text.starts_with("groups/") && text.ends_with("/select")};
+    auto* file = new tgfs_file{session->connection, *id, timeout,
+                               text.starts_with("groups/") && text.ends_with("/select")};
+    file->has_deferred_work = !file->is_select_file && !text.ends_with("/ctl") &&
+                              (flags & O_ACCMODE) != O_RDONLY && (flags & (O_TRUNC | O_CREAT)) != 0;
+    return file;
   });
 }
 
@@ -72,6 +75,7 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
                                                       file->timeout, {}, part_count);
     file->has_unsent_write = !reply;
     file->has_written = true;
+    file->has_deferred_work = file->is_select_file && bytes.find('\n') == std::string_view::npos;
     if (!reply && file->connection->is_closed() &&
         (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
       file->is_complete = false;
@@ -98,8 +102,9 @@ int tgfs_close(tgfs_file* file) {
     const std::unique_ptr<tgfs_file> owner(file);
     const auto reply = file->connection->send_request(
         protocol::CloseRequest{file->id, !file->has_unsent_write}, file->timeout);
-    // The end of a connection has closed its files already.
-    if (!reply && reply.error().code != ENOTCONN) return forward_error(reply);
+    // The end of a connection has closed its files already, without their deferred work.
+    if (!reply && (reply.error().code != ENOTCONN || (file->has_deferred_work && !file->has_unsent_write)))
+      return forward_error(reply);
     return 0;
   });
 }

@@ -29,7 +29,7 @@ struct DirectoryListing {
 
 class File {
  public:
-  explicit File(tgfs_file* file) : file_(file, tgfs_close) {}
+  explicit File(tgfs_file* file) : file_(file, tgfs_discard) {}
 
   Result<size_t> read(std::span<char> buffer, uint64_t offset);
   // The view is valid until the next call on this file.
@@ -45,7 +45,7 @@ class File {
   // an error.
   Result<Content> write_and_read_report(std::string_view data, uint64_t offset = 0);
   bool is_complete() const { return tgfs_is_complete(file_.get()); }
-  // The destructor closes too, but discards the error.
+  // The destructor closes too, as tgfs_discard does.
   Status close();
 
  private:

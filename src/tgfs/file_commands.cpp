@@ -123,12 +123,31 @@ void add_file_commands(CommandLine& command_line) {
       add_command("write", "Writes to a file, or to a group and prints the report.", write_path);
   // With `allow_extra_args`, CLI11 splits a word in brackets at its commas. Without it, a positional takes
   // as many words as its minimum count, which `take_all` does not enforce.
-  write.add_option("WORDS", arguments->words, "The line to write (default: standard input).")
-      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
-      ->allow_extra_args(false)
-      ->take_all();
-  write.add_flag("-a,--append", arguments->should_append,
+  const CLI::Option* words =
+      write.add_option("WORDS", arguments->words, "The line to write (default: standard input).")
+          ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+          ->allow_extra_args(false)
+          ->take_all();
+  write.add_flag("--append", arguments->should_append,
                  "Appends to exported files instead of replacing them.");
+  // In `tgfs write PATH ls -a`, the flag may be a word of the line.
+  const auto refuse_after_words = [&write, words](const std::string& name) {
+    const auto& order = write.parse_order();
+    if (std::find(std::ranges::find(order, words), order.end(), write.get_option(name)) != order.end())
+      throw CLI::ValidationError(name,
+                                 "is ambiguous after a word; put it before PATH, or `--` before the words");
+  };
+  const auto set_append = [arguments, refuse_after_words] {
+    refuse_after_words("-a");
+    arguments->should_append = true;
+  };
+  write.add_flag_callback("-a", set_append, "As --append.");
+  const auto show_help = [refuse_after_words] {
+    refuse_after_words("-h");
+    throw CLI::CallForHelp();
+  };
+  write.set_help_flag();
+  write.add_flag_callback("-h,--help", show_help, "Print this help message and exit");
   add_command("mkdir", "Creates the named group groups/NAME.", make_directory);
   add_command("rmdir", "Removes the named group groups/NAME.", remove_directory);
 }

@@ -14,12 +14,14 @@ namespace {
 constexpr size_t kMaxMessageBytes = 1024;
 // The writer collects events for this long after each write, and ends if there is none.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(20);
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
 // Leaves alone a path that is no regular file, such as /dev/stderr.
 void rotate_file(const std::string& path, size_t added_size) {
   struct stat output {};
   struct stat named {};
-  if (path.empty() || fstat(STDERR_FILENO, &output) != 0 || output.st_size + added_size <= kMaxLogBytes)
+  if (path.empty() || fstat(STDERR_FILENO, &output) != 0 || output.st_size == 0 ||
+      output.st_size + added_size <= kMaxLogBytes)
     return;
   if (lstat(path.c_str(), &named) == 0 && !S_ISREG(named.st_mode)) return;
   // Another daemon that shares the file may have rotated it already.
@@ -106,15 +108,22 @@ void DaemonLog::run_writer() {
   const std::string path = *output_path_;
   while (const size_t size = std::exchange(unwritten_size_, 0)) {
     std::string lines = text_.substr(text_.size() - std::min(size, text_.size()));
+    const size_t text_size = lines.size();
+    const bool is_last_attempt = is_flushing_;
     lock.unlock();
     if (size > lines.size())
       lines.insert(
           0, format_log_line(daemon_name_, fmt::format("dropped {} bytes of the log", size - lines.size())));
     rotate_file(path, lines.size());
     std::string_view remainder = lines;
-    std::ignore = write_all(STDERR_FILENO, remainder);
+    const Status status = write_all(STDERR_FILENO, remainder);
     lock.lock();
-    has_changed_.wait_for(lock, kBatchInterval, [this] { return is_flushing_; });
+    // A full or failing disk can recover, so its lines are written again.
+    const bool should_retry = !status && status.error().code != EPIPE && status.error().code != EBADF;
+    if (should_retry) unwritten_size_ += remainder.size() >= text_size ? size : remainder.size();
+    if (should_retry && is_last_attempt) break;
+    has_changed_.wait_for(lock, should_retry ? kRetryInterval : kBatchInterval,
+                          [this] { return is_flushing_; });
   }
   has_writer_ = false;
   has_changed_.notify_all();

@@ -106,6 +106,7 @@ void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, 
   JoiningDaemon daemon(settings, std::move(on_readiness));
   DaemonRuntime& runtime = daemon.get_runtime();
   provider.prepare_first_request();
+  start_orphan_removal();
   const NodeConfig node_config = {
       .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views,
                               settings.log_directory),

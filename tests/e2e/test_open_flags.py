@@ -109,6 +109,50 @@ def test_flags_take_effect_at_the_open_and_keep_the_inode(cluster, root, tmp_pat
     assert local_path.read_bytes() == b"out"
 
 
+def test_flag_after_a_word_is_refused(cluster, root, read_copies):
+    path = f"{root}/{GROUP_PATH}"
+    cluster.run("write", path, "old")
+    for words in (["ls", "-a"], ["df", "-h"], ["df", "--help"]):
+        assert cluster.run("write", path, *words, check=False).returncode == 2
+    cluster.run("write", path, "-a", "c", "++")
+    cluster.run("write", "-a", path, "--", "ls", "-a")
+    assert read_copies() == {b"old\nc ++\nls -a\n"}
+    assert "--append" in cluster.run("write", "-h").stdout
+
+
+def test_end_of_a_group(cluster, root, tmp_path, read_copies):
+    path = cluster.mount / root / GROUP_PATH
+    path.write_bytes(b"0123")
+    with path.open("r+b", buffering=0) as file:
+        assert os.fstat(file.fileno()).st_size == file.seek(0, os.SEEK_END) == 4
+        file.write(b"4")
+        os.posix_fallocate(file.fileno(), 0, 6)
+    with path.open("ab", buffering=0) as file:
+        file.write(b"6")
+        file.truncate()
+    assert read_copies() == {b"01234\x006"}
+
+    (tmp_path / "sim1/file").write_bytes(b"0")
+    with path.open("r+b", buffering=0) as file:
+        with raises_errno(errno.ESPIPE):
+            file.seek(0, os.SEEK_END)
+        file.seek(os.fstat(file.fileno()).st_size)  # As glibc's fseek.
+        with raises_errno(errno.EIO):
+            file.write(b"x")
+    with path.open("ab", buffering=0) as file:
+        file.write(b"7")
+        with raises_errno(errno.ESPIPE):
+            file.truncate()
+    assert read_copies() == {b"01234\x0067", b"07"}
+
+
+def test_touch_creates_the_missing_members(cluster, root, tmp_path, read_copies):
+    (tmp_path / "sim1/file").touch()
+    subprocess.run(["touch", "--date=@1000000000", cluster.mount / root / GROUP_PATH], check=True)
+    assert read_copies() == {b""}
+    assert {(tmp_path / node / "file").stat().st_mtime for node in NODES} == {1_000_000_000}
+
+
 def test_read_only_open_creates_a_lock_file(cluster, root, tmp_path):
     os.close(os.open(cluster.mount / root / SINGLE_PATH, os.O_RDONLY | os.O_CREAT))
     assert (tmp_path / "sim1/file").exists()

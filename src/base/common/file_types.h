@@ -50,14 +50,20 @@ struct FileVersion {
   TGFS_FIELDS(device_id, inode_number, size, modification_seconds, modification_nanoseconds)
 };
 
+// How a file of `follow/` is read. See docs/files.md.
+enum class CursorMode : uint8_t { kPlain, kResumable, kSnapshot };
+
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t length = UINT64_MAX;
-  bool is_tail = false;     // Selects the last `length` bytes; `offset` is 0.
-  bool is_version = false;  // Selects the encoded FileVersion of a real file instead of its bytes.
+  bool is_tail = false;          // Selects the last `length` bytes; `offset` is 0.
+  bool is_version = false;       // Selects the encoded FileVersion of a real file instead of its bytes.
+  bool is_size = false;          // Selects the size of a real file, in decimal, instead of its bytes.
+  bool is_line_aligned = false;  // A tail that starts inside a line includes the start of that line.
+  CursorMode cursor_mode = CursorMode::kPlain;
 
   bool operator==(const ByteRange&) const = default;
-  TGFS_FIELDS(offset, length, is_tail, is_version)
+  TGFS_FIELDS(offset, length, is_tail, is_version, is_size, is_line_aligned, cursor_mode)
 };
 
 // A flag of `open` for a single real file: writes at consecutive offsets collect a new content, and an empty
@@ -76,8 +82,12 @@ enum class WriteMode : uint8_t {
   kOpen,             // Creates a missing file.
   kOpenExclusively,  // As kOpen, but fails with EEXIST if the name exists. See `creation_token`.
   kResize,           // Sets the size to `offset`.
+  kAllocate,         // As posix_fallocate of `range_size` bytes at `offset`.
   kSync,             // As fsync.
-  kRefuse,           // Fails if the file is one of `refused_files`, or if that list is empty.
+  kSetTime,          // Sets the modification time.
+  kTestLock,         // Fails with EDEADLK if a process has a write lock on `range_size` bytes at `offset`.
+  // Fails if the file is one of `refused_files`, or if it lacks `needs_write_access`, or if neither is given.
+  kRefuse,
 };
 
 // A write at this offset fails in a real file.
@@ -102,11 +112,16 @@ struct WriteRequest {
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
   std::vector<FileVersion> refused_files;
-  uint64_t lease_owner = 0;         // For `ctl`; see LeaseOwner.
-  TimePoint arrival_time = kNever;  // At the node server. Not sent.
+  bool needs_write_access = false;  // For kRefuse.
+  uint64_t range_size = 0;
+  int64_t modification_seconds = 0;
+  int64_t modification_nanoseconds = 0;  // May be UTIME_NOW.
+  uint64_t lease_owner = 0;              // For `ctl`; see LeaseOwner.
+  TimePoint arrival_time = kNever;       // At the node server. Not sent.
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
-              sequence_number, is_continuation, remaining_size, creation_token, refused_files, lease_owner)
+              sequence_number, is_continuation, remaining_size, creation_token, refused_files,
+              needs_write_access, range_size, modification_seconds, modification_nanoseconds, lease_owner)
 };
 
 enum class OpenMode : uint8_t {

@@ -54,10 +54,18 @@ Status set_quorum(std::string_view value, Quorum& quorum) {
                     quote_excerpt(value));
 }
 
+Status set_cursor_mode(std::string_view value, CursorMode& mode) {
+  if (value != "resumable" && value != "snapshot")
+    return make_error(EINVAL, "cursor must be resumable or snapshot, got {}", quote_excerpt(value));
+  mode = value == "snapshot" ? CursorMode::kSnapshot : CursorMode::kResumable;
+  return {};
+}
+
 Status set_option(std::string_view key, std::string value, GroupOptions& options) {
   if (key == "format") return set_format(value, options.format);
   if (key == "timeout") return set_timeout(value, options.timeout);
   if (key == "quorum") return set_quorum(value, options.quorum);
+  if (key == "cursor") return set_cursor_mode(value, options.range.cursor_mode);
   if (key == "max_bytes") return set_byte_count(key, value, options.max_bytes);
   if (key == "offset") return set_byte_count(key, value, options.range.offset);
   if (key == "length" || key == "tail") return set_byte_count(key, value, options.range.length);
@@ -93,6 +101,7 @@ Result<GroupOptions> parse_options(std::span<const std::string_view> items) {
       return forward_error(status);
   }
   options.range.is_tail = has_key("tail");
+  options.range.is_line_aligned = options.range.is_tail && has_key("pattern");
   if (options.range.is_tail && (has_key("offset") || has_key("length"))) {
     return make_error(EINVAL, "option 'tail' conflicts with '{}'", has_key("offset") ? "offset" : "length");
   }

@@ -1,6 +1,7 @@
 #include "protocol/front_end/group_manager.h"
 
 #include "base/common/control_command.h"
+#include "base/common/parsing.h"
 #include "filter/predicate.h"
 #include "protocol/front_end/filter_call.h"
 #include "protocol/front_end/pin_operation.h"
@@ -59,6 +60,16 @@ uint64_t count_request_bytes(const Path& path) {
   for (const PathComponent& component : path.components)
     byte_count += component.is_selector ? 0 : component.text.size();
   return byte_count;
+}
+
+FileContent select_largest_size(Collector& collector, bool is_complete) {
+  uint64_t size = 0;
+  for (const auto& content : collector.get_contents())
+    size = std::max(size, parse_leading_number(content.bytes.view));
+  FileContent result{make_bytes(std::to_string(size))};
+  if (!is_complete || collector.get_contents().size() != 1)
+    result.failure = Error{ESPIPE, "the members have no common size"};
+  return result;
 }
 
 // Covers every option, and `values`.
@@ -449,7 +460,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
   ReadParameters parameters = prepare_read(handle, *open_handle, filters_.get_filter(options.filter).value());
   parameters.will_render = false;
-  const auto finish = [on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
+  const auto finish = [range, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
                           const std::function<void()>& on_end, Result<ReadResult> result) {
     on_end();
     if (!result) return on_done(forward_error(result));
@@ -458,6 +469,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
     const std::vector<ErrorRecord>& errors = accounting.get_errors();
     if (!errors.empty() && accounting.get_members(Outcome::kOk).empty())
       return on_done(tl::unexpected(errors.back().error));
+    if (range.is_size) return on_done(select_largest_size(collector, errors.empty()));
     if (collector.get_contents().size() != 1)
       return on_done(make_error(EISDIR, "the path names several files"));
     const Bytes& bytes = collector.get_contents().front().bytes;

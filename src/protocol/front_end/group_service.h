@@ -131,7 +131,8 @@ class GroupService {
   virtual std::string format_nodes(GroupHandle handle, const NameSet& members) = 0;
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
-  // Returns the unfiltered bytes of a group's only member, or that member's error.
+  // Returns the unfiltered bytes of a group's only member, or that member's error. With `range.is_size`,
+  // returns the largest size of any number of members, and a `failure` unless all have that size.
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;

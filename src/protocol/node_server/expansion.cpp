@@ -186,8 +186,9 @@ class PathWalker {
   }
 
   Result<EntryPointer> find_child(Entry& directory, std::string_view name, size_t depth) const {
-    const bool may_create = options_.mode == OpenMode::kCreate && depth + 1 == path_.components.size();
-    return may_create ? directory.prepare_child(name, blocking_) : directory.find_child(name, blocking_);
+    if (options_.mode != OpenMode::kCreate) return directory.find_child(name, blocking_);
+    return depth + 1 == path_.components.size() ? directory.prepare_child(name, blocking_)
+                                                : directory.prepare_directory(name, blocking_);
   }
 
   // Makes the selected name undecided, unless `error` concerns the whole node.

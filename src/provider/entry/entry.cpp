@@ -33,8 +33,9 @@ Status Entry::write(const WriteRequest& /*request*/, Blocking /*blocking*/) {
 
 Bytes select_range(Bytes content, const ByteRange& range) {
   const uint64_t size = content.view.size();
-  const uint64_t offset = range.is_tail ? size - std::min(size, range.length) : std::min(size, range.offset);
-  content.view = content.view.substr(offset, range.length);
+  uint64_t offset = range.is_tail ? size - std::min(size, range.length) : std::min(size, range.offset);
+  if (range.is_line_aligned && offset < size) offset = content.view.substr(0, offset).rfind('\n') + 1;
+  content.view = content.view.substr(offset, range.is_tail ? size : range.length);
   return content;
 }
 

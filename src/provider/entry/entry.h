@@ -70,6 +70,10 @@ class Entry {
   virtual Result<EntryPointer> find_child(std::string_view name, Blocking blocking);
   // As find_child, but a writable directory returns a missing file as an entry that its first write creates.
   virtual Result<EntryPointer> prepare_child(std::string_view name, Blocking blocking);
+  // As find_child, but `follow/` returns a missing directory as an empty one.
+  virtual Result<EntryPointer> prepare_directory(std::string_view name, Blocking blocking) {
+    return find_child(name, blocking);
+  }
   // Lists numeric names in ascending numeric order.
   virtual Result<std::vector<DirectoryEntry>> list_children(Blocking blocking);
   // Empty unless this is a job's directory, whose children are its ranks.

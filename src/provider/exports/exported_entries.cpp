@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 
 #include "base/common/memory_budget.h"
@@ -18,6 +19,10 @@ struct TreeSettings {
   std::string node_name;
   FileFactory make_file = nullptr;
   bool is_writable = false;
+  std::string root_path;  // As in FileLookup.
+  std::string directory_path;
+
+  bool is_followed() const { return make_file == make_followed_file; }
 };
 
 // A link that is not followed. It is an entry, so that a group names it as a failed member.
@@ -55,7 +60,15 @@ class ExportedDirectory final : public Entry {
     return look_up_child(name, /*may_be_missing=*/true, blocking);
   }
 
+  Result<EntryPointer> prepare_directory(std::string_view name, Blocking blocking) override {
+    Result<EntryPointer> child = find_child(name, blocking);
+    if (child || child.error().code != ENOENT || !settings_.is_followed() || !check_entry_name(name))
+      return child;
+    return make_directory(name, make_missing_location(name));
+  }
+
   Result<Listing> list_children(Blocking blocking) override {
+    if (!location_->inode) return make_not_found_error(location_->name);
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     FileDescriptor descriptor(
         openat(location_->inode->get_descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -94,7 +107,9 @@ class ExportedDirectory final : public Entry {
  private:
   Result<EntryPointer> look_up_child(std::string_view name, bool may_be_missing, Blocking blocking) const {
     const auto look_up_once = [&]() -> Result<EntryPointer> {
-      const Result<LocationPointer> target = resolve_child(location_, name, blocking);
+      const Result<LocationPointer> target = location_->inode || !check_entry_name(name)
+                                                 ? resolve_child(location_, name, blocking)
+                                                 : make_missing_location(name);
       if (target && !(*target)->inode && !may_be_missing) return make_not_found_error(name);
       return make_child(name, target);
     };
@@ -110,9 +125,20 @@ class ExportedDirectory final : public Entry {
       return std::make_shared<RefusedLink>(
           Error{target.error().code == EXDEV ? EACCES : ELOOP, target.error().message});
     }
-    if ((*target)->is_directory()) return std::make_shared<ExportedDirectory>(settings_, *target);
-    return settings_.make_file(
-        {settings_.node_name, settings_.is_writable, location_, std::string(name), *target});
+    if ((*target)->is_directory()) return make_directory(name, *target);
+    return settings_.make_file({settings_.node_name, settings_.is_writable, location_, std::string(name),
+                                *target, settings_.root_path, settings_.directory_path});
+  }
+
+  Result<EntryPointer> make_directory(std::string_view name, LocationPointer location) const {
+    TreeSettings settings = settings_;
+    if (settings.is_followed() && settings.directory_path.append("/").append(name).size() > PATH_MAX)
+      return make_error(ENAMETOOLONG, "the path of a followed file takes at most {} bytes", PATH_MAX);
+    return std::make_shared<ExportedDirectory>(std::move(settings), std::move(location));
+  }
+
+  LocationPointer make_missing_location(std::string_view name) const {
+    return std::make_shared<const Location>(Location{location_, std::string(name), nullptr});
   }
 
   const TreeSettings settings_;
@@ -128,12 +154,11 @@ class ExportsDirectory final : public Directory {
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
-    const auto exported = std::ranges::find(exports_, name, &Export::name);
-    if (exported == exports_.end()) return make_error(ENOENT, "no export is named '{}'", name);
-    Result<LocationPointer> root = resolve_root(exported->directory, blocking);
-    if (!root) return forward_error(root);
-    return std::make_shared<ExportedDirectory>(TreeSettings{node_name_, make_file_, exported->is_writable},
-                                               std::move(*root));
+    return look_up_export(name, /*may_be_missing=*/false, blocking);
+  }
+
+  Result<EntryPointer> prepare_directory(std::string_view name, Blocking blocking) override {
+    return look_up_export(name, /*may_be_missing=*/make_file_ == make_followed_file, blocking);
   }
 
   Result<Listing> list_children(Blocking /*blocking*/) override {
@@ -145,6 +170,18 @@ class ExportsDirectory final : public Directory {
   }
 
  private:
+  Result<EntryPointer> look_up_export(std::string_view name, bool may_be_missing, Blocking blocking) const {
+    const auto exported = std::ranges::find(exports_, name, &Export::name);
+    if (exported == exports_.end()) return make_error(ENOENT, "no export is named '{}'", name);
+    Result<LocationPointer> root = resolve_root(exported->directory, blocking);
+    if (!root && root.error().code == ENOENT && may_be_missing)
+      root = std::make_shared<const Location>(Location{nullptr, exported->directory, nullptr});
+    if (!root) return forward_error(root);
+    TreeSettings settings{node_name_, make_file_, exported->is_writable};
+    if (settings.is_followed()) settings.root_path = exported->directory;
+    return std::make_shared<ExportedDirectory>(std::move(settings), std::move(*root));
+  }
+
   const std::string node_name_;
   std::vector<Export> exports_;
   const FileFactory make_file_;
@@ -155,8 +192,13 @@ class ExportsDirectory final : public Directory {
 uint64_t ExportedEntry::get_ordering_key() const {
   constexpr uint64_t kFileKeyBit = uint64_t{1} << 63;  // Keeps these keys apart from those of processes.
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-  const struct stat& directory = lookup_.target->parent->inode->get_status();
-  const uint64_t directory_hash = (directory.st_dev * kMultiplier + directory.st_ino) * kMultiplier;
+  uint64_t directory_hash = 0;
+  if (const InodePointer& directory = lookup_.target->parent->inode) {
+    directory_hash =
+        (directory->get_status().st_dev * kMultiplier + directory->get_status().st_ino) * kMultiplier;
+  } else {
+    directory_hash = std::hash<std::string>()(lookup_.root_path + lookup_.directory_path);
+  }
   return (directory_hash ^ std::hash<std::string>()(lookup_.target->name)) | kFileKeyBit;
 }
 

@@ -17,6 +17,9 @@ struct FileLookup {
   LocationPointer directory;
   std::string name;
   LocationPointer target;  // Where `name` leads. The file may be missing.
+  // Only in `follow/`: the export's directory, and the path from it to `directory`, without resolved links.
+  std::string root_path;
+  std::string directory_path;
 };
 
 // The base class of the three kinds of file.

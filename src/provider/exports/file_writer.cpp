@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/common/file_version.h"
+#include "provider/entry/basic_entries.h"
 
 namespace tgfs {
 namespace {
@@ -23,10 +24,25 @@ bool has_creation_token(const Inode& inode, uint64_t token) {
          std::cmp_equal(status.st_atim.tv_sec, token);
 }
 
+// Where the file system cannot allocate, only extends the file: glibc's emulation could overwrite a job's
+// write.
+Status allocate_range(const FileDescriptor& file, uint64_t offset, uint64_t size) {
+  if (fallocate(file.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) return {};
+  if (errno == ENOSPC) return make_error(EINPROGRESS, "fallocate: no space for {} bytes", size);
+  if (errno != EOPNOTSUPP) return make_system_error("fallocate");
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return make_system_error("fstat");
+  if (std::cmp_greater_equal(status.st_size, offset + size)) return {};
+  return ftruncate(file.get(), static_cast<off_t>(offset + size)) == 0 ? Status()
+                                                                       : make_system_error("ftruncate");
+}
+
 }  // namespace
 
 Status FileWriter::apply_request(const WriteRequest& request) {
   if (request.mode == WriteMode::kSync) return sync_file();
+  if (request.mode == WriteMode::kSetTime) return set_modification_time(request);
+  if (request.mode == WriteMode::kTestLock) return test_lock(request);
   if (request.mode == WriteMode::kRefuse) return check_refused_files(request);
   if (request.mode == WriteMode::kOpenExclusively) return create_exclusively(request);
   if (!request.is_continuation) {
@@ -91,6 +107,9 @@ Status FileWriter::write_in_place(const WriteRequest& request, std::string_view 
   if (std::exchange(has_creation_token_, false)) set_access_time(*file, {0, UTIME_NOW});
   if (request.mode == WriteMode::kResize && ftruncate(file->get(), static_cast<off_t>(offset)) != 0)
     return make_system_error("ftruncate");
+  if (request.mode == WriteMode::kAllocate) {
+    if (Status status = allocate_range(*file, offset, request.range_size); !status) return status;
+  }
   if (Status status = write_at_offset(file->get(), data, is_append ? 0 : offset); !status)
     return should_truncate ? make_error(EINPROGRESS, "{}, after the truncation", status.error().message)
                            : status;
@@ -156,12 +175,49 @@ Status FileWriter::pin_new_file(const Inode& directory, const std::string& name,
 }
 
 Status FileWriter::check_refused_files(const WriteRequest& request) const {
-  if (request.refused_files.empty())
+  if (request.refused_files.empty() && !request.needs_write_access)
     return make_error(EBUSY, "not truncated, because the group is partial and has no explicit quorum");
+  if (Status status = request.needs_write_access ? check_write_access(request) : Status(); !status)
+    return status;
   if (!file_.get_inode()) return {};
   const FileVersion version = make_file_version(file_.get_inode()->get_status());
   if (std::ranges::none_of(request.refused_files, std::bind_front(is_same_file, version))) return {};
   return make_error(EBUSY, "the caller has opened the file for reading through another path");
+}
+
+// A member of another type never takes a write, so only a copy, which ends at its first error, is refused for
+// it.
+Status FileWriter::check_write_access(const WriteRequest& request) const {
+  if (!lookup_.is_writable) return make_read_only_error();
+  const InodePointer& inode = file_.get_inode();
+  if (!inode) {
+    const bool can_create = faccessat(lookup_.target->parent->inode->get_descriptor(), ".", W_OK, 0) == 0;
+    return can_create ? Status() : make_system_error("create");
+  }
+  if (!S_ISREG(inode->get_status().st_mode) && request.refused_files.empty()) return {};
+  return inode->open_file(O_WRONLY, Blocking::kAllowed).map([](const FileDescriptor& /*file*/) {});
+}
+
+Status FileWriter::set_modification_time(const WriteRequest& request) const {
+  if (!file_.get_inode()) return make_not_found_error(lookup_.name);
+  const timespec time{request.modification_seconds, request.modification_nanoseconds};
+  // Only the owner may set one time alone.
+  const std::array<timespec, 2> times{time.tv_nsec == UTIME_NOW ? time : timespec{0, UTIME_OMIT}, time};
+  const std::string path = fmt::format("/proc/self/fd/{}", file_.get_inode()->get_descriptor());
+  return utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0 ? Status() : make_system_error("utimensat");
+}
+
+Status FileWriter::test_lock(const WriteRequest& request) const {
+  if (!file_.get_inode()) return {};
+  const Result<FileDescriptor> file = file_.get_inode()->open_file(O_RDONLY, Blocking::kAllowed);
+  if (!file) return forward_error(file);
+  struct flock lock {};
+  lock.l_type = F_RDLCK;
+  lock.l_start = static_cast<off_t>(request.offset);
+  lock.l_len = static_cast<off_t>(request.range_size);
+  // A file system without locks has no conflict.
+  if (fcntl(file->get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+  return make_error(EDEADLK, "process {} has a write lock", lock.l_pid);
 }
 
 Status FileWriter::sync_file() const {

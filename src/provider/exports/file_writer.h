@@ -32,6 +32,9 @@ class FileWriter {
   Status create_exclusively(const WriteRequest& request);
   Status pin_new_file(const Inode& directory, const std::string& name, const FileDescriptor& file);
   Status check_refused_files(const WriteRequest& request) const;
+  Status check_write_access(const WriteRequest& request) const;
+  Status set_modification_time(const WriteRequest& request) const;
+  Status test_lock(const WriteRequest& request) const;
   Status sync_file() const;
 
   const FileLookup& lookup_;

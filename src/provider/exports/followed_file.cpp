@@ -1,67 +1,19 @@
 // A file of `follow/`: a cursor into a growing log, which advances only when the reader acknowledges a batch.
 // A read may be repeated by the overlay and its reply may be lost, so a read alone never consumes a line.
 // docs/files.md describes the protocol.
-#include <algorithm>
-#include <deque>
 #include <optional>
 
 #include "base/common/lines.h"
 #include "base/common/memory_budget.h"
+#include "base/common/parsing.h"
 #include "base/sets/name_set.h"
 #include "provider/entry/basic_entries.h"
-#include "provider/exports/exported_entries.h"
+#include "provider/exports/followed_log.h"
 
 namespace tgfs {
 namespace {
 
-constexpr uint64_t kMaxBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kSmallBatchBytes = 2048;
-constexpr uint64_t kScanBlockBytes = 8192;
-constexpr uint64_t kFingerprintBytes = 128;
-// Each takes a descriptor.
-constexpr size_t kMaxSuccessorCount = 1024;
-
-struct Cursor {
-  InodePointer inode;  // Null until the file exists.
-  uint64_t offset = 0;
-  // The bytes before `offset`. They reveal a file that was truncated and has grown again.
-  std::string fingerprint;
-};
-
-struct Batch {
-  std::string text;  // Whole lines, then the unterminated line at the end of the file.
-  Cursor end;        // After the whole lines.
-  bool has_more = false;
-
-  bool has_lines() const { return text.find('\n') != std::string::npos; }
-};
-
-// Returns the offset of the last `line_count` lines. If that is 0, an unterminated line is still kept whole.
-Result<uint64_t> find_last_lines(FileReader& reader, uint64_t line_count) {
-  uint64_t end = reader.get_size() - (line_count > 0 && reader.get_size() > 0 ? 1 : 0);
-  while (end > 0) {
-    const uint64_t begin = end - std::min(end, kScanBlockBytes);
-    const Result<std::string> block = reader.read_bytes(begin, end - begin);
-    if (!block) return forward_error(block);
-    for (size_t index = block->size(); index > 0; --index) {
-      if ((*block)[index - 1] == '\n' && line_count-- <= 1) return begin + index;
-    }
-    end = begin;
-  }
-  return 0;
-}
-
-Result<Cursor> find_start(const InodePointer& inode, const ByteRange& range, Blocking blocking) {
-  if (!inode || !range.is_tail) return Cursor{inode};
-  Result<FileReader> reader = FileReader::open_inode(*inode, blocking);
-  if (!reader) return forward_error(reader);
-  const Result<uint64_t> offset = find_last_lines(*reader, range.length);
-  if (!offset) return forward_error(offset);
-  const uint64_t length = std::min(*offset, kFingerprintBytes);
-  return reader->read_bytes(*offset - length, length).map([&](const std::string& fingerprint) {
-    return Cursor{inode, *offset, fingerprint};
-  });
-}
 
 // A batch stays until it is acknowledged, so large ones leave most of the budget to reads and to small
 // batches.
@@ -72,28 +24,13 @@ Result<uint64_t> reserve_batch(MemoryReservation& memory) {
   return memory.resize(kSmallBatchBytes).map([] { return kSmallBatchBytes; });
 }
 
-// Returns ENOBUFS if the first line needs a `max_size` of kMaxBatchBytes.
-Result<Batch> read_batch(const Cursor& cursor, uint64_t max_size, Blocking blocking) {
-  Result<FileReader> reader = FileReader::open_inode(*cursor.inode, blocking);
-  if (!reader) return forward_error(reader);
-  const size_t begin = cursor.fingerprint.size();
-  const Result<std::string> bytes = reader->read_bytes(cursor.offset - begin, begin + max_size);
-  if (!bytes) return forward_error(bytes);
-  if (!bytes->starts_with(cursor.fingerprint)) return read_batch({cursor.inode}, max_size, blocking);
-
-  Batch batch{.text = bytes->substr(begin), .has_more = bytes->size() == begin + max_size};
-  size_t length = batch.text.rfind('\n') + 1;
-  if (batch.has_more && length == 0) {  // A line longer than a batch is split.
-    if (max_size < kMaxBatchBytes) return make_error(ENOBUFS, "a line exceeds max_size {}", max_size);
-    length = batch.text.size();
-    batch.text += '\n';
-  } else if (batch.has_more) {
-    batch.text.resize(length);
-  }
-  const size_t fingerprint_length = std::min(begin + length, kFingerprintBytes);
-  batch.end = {cursor.inode, cursor.offset + length,
-               bytes->substr(begin + length - fingerprint_length, fingerprint_length)};
-  return batch;
+// Removes a number and the space after it from `line`.
+Result<uint64_t> take_number(std::string_view& line) {
+  const std::string_view word = line.substr(0, line.find(' '));
+  const std::optional<uint64_t> number = parse_unsigned<uint64_t>(word);
+  if (!number) return make_error(EINVAL, "expected a number, got {:?}", word.substr(0, 128));
+  line.remove_prefix(std::min(line.size(), word.size() + 1));
+  return *number;
 }
 
 class FollowedFile final : public ExportedEntry {
@@ -104,120 +41,117 @@ class FollowedFile final : public ExportedEntry {
   Attributes get_attributes() const override { return kWritableFileAttributes; }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
-    if (!cursor_) {
-      Result<Cursor> start = find_start(get_lookup().target->inode, range, blocking);
-      if (!start) return forward_error(start);
-      cursor_ = std::move(*start);
+    LogReader reader(blocking);
+    const Status pinned = log_.pin_successor(blocking);
+    if (!pinned && pinned.error().code == EWOULDBLOCK) return forward_error(pinned);
+    if (!log_.has_started()) {
+      const Status status = saved_position_ ? log_.start_at_position(*saved_position_, reader)
+                                            : log_.start_at_range(range, reader);
+      if (!status) return forward_error(status);
     }
-    const Status pinned = pin_successor(blocking);
-    if (pending_ && (pinned || pinned.error().code != EWOULDBLOCK)) return pending_->content;
-    if (!pinned) return forward_error(pinned);
+    if (pending_) return pending_->content;
     const auto memory = std::make_shared<MemoryReservation>(get_process_budget(), MemoryUse::kRead);
-    const Result<Batch> batch =
-        reserve_batch(*memory).and_then([&](uint64_t size) { return read_next_batch(size, blocking); });
+    Result<FollowedLog::Batch> batch =
+        reserve_batch(*memory).and_then([&](uint64_t size) { return log_.read_batch(size, reader); });
     // The line waits until other batches are acknowledged.
     if (!batch && batch.error().code == ENOBUFS) return make_bytes(fmt::format("{} more\n", round_));
     if (!batch) return forward_error(batch);
-    Bytes content = make_bytes(fmt::format("{}{}\n{}", round_, batch->has_more ? " more" : "", batch->text));
+    const bool has_lines = batch->text.find('\n') != std::string::npos;
+    if (!pinned && !has_lines && !batch->has_more) return forward_error(pinned);
+    const std::string fields =
+        range.cursor_mode == CursorMode::kResumable ? format_fields(*batch, has_lines) : "";
+    Bytes content =
+        make_bytes(fmt::format("{}{}{}\n{}", round_, fields, batch->has_more ? " more" : "", batch->text));
     memory->force_size(content.view.size());
     content = attach_reservation(std::move(content), memory);
-    if (batch->has_lines()) {
-      pending_ = {round_, content, batch->end};
+    if (has_lines || !fields.empty()) {
+      pending_ = {round_, content, std::move(batch->end)};
     } else {
-      move_cursor(batch->end);
+      log_.set_position(std::move(batch->end));
     }
     return content;
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
     // An empty write is the poll of a reader that cannot take more lines yet.
-    if (request.data.empty()) return cursor_ ? pin_successor(blocking) : Status();
-    std::optional<uint32_t> next_round;
+    if (request.data.empty()) return has_data(request.mode) ? log_.pin_successor(blocking) : Status();
+    std::optional<uint64_t> next_round;
+    std::optional<SavedPosition> saved_position;
     bool is_acknowledged = false;
     Status status = for_each_field(request.data, '\n', [&](std::string_view line) -> Status {
       if (line.empty()) return {};
-      const std::optional<uint32_t> round = parse_numeric_name(line.substr(0, line.find(' ')));
-      if (!round)
-        return make_error(EINVAL, "expected a round number, got {:?}", line.substr(0, kFingerprintBytes));
+      if (consume_prefix(line, "resume ")) return parse_position(line, saved_position);
+      const Result<uint64_t> round = take_number(line);
+      if (!round) return forward_error(round);
       if (!next_round) {
-        next_round = round;
-      } else if (pending_ && round == pending_->round) {
-        const Result<NameSet> nodes = NameSet::parse(line.substr(line.find(' ') + 1));
-        if (!nodes) return forward_error(nodes);
-        is_acknowledged |= nodes->contains(get_lookup().node_name);
+        next_round = *round;
+      } else if (pending_ && *round == pending_->round) {
+        return has_own_name(line).map([&](bool is_named) { is_acknowledged |= is_named; });
       }
       return {};
     });
     if (!status) return status;
     if (next_round <= round_)
       return make_error(EINVAL, "the next round must exceed {}, got {}", round_, next_round.value_or(0));
+    if (saved_position && log_.has_started())
+      return make_error(EINVAL, "'resume' must precede the first read");
     round_ = *next_round;
-    if (is_acknowledged) move_cursor(std::exchange(pending_, std::nullopt)->end);
+    if (saved_position) saved_position_ = saved_position;
+    if (is_acknowledged) {
+      log_.set_position(std::exchange(pending_, std::nullopt)->end);
+      has_sent_position_ = true;
+    }
     return {};
   }
 
  private:
   struct PendingBatch {
-    uint32_t round = 0;
+    uint64_t round = 0;
     Bytes content;
-    Cursor end;
+    FollowedLog::Position end;
   };
 
-  // Pins the file that has the name now, so that it is read in its turn even if it loses the name before
-  // then.
-  Status pin_successor(Blocking blocking) {
-    const Result<LocationPointer> location =
-        resolve_child(get_lookup().directory, get_lookup().name, blocking);
-    if (!location) return forward_error(location);
-    const InodePointer& inode = (*location)->inode;
-    if (!inode || successors_.size() == kMaxSuccessorCount) return {};
-    const auto is_known = [&](const InodePointer& other) { return other && other->is_same_file(*inode); };
-    if (!is_known(cursor_->inode) && std::ranges::none_of(successors_, is_known))
-      successors_.push_back(inode);
-    return {};
+  Result<bool> has_own_name(std::string_view nodes) const {
+    return NameSet::parse(nodes).map(
+        [this](const NameSet& names) { return names.contains(get_lookup().node_name); });
   }
 
-  void move_cursor(Cursor cursor) {
-    const auto position = std::ranges::find(successors_, cursor.inode);
-    if (position != successors_.end()) successors_.erase(successors_.begin(), position + 1);
-    cursor_ = std::move(cursor);
-  }
-
-  // Returns the file to read after the cursor's, or null. A writer keeps appending to a rotated file until it
-  // reopens the name, so an empty file is not yet a successor.
-  Result<InodePointer> find_successor(Blocking blocking) const {
-    for (const InodePointer& inode : successors_) {
-      if (!cursor_->inode) return inode;
-      if (!S_ISREG(inode->get_status().st_mode)) continue;
-      const Result<FileReader> reader = FileReader::open_inode(*inode, blocking);
-      if (!reader) return forward_error(reader);
-      if (reader->get_size() > 0) return inode;
+  // Parses `INODE OFFSET CHECKSUM NODES`, and sets `result` if this node is among NODES.
+  Status parse_position(std::string_view line, std::optional<SavedPosition>& result) const {
+    SavedPosition position;
+    for (uint64_t* field : {&position.inode_number, &position.offset, &position.checksum}) {
+      const Result<uint64_t> number = take_number(line);
+      if (!number) return forward_error(number);
+      *field = *number;
     }
-    return nullptr;
+    return has_own_name(line).map([&](bool is_named) {
+      if (is_named) result = position;
+    });
   }
 
-  Result<Batch> read_next_batch(uint64_t max_size, Blocking blocking) const {
-    // The successor is looked up first: whatever was written before it began is then in the old file.
-    const Result<InodePointer> successor = find_successor(blocking);
-    if (!successor) return forward_error(successor);
-    if (!cursor_->inode && !*successor) return make_not_found_error(get_lookup().name);
-    Result<Batch> batch = cursor_->inode ? read_batch(*cursor_, max_size, blocking) : Batch();
-    if (!batch || !*successor) return batch;
-    if (batch->text.empty()) {
-      return read_batch({*successor}, max_size, blocking).map([&](Batch first) {
-        first.has_more |= *successor != successors_.back();
-        return first;
-      });
+  // Returns the header's fields for CursorMode::kResumable. A position is relative where it can be, so that
+  // the equal batches of several nodes still merge.
+  std::string format_fields(const FollowedLog::Batch& batch, bool has_lines) const {
+    const LogCursor& start = log_.get_cursor();
+    const LogCursor& end = batch.end.cursor;
+    std::string fields;
+    if (!has_sent_position_ || end.inode != start.inode || !batch.end.gaps.empty()) {
+      fields = fmt::format(" inode={} offset={}", end.inode->get_status().st_ino, end.offset);
+    } else if (has_lines) {
+      fields = fmt::format(" advance={}", end.offset - start.offset);
+    } else {
+      return "";
     }
-    if (!batch->has_lines()) *batch = {batch->text + '\n', {*successor}};
-    batch->has_more = true;
-    return batch;
+    fields += fmt::format(" checksum={}", compute_checksum(end));
+    for (const std::string_view gap : batch.end.gaps) fields += fmt::format(" gap={}", gap);
+    return fields;
   }
 
-  uint32_t round_ = 0;
-  std::optional<Cursor> cursor_;  // Set by the first read.
+  FollowedLog log_{get_lookup()};
+  uint64_t round_ = 0;
+  std::optional<SavedPosition> saved_position_;
   std::optional<PendingBatch> pending_;
-  std::deque<InodePointer> successors_;  // The files that have had the name after the cursor's, in order.
+  bool has_sent_position_ = false;
 };
 
 }  // namespace

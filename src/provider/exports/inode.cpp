@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <system_error>
 #include <thread>
 
@@ -94,6 +95,16 @@ bool Inode::is_same_file(const Inode& other) const {
   return status_.st_dev == other.status_.st_dev && status_.st_ino == other.status_.st_ino;
 }
 
+bool Inode::is_pseudo_file() const {
+  constexpr std::array<int64_t, 7> kTypes{PROC_SUPER_MAGIC,    SYSFS_MAGIC,   CGROUP_SUPER_MAGIC,
+                                          CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC, TRACEFS_MAGIC,
+                                          SECURITYFS_MAGIC};
+  if (is_local_ || status_.st_blocks != 0) return false;
+  if (struct statfs status{}; file_system_type_ == 0 && fstatfs(descriptor_.get(), &status) == 0)
+    file_system_type_ = status.f_type;
+  return std::ranges::find(kTypes, file_system_type_.load()) != kTypes.end();
+}
+
 Result<InodePointer> Inode::pin_child(const std::string& name, Blocking blocking) const {
   Result<InodePointer> child = pin_path(descriptor_.get(), name, O_NOFOLLOW, blocking);
   if (!child || (*child)->is_local_ || !S_ISDIR((*child)->status_.st_mode)) return child;
@@ -127,6 +138,7 @@ FileReader::FileReader(FileDescriptor file, uint64_t size, Blocking blocking)
 
 Result<std::string> FileReader::read_bytes(uint64_t offset, uint64_t length) {
   const uint64_t expected_length = std::min(length, size_ - std::min(size_, offset));
+  if (loaded_content_) return loaded_content_->substr(std::min(size_, offset), expected_length);
   if (blocking_ == Blocking::kForbidden) return read_cached_bytes(offset, expected_length);
   // The size is only a hint: a file of procfs or sysfs does not report its own.
   std::string content(std::min(length, expected_length + kPageBytes), '\0');
@@ -141,6 +153,30 @@ Result<std::string> FileReader::read_bytes(uint64_t offset, uint64_t length) {
   }
   content.resize(size);
   return content;
+}
+
+Status FileReader::load_content() {
+  Result<std::string> content = read_bytes(0, kMaxReadBytes);
+  if (!content) return forward_error(content);
+  if (content->size() == kMaxReadBytes)
+    return make_error(EFBIG, "the file reports no size and has at least {} bytes", kMaxReadBytes);
+  size_ = content->size();
+  loaded_content_ = std::move(*content);
+  return {};
+}
+
+Result<uint64_t> FileReader::find_line_start(uint64_t end, uint64_t newline_count, uint64_t min_offset) {
+  constexpr uint64_t kBlockBytes = 8192;
+  while (end > min_offset) {
+    const uint64_t begin = end - std::min(end - min_offset, kBlockBytes);
+    const Result<std::string> block = read_bytes(begin, end - begin);
+    if (!block) return forward_error(block);
+    for (size_t index = block->size(); index > 0; --index) {
+      if ((*block)[index - 1] == '\n' && newline_count-- <= 1) return begin + index;
+    }
+    end = begin;
+  }
+  return min_offset;
 }
 
 Result<std::string> FileReader::read_cached_bytes(uint64_t offset, uint64_t length) {

@@ -3,8 +3,10 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/common/file_descriptor.h"
@@ -36,6 +38,9 @@ class Inode {
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
   bool is_same_file(const Inode& other) const;
+  // Whether the kernel generates the content at each read, as in procfs. Its size is then nominal. Blocks
+  // only where open_file would.
+  bool is_pseudo_file() const;
 
   // Pins `name` in this directory. Follows no symbolic link, and triggers an automount.
   Result<InodePointer> pin_child(const std::string& name, Blocking blocking) const;
@@ -46,6 +51,7 @@ class Inode {
   FileDescriptor descriptor_;
   struct stat status_;
   bool is_local_;
+  mutable std::atomic<int64_t> file_system_type_ = 0;  // 0 until is_pseudo_file needs it.
 };
 
 // Reads a file during one operation.
@@ -57,6 +63,10 @@ class FileReader {
   uint64_t get_size() const { return size_; }
   // Returns fewer than `length` bytes only at the end of the file.
   Result<std::string> read_bytes(uint64_t offset, uint64_t length);
+  // Reads a pseudo file into memory, so that the size is right and all reads see one version.
+  Status load_content();
+  // Returns the offset after the `newline_count`th newline before `end`, or else `min_offset`.
+  Result<uint64_t> find_line_start(uint64_t end, uint64_t newline_count, uint64_t min_offset = 0);
 
  private:
   FileReader(FileDescriptor file, uint64_t size, Blocking blocking);
@@ -66,6 +76,7 @@ class FileReader {
   uint64_t size_;
   Blocking blocking_;
   uint64_t cached_byte_count_ = 0;
+  std::optional<std::string> loaded_content_;
 };
 
 // Runs `cleanup` on a new thread, for a destructor that must not block.

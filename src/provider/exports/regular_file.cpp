@@ -18,6 +18,15 @@ tl::unexpected<Error> make_too_large_error() {
                     kMaxReadBytes);
 }
 
+// Returns the offset at which `range` starts in a file whose size is not nominal.
+Result<uint64_t> find_range_start(FileReader& reader, const ByteRange& range) {
+  constexpr uint64_t kMaxLineBytes = uint64_t{1} << 20;
+  if (!range.is_tail) return range.offset;
+  const uint64_t offset = reader.get_size() - std::min(reader.get_size(), range.length);
+  if (!range.is_line_aligned || range.length == 0) return offset;
+  return reader.find_line_start(offset, 1, offset - std::min(offset, kMaxLineBytes));
+}
+
 Result<Bytes> read_range(FileReader& reader, const ByteRange& range) {
   const uint64_t size = reader.get_size();
   if (range.is_tail && size <= kMaxNominalSize) {
@@ -40,8 +49,10 @@ Status visit_whole_content(const Result<Bytes>& content, const PartVisitor& visi
 Status visit_parts(FileReader& reader, const ByteRange& range, Blocking blocking, const PartVisitor& visit) {
   const uint64_t size = reader.get_size();
   if (size <= kMaxNominalSize) return visit_whole_content(read_range(reader, range), visit);
-  const uint64_t begin = range.is_tail ? size - std::min(size, range.length) : std::min(size, range.offset);
-  const uint64_t length = std::min(range.length, size - begin);
+  const Result<uint64_t> start = find_range_start(reader, range);
+  if (!start) return forward_error(start);
+  const uint64_t begin = std::min(size, *start);
+  const uint64_t length = range.is_tail ? size - begin : std::min(range.length, size - begin);
   if (blocking == Blocking::kForbidden && length > kMaxNonBlockingReadBytes) return make_would_block_error();
   for (uint64_t offset = 0; offset < length; offset += kMaxPartBytes) {
     const uint64_t part_length = std::min(kMaxPartBytes, length - offset);
@@ -70,25 +81,25 @@ class RegularFile final : public ExportedEntry {
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
-    if (range.is_version) {
-      return file_.get_inode()->read_status(blocking).map(
-          [](const struct stat& status) { return make_bytes(encode_value(make_file_version(status))); });
+    if (range.is_version || range.is_size) {
+      return file_.get_inode()->read_status(blocking).map([&](const struct stat& status) {
+        return make_bytes(range.is_size ? std::to_string(status.st_size)
+                                        : encode_value(make_file_version(status)));
+      });
     }
-    Result<FileReader> reader = FileReader::open_inode(*file_.get_inode(), blocking);
-    if (!reader) return forward_error(reader);
-    return read_range(*reader, range);
+    return use_reader(range, blocking, [&](FileReader& reader) { return read_range(reader, range); });
   }
 
   Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit) override {
-    if (range.is_version) return visit_whole_content(read(range, blocking), visit);
+    if (range.is_version || range.is_size) return visit_whole_content(read(range, blocking), visit);
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
-    Result<FileReader> reader = FileReader::open_inode(*file_.get_inode(), blocking);
-    if (!reader) return forward_error(reader);
-    return visit_parts(*reader, range, blocking, visit);
+    return use_reader(range, blocking,
+                      [&](FileReader& reader) { return visit_parts(reader, range, blocking, visit); });
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
-    const bool has_effect = request.mode != WriteMode::kSync && request.mode != WriteMode::kRefuse;
+    const bool has_effect = request.mode != WriteMode::kSync && request.mode != WriteMode::kRefuse &&
+                            request.mode != WriteMode::kTestLock;
     if (has_effect && !get_lookup().is_writable) return make_read_only_error();
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     if (!writer_) writer_ = std::make_unique<FileWriter>(get_lookup(), file_);
@@ -96,6 +107,19 @@ class RegularFile final : public ExportedEntry {
   }
 
  private:
+  // A pseudo file keeps its descriptor, because the kernel continues one version of the content only there.
+  template <typename Function>
+  auto use_reader(const ByteRange& range, Blocking blocking, const Function& read_content)
+      -> std::invoke_result_t<Function, FileReader&> {
+    if (pseudo_file_reader_ && blocking == Blocking::kForbidden) return make_would_block_error();
+    if (pseudo_file_reader_ && range.offset > 0) return read_content(*pseudo_file_reader_);
+    Result<FileReader> reader = FileReader::open_inode(*file_.get_inode(), blocking);
+    if (!reader) return forward_error(reader);
+    return read_content(file_.get_inode()->is_pseudo_file() ? pseudo_file_reader_.emplace(std::move(*reader))
+                                                            : *reader);
+  }
+
+  std::optional<FileReader> pseudo_file_reader_;
   PinnedFile file_{get_ordering_key(), get_lookup().target->inode};
   std::unique_ptr<FileWriter> writer_;
 };

@@ -13,6 +13,7 @@ struct Registry {
   std::mutex mutex;
   std::condition_variable has_changed;
   std::map<std::string, InodePointer> directories_by_name;
+  size_t orphan_removal_count = 0;  // Of the running ones.
   bool is_closed = false;
 };
 
@@ -39,6 +40,7 @@ void remove_file_at_exit(const std::string& name, const Inode& directory, TimePo
                                       [&] { return !registry.directories_by_name.contains(name); }))
       return;
   }
+  if (Clock::now() < deadline) remove_temporary_record(name);
   release_name(name);
 }
 
@@ -49,22 +51,39 @@ Result<std::unique_ptr<TemporaryName>> TemporaryName::reserve_in(InodePointer di
   if (getentropy(&random_number, sizeof random_number) != 0) return make_system_error("getentropy");
   std::string text = fmt::format(".tgfs-{:016x}", random_number);
   Registry& registry = get_registry();
-  const std::scoped_lock lock(registry.mutex);
+  std::unique_lock lock(registry.mutex);
   if (registry.is_closed) return make_error(ESHUTDOWN, "the session is ending");
   registry.directories_by_name[text] = directory;
+  lock.unlock();
   return std::unique_ptr<TemporaryName>(new TemporaryName(std::move(directory), std::move(text)));
 }
 
 TemporaryName::TemporaryName(InodePointer directory, std::string text)
-    : directory_(std::move(directory)), text_(std::move(text)) {}
+    : directory_(std::move(directory)), text_(std::move(text)), record_(std::in_place, *directory_, text_) {}
 
 TemporaryName::~TemporaryName() {
   unlinkat(directory_->get_descriptor(), text_.c_str(), 0);
+  record_.reset();
   release_name(text_);
+}
+
+void start_orphan_removal() {
+  if (!has_temporary_records()) return;
+  Registry& registry = get_registry();
+  std::unique_lock lock(registry.mutex);
+  ++registry.orphan_removal_count;
+  lock.unlock();
+  run_detached([&registry] {
+    remove_orphaned_files();
+    const std::scoped_lock end_lock(registry.mutex);
+    --registry.orphan_removal_count;
+    registry.has_changed.notify_all();
+  });
 }
 
 void remove_temporary_files(Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
+  start_orphan_removal();
   Registry& registry = get_registry();
   std::unique_lock lock(registry.mutex);
   registry.is_closed = true;
@@ -73,7 +92,9 @@ void remove_temporary_files(Duration timeout) {
   for (const auto& entry : entries)
     run_detached([entry, deadline] { remove_file_at_exit(entry.first, *entry.second, deadline); });
   lock.lock();
-  registry.has_changed.wait_until(lock, deadline, [&] { return registry.directories_by_name.empty(); });
+  registry.has_changed.wait_until(lock, deadline, [&] {
+    return registry.directories_by_name.empty() && registry.orphan_removal_count == 0;
+  });
 }
 
 }  // namespace tgfs

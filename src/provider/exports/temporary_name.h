@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/common/time.h"
-#include "provider/exports/inode.h"
+#include "provider/exports/temporary_record.h"
 
 namespace tgfs {
 
@@ -26,10 +26,14 @@ class TemporaryName {
 
   const InodePointer directory_;
   const std::string text_;
+  std::optional<TemporaryRecord> record_;
 };
 
-// Removes the files of all reserved names, and refuses further reservations. Waits at most `timeout` for a
-// hung file system.
+// Starts a thread that removes the temporary files of this host's crashed node servers, if there are any.
+void start_orphan_removal();
+
+// Removes the files of all reserved names and those of crashed node servers, and refuses further
+// reservations. Waits at most `timeout` for a hung file system.
 void remove_temporary_files(Duration timeout);
 
 }  // namespace tgfs

@@ -4,6 +4,7 @@
 #include "base/common/parsing.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/exported_entries.h"
+#include "provider/exports/pinned_file.h"
 #include "provider/exports/staged_file.h"
 
 namespace tgfs {
@@ -62,7 +63,8 @@ class UploadedFile final : public ExportedEntry {
     remaining_size_ -= data.size();
     Status status = staged_->append_data(data);
     if (!status || remaining_size_ > 0) return status;
-    return staged_->install_file([](const InodePointer&) {});
+    return staged_->install_file(
+        [&](const InodePointer& inode) { file_.record_replacement(inode, request.arrival_time); });
   }
 
   Status start_upload(std::string_view& data) {
@@ -75,6 +77,7 @@ class UploadedFile final : public ExportedEntry {
     return {};
   }
 
+  PinnedFile file_{get_ordering_key(), nullptr};  // Moves later opens of `files/` to the new file.
   Status status_;
   uint64_t next_offset_ = 0;
   uint64_t remaining_size_ = 0;

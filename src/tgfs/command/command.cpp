@@ -8,6 +8,28 @@
 #include "base/common/text.h"
 
 namespace tgfs {
+namespace {
+
+// CLI11 drops the argument `++`, and ends the subcommand there. No real argument has a null character.
+constexpr std::string_view kEscapedPlusPlus("++\0", 3);
+
+// Restores `++`, and removes the leading zeros of an integer, which CLI11 would read as octal.
+void add_value_corrections(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    const std::string type_name = option->get_type_name();
+    const bool is_integer = type_name.starts_with("UINT") || type_name.starts_with("INT");
+    option->transform([is_integer](std::string value) {
+      if (value == kEscapedPlusPlus) value.pop_back();
+      if (is_integer && !value.empty() && value.find_first_not_of("0123456789") == std::string::npos)
+        value.erase(0, std::min(value.find_first_not_of('0'), value.size() - 1));
+      return value;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands(nullptr)) add_value_corrections(*subcommand);
+}
+
+}  // namespace
 
 CommandLine::CommandLine()
     : application_("Treats thousands of remote processes and files as one group.", "tgfs") {
@@ -37,8 +59,14 @@ CLI::App& CommandLine::add_command(const std::string& name, const std::string& d
 }
 
 ExitStatus CommandLine::run(int argument_count, const char* const* arguments) {
+  std::vector<std::string> reversed_arguments;
+  for (int index = argument_count - 1; index > 0; --index) {
+    const std::string_view argument = arguments[index];
+    reversed_arguments.emplace_back(argument == "++" ? kEscapedPlusPlus : argument);
+  }
+  add_value_corrections(application_);
   try {
-    application_.parse(argument_count, arguments);
+    application_.parse(reversed_arguments);
   } catch (const CLI::ParseError& error) {
     return application_.exit(error) == 0 ? ExitStatus::kComplete : ExitStatus::kUsage;
   }

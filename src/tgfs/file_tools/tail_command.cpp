@@ -1,9 +1,14 @@
 // `tgfs tail`: the last lines of a file on every node, through the acknowledged batches of `follow/`.
+#include <absl/strings/str_split.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
 #include <future>
 #include <list>
 #include <map>
 #include <set>
-#include <thread>
 #include <unordered_map>
 
 #include "base/common/parsing.h"
@@ -34,12 +39,59 @@ void print_new_problems(std::span<const Problem> problems, std::set<std::string>
   }
 }
 
+// The end of a node's printed lines, from which a new group can continue.
+struct LogPosition {
+  uint64_t inode_number = 0;  // 0 if the node has no file yet.
+  uint64_t offset = 0;
+  uint64_t checksum = 0;
+};
+using LogPositions = std::unordered_map<std::string, LogPosition>;
+
+// The first line of a batch. docs/files.md describes it.
+struct BatchHeader {
+  uint64_t round = 0;
+  bool has_more = false;
+  std::map<std::string, uint64_t, std::less<>> numbers;
+  std::vector<std::string> gaps;
+
+  explicit BatchHeader(const std::string& line)
+      : round(parse_leading_number(line)), has_more(line.ends_with(" more")) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    for (const std::string& word : words) {
+      const size_t separator = word.find('=');
+      if (separator == std::string::npos) continue;
+      const std::string value = word.substr(separator + 1);
+      if (word.starts_with("gap=")) {
+        gaps.push_back(value);
+      } else {
+        numbers[word.substr(0, separator)] = parse_leading_number(value);
+      }
+    }
+  }
+
+  void update_position(LogPosition& position) const {
+    if (numbers.contains("inode")) position = {numbers.at("inode"), numbers.at("offset")};
+    if (numbers.contains("advance")) position.offset += numbers.at("advance");
+    position.checksum = numbers.at("checksum");
+  }
+};
+
+std::string_view describe_gap(std::string_view gap) {
+  if (gap == "truncation") return "the file was truncated";
+  if (gap == "rotation") return "the file may have been rotated twice between two polls";
+  if (gap == "unreadable") return "an unreadable file was replaced";
+  return "the file was truncated or replaced while its node server was down";
+}
+
 // Follows the nodes of one open group.
 class Follower {
  public:
-  Follower(client::File file, bool should_follow) : file_(std::move(file)), should_follow_(should_follow) {}
+  Follower(client::File file, bool should_follow, LogPositions& positions)
+      : file_(std::move(file)), should_follow_(should_follow), positions_(positions) {}
 
   Result<GroupReport> read_batches() {
+    has_more_ = false;
+    if (const Status status = discard_write_report(); !status) return forward_error(status);
     Result<GroupReport> report = read_report(file_);
     if (!report) return report;
     // An omitted batch is not acknowledged, so the next read returns it again.
@@ -48,19 +100,18 @@ class Follower {
     has_more_ = !omitted.empty();
     for (Problem& problem : report->problems) {
       if (const Status status = remove_released_nodes(problem); !status) return forward_error(status);
+      if (problem.error_name == "ENOENT") record_absent_files(problem.members);
     }
     std::erase_if(report->problems, [](const Problem& problem) { return problem.members.empty(); });
-    member_count_ = report->get_member_count();
+    if (member_count_ == UINT64_MAX) member_count_ = report->get_member_count();
     return report;
   }
 
   void print_problems(const GroupReport& report) { print_new_problems(report.problems, problem_keys_); }
 
   // Leaves `nodes` to another follower.
-  Status release_nodes(const std::string& nodes) {
-    return client::expand_set(nodes).map([this](const std::vector<std::string>& names) {
-      released_nodes_.insert(names.begin(), names.end());
-    });
+  void release_nodes(std::span<const std::string> nodes) {
+    released_nodes_.insert(nodes.begin(), nodes.end());
   }
 
   bool has_nodes() const { return released_nodes_.size() < member_count_; }
@@ -70,11 +121,42 @@ class Follower {
     for (ContentClass& batch : batches) {
       if (Status status = accept_batch(batch); !status) return forward_error(status);
     }
+    for (const auto& [gap, names] : std::exchange(names_by_gap_, {}))
+      print_diagnostic(fmt::format("{}: {}; lines may be missing", fold_names(names), describe_gap(gap)));
     return fold_lines(batches);
   }
 
+  // Sends each of `nodes` its position, before the first read. Returns the nodes that have got it, and leaves
+  // the others to another follower.
+  Result<std::vector<std::string>> resume_nodes(std::span<const std::string> nodes) {
+    constexpr size_t kNodesPerWrite = 1024;
+    std::vector<std::string> resumed_nodes;
+    for (size_t begin = 0; begin < nodes.size(); begin += kNodesPerWrite) {
+      const auto names = nodes.subspan(begin, std::min(kNodesPerWrite, nodes.size() - begin));
+      std::string data = fmt::format("{}\n", ++round_);
+      for (const std::string& name : names) {
+        if (const auto found = positions_.find(name); found != positions_.end()) {
+          const auto& [inode_number, offset, checksum] = found->second;
+          data += fmt::format("resume {} {} {} {}\n", inode_number, offset, checksum, fold_names({&name, 1}));
+        }
+      }
+      const auto confirmed = write_and_parse_report(file_, data).and_then([](const GroupReport& report) {
+        return NameSet::parse(report.get_members("ok"));
+      });
+      for (const std::string& name : names) {
+        if (confirmed && confirmed->contains(name)) {
+          resumed_nodes.push_back(name);
+        } else {
+          released_nodes_.insert(name);
+        }
+      }
+    }
+    member_count_ = nodes.size();
+    return resumed_nodes;
+  }
+
   // Makes each node pin the file that has the name now. A node that fails is reported by the next read.
-  void poll_rotations() { std::ignore = file_.write_and_read_report(""); }
+  void poll_rotations() { std::ignore = send_write(""); }
 
   // A node that misses the acknowledgement returns its batch again, and is acknowledged again.
   Status acknowledge_batches() {
@@ -88,7 +170,7 @@ class Follower {
 
  private:
   struct NodeProgress {
-    std::optional<uint32_t> printed_round;  // Of the last batch with a whole line.
+    std::optional<uint64_t> printed_round;  // Of the last batch that needed an acknowledgement.
     bool has_ended = false;
   };
 
@@ -103,10 +185,11 @@ class Follower {
 
   // Reduces `batch` to the lines to print and the members for which they are new.
   Status accept_batch(ContentClass& batch) {
-    const std::string header = batch.content.substr(0, batch.content.find('\n'));
-    const auto round = static_cast<uint32_t>(parse_leading_number(header));
-    const bool is_last = !header.ends_with(" more");
-    batch.content.erase(0, header.size() + 1);
+    const size_t header_size = batch.content.find('\n');
+    const BatchHeader header(batch.content.substr(0, header_size));
+    const uint64_t round = header.round;
+    const bool is_last = !header.has_more;
+    batch.content.erase(0, header_size + 1);
     const size_t whole_lines_size = batch.content.rfind('\n') + 1;
     if (should_follow_ || !is_last) batch.content.resize(whole_lines_size);
 
@@ -116,10 +199,14 @@ class Follower {
     for (const std::string& name : *names) {
       if (released_nodes_.contains(name)) continue;
       NodeProgress& progress = progress_by_node_[name];
-      if (!progress.has_ended && progress.printed_round != round) new_names.push_back(name);
+      if (!progress.has_ended && progress.printed_round != round) {
+        new_names.push_back(name);
+        if (!header.numbers.empty()) header.update_position(positions_[name]);
+        for (const std::string& gap : header.gaps) names_by_gap_[gap].push_back(name);
+      }
       progress.has_ended |= is_last && !should_follow_;
       has_more_ |= !is_last && !progress.has_ended;
-      if (whole_lines_size == 0) continue;
+      if (whole_lines_size == 0 && header.numbers.empty()) continue;
       progress.printed_round = round;
       received_names_by_round_[round].push_back(name);
     }
@@ -128,12 +215,30 @@ class Follower {
     return client::fold_set(new_names).map([&](const std::string& members) { batch.members = members; });
   }
 
-  Status write_acknowledgement(uint32_t batch_round, std::span<const std::string> names) {
+  // All lines of a file that appears later are new.
+  void record_absent_files(const std::string& nodes) {
+    if (nodes == std::exchange(absent_nodes_, nodes)) return;
+    for (const std::string& name : client::expand_set(nodes).value_or(std::vector<std::string>()))
+      positions_.try_emplace(name);
+  }
+
+  Status send_write(std::string_view data) {
+    if (Status status = discard_write_report(); !status) return status;
+    const Status status = file_.write(data);
+    has_write_report_ = status || (status.error().code == EIO && !file_.is_complete());
+    return has_write_report_ ? discard_write_report() : status;
+  }
+
+  Status discard_write_report() {
+    if (!has_write_report_) return {};
+    return file_.read_all().map([this](std::string_view /*report*/) { has_write_report_ = false; });
+  }
+
+  Status write_acknowledgement(uint64_t batch_round, std::span<const std::string> names) {
     const Result<std::string> nodes = client::fold_set(names);
     if (!nodes) return forward_error(nodes);
     const std::string data = fmt::format("{}\n{} {}\n", ++round_, batch_round, *nodes);
-    if (data.size() <= TGFS_MAX_WRITE_BYTES)
-      return file_.write_and_read_report(data).map([](const client::Content&) {});
+    if (data.size() <= TGFS_MAX_WRITE_BYTES) return send_write(data);
     const size_t middle = names.size() / 2;
     return write_acknowledgement(batch_round, names.first(middle)).and_then([&] {
       return write_acknowledgement(batch_round, names.subspan(middle));
@@ -142,34 +247,58 @@ class Follower {
 
   client::File file_;
   const bool should_follow_;
-  uint32_t round_ = 0;
+  LogPositions& positions_;
+  uint64_t round_ = 0;
   bool has_more_ = false;
-  uint64_t member_count_ = 0;
+  bool has_write_report_ = false;  // That has yet to be read.
+  uint64_t member_count_ = UINT64_MAX;
+  std::string absent_nodes_;
+  std::map<std::string, std::vector<std::string>> names_by_gap_;
   std::set<std::string> released_nodes_;
   std::set<std::string> problem_keys_;
   std::unordered_map<std::string, NodeProgress> progress_by_node_;
-  std::map<uint32_t, std::vector<std::string>> received_names_by_round_;
+  std::map<uint64_t, std::vector<std::string>> received_names_by_round_;
 };
 
 // A restarted node server has left its group, so it gets a new one. A node that this open misses stays with
 // `follower`, whose next poll tries again.
 Status reopen_restarted_nodes(client::Session& session, const std::string& path, const GroupReport& report,
-                              Follower& follower, std::list<Follower>& followers) {
-  const auto problem = std::ranges::find(report.problems, "ESTALE", &Problem::error_name);
+                              Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
+  // The node's file system has the same error for a file that another host has removed.
+  const auto problem = std::ranges::find_if(report.problems, [](const Problem& candidate) {
+    return candidate.error_name == "ESTALE" &&
+           candidate.message.find(std::strerror(ESTALE)) == std::string::npos;
+  });
   if (problem == report.problems.end()) return {};
   const size_t options_index = path.find(':');
   auto file = session.open_file(fmt::format("nodes/@{}{}", problem->members, path.substr(options_index)),
                                 O_RDWR | O_CREAT);
   if (!file) return {};
-  const Result<GroupReport> first_report = read_report(*file);  // Consumes no line.
-  const std::string nodes = first_report ? first_report->get_members("ok") : "";
-  if (nodes.empty()) return {};
-  Follower& successor = followers.emplace_back(std::move(*file), /*should_follow=*/true);
-  for (const char* outcome : {"failed", "timed_out", "omitted"}) {
-    if (Status status = successor.release_nodes(first_report->get_members(outcome)); !status) return status;
+  Follower successor(std::move(*file), /*should_follow=*/true, positions);
+  const Result<std::vector<std::string>> nodes =
+      client::expand_set(problem->members).and_then([&](const auto& names) {
+        return successor.resume_nodes(names);
+      });
+  if (!nodes) return forward_error(nodes);
+  if (nodes->empty()) return {};
+  follower.release_nodes(*nodes);
+  followers.push_back(std::move(successor));
+  print_diagnostic(fold_names(*nodes) + ": following again");
+  return {};
+}
+
+// Sleeps for `interval`. If the reader of the output has exited, ends the process as the next write would.
+Status wait_for_next_poll(Duration interval) {
+  const TimePoint deadline = Clock::now() + interval;
+  pollfd output{.fd = STDOUT_FILENO};
+  for (TimePoint now = Clock::now(); now < deadline; now = Clock::now()) {
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+        std::min<Duration>(deadline - now, std::chrono::hours(1)));
+    if (poll(&output, 1, static_cast<int>(timeout.count())) <= 0) continue;
+    std::ignore = std::raise(SIGPIPE);
+    return make_error(EPIPE, "cannot write to standard output: its reader has exited");
   }
-  print_diagnostic(nodes + ": following again from the last lines; some may be repeated or missing");
-  return follower.release_nodes(nodes);
+  return {};
 }
 
 // A slow consumer blocks the output. The polls go on meanwhile, or a rotation could pass unseen.
@@ -182,37 +311,56 @@ Status print_while_polling(const std::string& lines, std::list<Follower>& follow
 }
 
 Result<ExitStatus> run_tail(client::Session& session, const TailArguments& arguments) {
-  const Result<std::string> path = build_export_path(arguments.selection, "follow", arguments.file,
-                                                     fmt::format(":tail={}", arguments.line_count));
+  const Result<std::string> path =
+      build_export_path(arguments.selection, "follow", arguments.file,
+                        fmt::format(":tail={}:cursor={}", arguments.line_count,
+                                    arguments.should_follow ? "resumable" : "snapshot"));
   if (!path) return forward_error(path);
   // In `follow/`, O_CREAT creates nothing: it includes the nodes where the file has yet to appear.
   Result<client::File> file =
       open_group(session, *path, arguments.file, O_RDWR | (arguments.should_follow ? O_CREAT : 0));
   if (!file) return forward_error(file);
+  LogPositions positions;
   std::list<Follower> followers;
-  followers.emplace_back(std::move(*file), arguments.should_follow);
+  followers.emplace_back(std::move(*file), arguments.should_follow, positions);
   bool is_complete = true;
-  for (bool is_first_read = true;;) {
+  bool is_first_read = true;
+  const auto poll_follower = [&](Follower& follower) -> Status {
+    Result<GroupReport> report = follower.read_batches();
+    if (!report) return forward_error(report);
+    Status status = follower.format_new_lines(*report).and_then([&](const std::string& lines) {
+      return arguments.should_follow ? print_while_polling(lines, followers, arguments.interval)
+                                     : write_output(lines);
+    });
+    if (status && is_first_read) status = add_unmatched_nodes(session, *path, *report);
+    if (!status) return status;
+    is_first_read = false;
+    follower.print_problems(*report);
+    is_complete &= report->problems.empty();
+    if (!arguments.should_follow) return follower.has_more() ? follower.acknowledge_batches() : Status();
+    return follower.acknowledge_batches().and_then(
+        [&] { return reopen_restarted_nodes(session, *path, *report, follower, followers, positions); });
+  };
+  for (bool was_refused = false;;) {
+    bool is_refused = false;
     for (Follower& follower : followers) {
-      Result<GroupReport> report = follower.read_batches();
-      if (!report) return forward_error(report);
-      Status status = follower.format_new_lines(*report).and_then([&](const std::string& lines) {
-        return arguments.should_follow ? print_while_polling(lines, followers, arguments.interval)
-                                       : write_output(lines);
-      });
-      if (status && std::exchange(is_first_read, false))
-        status = add_unmatched_nodes(session, *path, *report);
-      if (!status) return forward_error(status);
-      follower.print_problems(*report);
-      is_complete &= report->problems.empty();
-      if (!arguments.should_follow && !follower.has_more()) return get_exit_status(is_complete);
-      status = follower.acknowledge_batches();
-      if (status && arguments.should_follow)
-        status = reopen_restarted_nodes(session, *path, *report, follower, followers);
-      if (!status) return forward_error(status);
+      const Status status = poll_follower(follower);
+      if (status) continue;
+      // The nodes keep their batches while other clients use the front end's memory.
+      const int code = status.error().code;
+      if (!arguments.should_follow || (code != ENOMEM && code != ETIMEDOUT && code != EAGAIN))
+        return forward_error(status);
+      if (!std::exchange(is_refused, true) && !was_refused)
+        print_diagnostic(status.error().message + "; retrying");
     }
+    was_refused = is_refused;
+    const bool has_more = std::ranges::any_of(followers, &Follower::has_more);
+    if (!arguments.should_follow && !has_more) return get_exit_status(is_complete);
     followers.remove_if(std::not_fn(&Follower::has_nodes));
-    if (std::ranges::none_of(followers, &Follower::has_more)) std::this_thread::sleep_for(arguments.interval);
+    if (is_refused) std::ranges::for_each(followers, &Follower::poll_rotations);
+    if (const Status status = has_more && !is_refused ? Status() : wait_for_next_poll(arguments.interval);
+        !status)
+      return forward_error(status);
   }
 }
 
@@ -225,7 +373,10 @@ void add_tail_command(CommandLine& command_line) {
                arguments, run_tail);
   command.add_option("FILE", arguments->file, "EXPORT/PATH on each node.")->required();
   command.add_option("-n,--lines", arguments->line_count, "The number of lines from each node.")
-      ->capture_default_str();
+      ->capture_default_str()
+      ->check([](const std::string& text) {
+        return text.starts_with('+') ? "+N, which selects the lines from line N on, is not supported" : "";
+      });
   command.add_flag("-f,-F,--follow", arguments->should_follow,
                    "Keeps printing new lines, also after rotation.");
   add_duration_option(command, "--interval", arguments->interval, "The time between polls (default: 500ms).");

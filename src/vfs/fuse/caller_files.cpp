@@ -1,8 +1,14 @@
 #include "vfs/fuse/caller_files.h"
 
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/uio.h>
 
+#include <array>
 #include <filesystem>
+#include <mutex>
+#include <sstream>
+#include <thread>
 
 #include "base/common/file_descriptor.h"
 #include "base/common/file_version.h"
@@ -10,6 +16,8 @@
 
 namespace tgfs::fuse {
 namespace {
+
+constexpr Duration kInspectionTimeout = std::chrono::seconds(2);
 
 struct CallerDescriptor {
   std::filesystem::path link_path;  // /proc/PID/fd/NUMBER
@@ -43,13 +51,17 @@ std::vector<CallerDescriptor> list_descriptors(pid_t thread) {
   return descriptors;
 }
 
-std::optional<FileVersion> find_version(const MountState& state, const CallerDescriptor& descriptor) {
-  const Inode* inode = nullptr;  // Of the path's latest open.
+// Returns the inode of the latest open of the mount's file that `descriptor` refers to, or null.
+const Inode* find_inode(const MountState& state, const CallerDescriptor& descriptor) {
+  const Inode* inode = nullptr;
   for (const auto& [key, handle] : state.files) {
     if (descriptor.has_path(handle.inode->path) && (inode == nullptr || handle.inode->id > inode->id))
       inode = handle.inode.get();
   }
-  if (inode != nullptr) return inode->status.version;
+  return inode;
+}
+
+std::optional<FileVersion> read_cached_version(const CallerDescriptor& descriptor) {
   // With AT_STATX_DONT_SYNC, a network or FUSE file system answers from its cache.
   struct statx cached {};
   if (statx(AT_FDCWD, descriptor.link_path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) != 0 ||
@@ -63,31 +75,151 @@ std::optional<FileVersion> find_version(const MountState& state, const CallerDes
   return make_file_version(status);
 }
 
+bool is_unread_source(const CallerDescriptor& descriptor) {
+  // A driver can take its locks to describe a descriptor.
+  if (descriptor.target.starts_with("/dev/") && !descriptor.target.starts_with("/dev/shm/")) return false;
+  return descriptor.read_position() == uint64_t{0} &&
+         (descriptor.read_field("flags:\t", 8).value_or(O_PATH) & (O_ACCMODE | O_PATH | O_DIRECTORY)) == 0;
+}
+
+struct SystemCall {
+  int64_t number = -1;
+  std::array<uint64_t, 6> arguments{};
+};
+
+SystemCall read_system_call(pid_t thread) {
+  const TimePoint deadline = Clock::now() + kInspectionTimeout / 2;
+  const auto read_text = [thread] { return read_file(fmt::format("/proc/{}/syscall", thread)).value_or(""); };
+  std::string text = read_text();
+  // The request can arrive before its thread sleeps.
+  for (; text.starts_with("running") && Clock::now() < deadline; text = read_text())
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  SystemCall call;
+  std::istringstream words(text);
+  words >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) words >> argument;
+  return words ? call : SystemCall();
+}
+
+std::optional<bool> read_creation_flag(pid_t thread, int request_flags) {
+  constexpr uint64_t kComparedFlags = O_ACCMODE | O_TRUNC | O_APPEND;
+  const SystemCall call = read_system_call(thread);
+  std::optional<uint64_t> flags;
+  if (call.number == SYS_openat) flags = call.arguments[2];
+#ifdef SYS_open
+  if (call.number == SYS_open) flags = call.arguments[1];
+#endif
+  if (!flags || (*flags & kComparedFlags) != (request_flags & kComparedFlags)) return std::nullopt;
+  return (*flags & O_CREAT) != 0;
+}
+
+// A value that a worker thread fills in steps, and that the event loop may take at any time.
+template <typename Value>
+class SharedValue {
+ public:
+  void update_value(const std::function<void(Value&)>& update) {
+    const std::scoped_lock lock(mutex_);
+    update(value_);
+  }
+  Value copy_value() {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Value value_{};
+};
+
+template <typename Value>
+void run_inspection(MountState& state, std::function<void(SharedValue<Value>&)> inspect,
+                    std::function<void(Value)> on_done) {
+  const auto value = std::make_shared<SharedValue<Value>>();
+  state.jobs.run_job([value, inspect = std::move(inspect)] { inspect(*value); }, kInspectionTimeout,
+                     [value, on_done = std::move(on_done)] { on_done(value->copy_value()); });
+}
+
+struct OpenObservation {
+  std::optional<bool> has_creation_flag;
+  std::vector<std::pair<CallerDescriptor, std::optional<FileVersion>>> sources;
+};
+
+// The steps that can block come last.
+void observe_open(pid_t thread, const std::string& path, int flags, SharedValue<OpenObservation>& shared) {
+  OpenObservation observation;
+  const auto publish = [&] { shared.update_value([&](OpenObservation& value) { value = observation; }); };
+  if ((flags & O_CREAT) == 0) observation.has_creation_flag = read_creation_flag(thread, flags);
+  publish();
+  if ((flags & O_TRUNC) == 0) return;
+  for (CallerDescriptor& descriptor : list_descriptors(thread)) {
+    if (!descriptor.has_path(path) && is_unread_source(descriptor))
+      observation.sources.emplace_back(std::move(descriptor), std::nullopt);
+  }
+  publish();
+  for (size_t index = 0; index < observation.sources.size(); ++index) {
+    const std::optional<FileVersion> version = read_cached_version(observation.sources[index].first);
+    shared.update_value([&](OpenObservation& value) { value.sources[index].second = version; });
+  }
+}
+
+std::vector<CallerDescriptor> find_descriptors(pid_t thread, const std::string& path) {
+  std::vector<CallerDescriptor> descriptors = list_descriptors(thread);
+  std::erase_if(descriptors, [&](const CallerDescriptor& descriptor) { return !descriptor.has_path(path); });
+  return descriptors;
+}
+
+WriteKind classify_write(pid_t thread, const std::string& path, uint64_t position, bool needs_position) {
+  const SystemCall call = read_system_call(thread);
+  if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) return WriteKind::kAppend;
+  if (call.number == SYS_pwrite64 || call.number == SYS_pwritev ||
+      (call.number == SYS_pwritev2 && call.arguments[3] != UINT64_MAX))
+    return WriteKind::kPositioned;
+  if (!needs_position) return WriteKind::kSequential;
+  const std::vector<CallerDescriptor> descriptors = find_descriptors(thread, path);
+  const auto is_at_position = [&](const CallerDescriptor& descriptor) {
+    return descriptor.read_position().value_or(position) == position;
+  };
+  return descriptors.empty() || std::ranges::any_of(descriptors, is_at_position) ? WriteKind::kSequential
+                                                                                 : WriteKind::kPositioned;
+}
+
 }  // namespace
 
-std::vector<FileVersion> find_source_files(fuse_req_t request, const std::string& path) {
-  std::vector<FileVersion> versions;
-  for (const CallerDescriptor& descriptor : list_descriptors(fuse_req_ctx(request)->pid)) {
-    if (descriptor.has_path(path) || descriptor.read_position() != uint64_t{0}) continue;
-    if ((descriptor.read_field("flags:\t", 8).value_or(O_PATH) & (O_ACCMODE | O_PATH | O_DIRECTORY)) != 0)
-      continue;
-    const std::optional<FileVersion> version = find_version(get_state(request), descriptor);
-    if (version && version->size > 0) versions.push_back(*version);
-  }
-  return versions;
+void inspect_open(fuse_req_t request, const std::string& path, int flags,
+                  std::function<void(CallerOpen)> on_done) {
+  MountState& state = get_state(request);
+  run_inspection<OpenObservation>(state,
+                                  std::bind_front(observe_open, fuse_req_ctx(request)->pid, path, flags),
+                                  [&state, on_done = std::move(on_done)](const OpenObservation& observation) {
+                                    CallerOpen open{observation.has_creation_flag};
+                                    for (const auto& [descriptor, cached_version] : observation.sources) {
+                                      const Inode* inode = find_inode(state, descriptor);
+                                      const std::optional<FileVersion>& version =
+                                          inode != nullptr ? inode->status.version : cached_version;
+                                      if (version && version->size > 0) open.source_files.push_back(*version);
+                                    }
+                                    on_done(std::move(open));
+                                  });
 }
 
-bool has_descriptor(pid_t thread, const std::string& path) {
-  return std::ranges::any_of(list_descriptors(thread),
-                             [&](const CallerDescriptor& descriptor) { return descriptor.has_path(path); });
+void inspect_write(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
+                   std::function<void(WriteKind)> on_done) {
+  const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<WriteKind>& shared) {
+    const WriteKind kind = classify_write(thread, path, position, needs_position);
+    shared.update_value([&](WriteKind& value) { value = kind; });
+  };
+  run_inspection<WriteKind>(get_state(request), inspect, std::move(on_done));
 }
 
-bool may_have_position(fuse_req_t request, const std::string& path, uint64_t position) {
-  std::vector<CallerDescriptor> descriptors = list_descriptors(fuse_req_ctx(request)->pid);
-  std::erase_if(descriptors, [&](const CallerDescriptor& descriptor) { return !descriptor.has_path(path); });
-  return descriptors.empty() || std::ranges::any_of(descriptors, [&](const CallerDescriptor& descriptor) {
-           return descriptor.read_position().value_or(position) == position;
-         });
+// A close within execve holds a lock that /proc/PID/fd can need.
+void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path,
+                       std::function<void(bool)> on_done) {
+  const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<bool>& shared) {
+    const bool is_closed = find_descriptors(opener, path).empty() && find_descriptors(thread, path).empty();
+    shared.update_value([&](bool& value) { value = is_closed; });
+  };
+  run_inspection<bool>(get_state(request), inspect,
+                       [on_done = std::move(on_done)](bool is_closed) { on_done(!is_closed); });
 }
 
 }  // namespace tgfs::fuse

@@ -1,19 +1,36 @@
-// What /proc shows about the descriptors of a request's caller, which FUSE does not pass on.
+// What /proc shows about a request's caller, which FUSE does not pass on. A worker thread reads it, because a
+// descriptor can be on a hung file system. Each callback runs on the event loop, with what is known after two
+// seconds at the latest, unless the mount is gone.
 #pragma once
 
 #include "vfs/fuse/request.h"
 
 namespace tgfs::fuse {
 
-// Returns the files with content that the caller has opened only for reading and not yet read, as `cp` has
-// its source when it opens its destination. Leaves out those that it opened as the mount's `path`.
-std::vector<FileVersion> find_source_files(fuse_req_t request, const std::string& path);
+struct CallerOpen {
+  std::optional<bool> has_creation_flag;  // Unknown without the right to trace the caller.
+  // Only with O_TRUNC: the files with content that the caller has opened only for reading and not yet read,
+  // as `cp` has its source when it opens its destination. Without those that it opened as the same path.
+  std::vector<FileVersion> source_files;
+};
 
-// Returns whether the process of `thread` has a descriptor of the mount's `path`.
-bool has_descriptor(pid_t thread, const std::string& path);
+// Examines the caller of the open of the mount's `path`, which arrived with `flags`.
+void inspect_open(fuse_req_t request, const std::string& path, int flags,
+                  std::function<void(CallerOpen)> on_done);
 
-// Returns false if the caller has descriptors of the mount's `path`, and none has the file position
-// `position`.
-bool may_have_position(fuse_req_t request, const std::string& path, uint64_t position);
+enum class WriteKind : uint8_t {
+  kSequential,  // At the file position, or unknown.
+  kPositioned,
+  kAppend,  // With RWF_APPEND.
+};
+
+// Examines the write at `position` of the mount's `path`. Compares the file positions only with
+// `needs_position`.
+void inspect_write(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
+                   std::function<void(WriteKind)> on_done);
+
+// Passes false if neither the caller nor the process of `opener` has a descriptor of the mount's `path`.
+void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path,
+                       std::function<void(bool)> on_done);
 
 }  // namespace tgfs::fuse

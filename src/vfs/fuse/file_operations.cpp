@@ -19,30 +19,28 @@ fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags
   info.direct_io = 1;
   // In older kernels, a close that flushes waits for a pending write of another thread.
   info.noflush = file->needs_flush(flags) ? 0 : 1;
-  state.files[info.fh] = {std::move(file), inode, thread};
+  state.files[info.fh] = {.file = std::move(file), .inode = inode, .thread = thread, .flags = flags};
   return info;
 }
 
 void remove_file(MountState& state, uint64_t handle) {
+  state.page_cache->remove_file(handle);
   const auto entry = state.files.extract(handle);
   --entry.mapped().inode->open_count;
   if (--state.file_counts.at(entry.mapped().thread) == 0) state.file_counts.erase(entry.mapped().thread);
 }
 
-void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t permissions,
-                std::function<void(OpenFilePointer)> reply) {
+void open_path(fuse_req_t request, const std::string& path, const OpenSettings& settings,
+               Duration lookup_duration, std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
-  state.listed_lookup = {};
+  const int flags = settings.flags;
   const pid_t thread = fuse_req_ctx(request)->pid;
   const OpenCaller caller{
-      .lookup_duration = state.walk_timer.take_duration(thread, path, Clock::now()),
+      .lookup_duration = lookup_duration,
+      .pid = thread,
       .open_file_count = state.file_counts.contains(thread) ? state.file_counts.at(thread) : 0,
       .will_apply_open_flags = true};
-  const auto apply_flags = [&state, request, path, flags, permissions,
-                            reply = std::move(reply)](const OpenFilePointer& file) {
-    OpenSettings settings{flags, permissions};
-    if ((flags & O_TRUNC) != 0 && !state.file_system.predict_attributes(path))
-      settings.source_files = find_source_files(request, path);
+  const auto apply_flags = [request, settings, reply = std::move(reply)](const OpenFilePointer& file) {
     file->apply_open_flags(
         settings, make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));
   };
@@ -54,12 +52,41 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
                               caller);
 }
 
+void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t permissions,
+                std::function<void(OpenFilePointer)> reply) {
+  MountState& state = get_state(request);
+  state.listed_lookup = {};
+  const Duration lookup_duration =
+      state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
+  if (!is_opened_for_writing(flags) || state.file_system.predict_attributes(path))
+    return open_path(request, path, {flags, permissions}, lookup_duration, std::move(reply));
+  // cp omits O_CREAT because its stat has found one member.
+  const bool has_found_group = std::ranges::count(state.found_groups, std::pair(fuse_req_ctx(request)->pid,
+                                                                                get_serial_number(path))) > 0;
+  inspect_open(request, path, flags, [=, reply = std::move(reply), start = Clock::now()](CallerOpen caller) {
+    // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
+    const bool should_create =
+        caller.has_creation_flag == true ||
+        ((flags & (O_TRUNC | O_APPEND)) != 0 && (!caller.has_creation_flag || has_found_group));
+    open_path(request, path,
+              {flags | (should_create ? O_CREAT : 0), permissions, std::move(caller.source_files)},
+              lookup_duration + (Clock::now() - start), reply);
+  });
+}
+
 void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
-  // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
-  const int flags = info->flags | ((info->flags & (O_TRUNC | O_APPEND)) != 0 ? O_CREAT : 0);
+  const int flags = info->flags;
   const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
     const fuse_file_info opened = add_file(request, inode, flags, std::move(file));
+    // A file of procfs has content although its size is 0.
+    if (state.may_splice_from_cache && inode->status.size == uint64_t{0} && !is_opened_for_writing(flags) &&
+        inode->open_count == 1) {
+      inode->has_nominal_size = true;
+      extend_cached_size(state.session, inode->id, kGeneratedInodeSize, '\0');
+    }
+    // The kernel has cached the size of the lookup, which a write since then has changed.
+    if (inode->status.size) fuse_lowlevel_notify_inval_inode(state.session, inode->id, -1, 0);
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
   start_open(request, inode->path, flags, kDefaultPermissions, reply);
@@ -96,8 +123,16 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
     if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
     handle.is_content_lost = offset == 0;
   }
-  const auto reply = [&state, request, offset, key = info->fh, is_report](const ChunkedContent& content) {
+  std::shared_ptr<const void> cache_read;
+  if (info->lock_owner == 0)
+    cache_read = state.page_cache->begin_read(state.session, info->fh, state.files.at(info->fh).inode, file);
+  const auto reply = [&state, request, offset, key = info->fh, is_report,
+                      cache_read](const ChunkedContent& content) {
     FileHandle& handle = state.files.at(key);
+    // The kernel would end the content at its nominal size.
+    if (cache_read && handle.inode->has_nominal_size && handle.inode->status.size == uint64_t{0} &&
+        content.size() >= kGeneratedInodeSize)
+      return reply_status(request, make_error(EINVAL, ""));
     handle.is_content_lost = false;
     // Partial content ends with its cause instead of an end of file.
     const std::optional<Error> failure = handle.file->get_read_failure();
@@ -109,22 +144,13 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
   file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
 }
 
-void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
-                fuse_file_info* info) {
+// Writes `data`, which the kernel has at `position`, at the offset `start` of the members.
+void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position, uint64_t start) {
   MountState& state = get_state(request);
-  state.listed_lookup = {};
-  const FileHandle& handle = state.files.at(info->fh);
-  const OpenFilePointer file = handle.file;
-  const std::string& path = handle.inode->path;
-  const uint64_t position = offset;
-  // A file whose attributes the layout implies ignores offsets.
-  const uint64_t start = handle.write_position.translate_offset(position, [&] {
-    return state.file_system.predict_attributes(path) || may_have_position(request, path, position);
-  });
-  file->set_write_flags(info->flags);
-  file->write(start, {data, size},
-              [weak_state = state.weak_from_this(), request, size, position, start,
-               key = info->fh](const Status& status) {
+  const OpenFilePointer file = state.files.at(key).file;
+  file->write(start, data,
+              [weak_state = state.weak_from_this(), request, size = data.size(), position, start,
+               key](const Status& status) {
                 if (weak_state.expired()) return;
                 FileHandle& written = get_state(request).files.at(key);
                 if (status) {
@@ -139,6 +165,34 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
               });
 }
 
+void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
+                fuse_file_info* info) {
+  MountState& state = get_state(request);
+  state.listed_lookup = {};
+  FileHandle& handle = state.files.at(info->fh);
+  const std::string& path = handle.inode->path;
+  const uint64_t position = offset;
+  const bool is_append = (info->flags & O_APPEND) != 0;
+  const uint64_t start = is_append ? position : handle.write_position.translate_offset(position);
+  handle.file->set_write_flags(info->flags);
+  if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
+  // RWF_APPEND arrives as a write at the kernel's cached size.
+  const bool may_append =
+      !is_append && (handle.has_call_appends || !handle.write_position.is_continuation(position));
+  // A file whose attributes the layout implies ignores offsets.
+  if ((start == position && !may_append) || state.file_system.predict_attributes(path))
+    return send_write(request, info->fh, {data, size}, position, start);
+  inspect_write(request, path, position, /*needs_position=*/start != position,
+                [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size),
+                 position, start](WriteKind kind) {
+                  if (kind == WriteKind::kAppend) {
+                    state.files.at(key).has_call_appends = true;
+                    state.files.at(key).file->set_write_flags(flags | O_APPEND);
+                  }
+                  send_write(request, key, copy, position, kind == WriteKind::kSequential ? start : position);
+                });
+}
+
 Callback<void> make_status_callback(fuse_req_t request) {
   return make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); });
 }
@@ -147,16 +201,24 @@ void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   const FileHandle& handle = get_state(request).files.at(info->fh);
   if (const auto failure = handle.file->get_read_failure(); failure && !handle.has_reported_failure)
     return reply_status(request, tl::unexpected(*failure));
+  const OpenFilePointer file = handle.file;
+  if (!file->has_unfinished_input()) return file->flush(make_status_callback(request));
   // A child closes its duplicate, and a shell does after each redirection, while the input goes on.
-  if (handle.file->has_unfinished_input() &&
-      (has_descriptor(fuse_req_ctx(request)->pid, handle.inode->path) ||
-       has_descriptor(handle.thread, handle.inode->path)))
-    return reply_status(request, {});
-  handle.file->flush(make_status_callback(request));
+  check_descriptors(request, handle.thread, handle.inode->path, [request, file](bool may_be_open) {
+    may_be_open ? reply_status(request, {}) : file->flush(make_status_callback(request));
+  });
 }
 
 void sync_file(fuse_req_t request, fuse_ino_t /*id*/, int /*is_data_only*/, fuse_file_info* info) {
   get_state(request).files.at(info->fh).file->sync(make_status_callback(request));
+}
+
+// After EOPNOTSUPP, glibc's posix_fallocate would write a byte into each block that seems to be beyond the
+// end.
+void allocate_range(fuse_req_t request, fuse_ino_t /*id*/, int mode, off_t offset, off_t size,
+                    fuse_file_info* info) {
+  if (mode != 0) return reply_status(request, make_error(EOPNOTSUPP, ""));
+  get_state(request).files.at(info->fh).file->allocate_range(offset, size, make_status_callback(request));
 }
 
 // close has returned already, so only `results/` reports a failure here.
@@ -168,23 +230,73 @@ void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   fuse_reply_err(request, 0);
 }
 
-// Supports the size, and ignores times.
+// Calls `on_file` with the open file of `inode`, or else opens it for writing.
+void use_writable_file(fuse_req_t request, const InodePointer& inode,
+                       const std::function<void(const OpenFilePointer&)>& on_file) {
+  MountState& state = get_state(request);
+  for (const auto& [key, handle] : state.files) {
+    if (handle.inode == inode && is_opened_for_writing(handle.flags))
+      return on_file(OpenFilePointer(handle.file));
+  }
+  state.file_system.open_file(inode->path, O_WRONLY,
+                              make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file),
+                              {.pid = fuse_req_ctx(request)->pid});
+}
+
+Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& inode,
+                                        std::optional<uint64_t> size = std::nullopt) {
+  return make_callback<void>(request, OnInterrupt::kContinue, [request, inode, size] {
+    if (size && inode->status.size) inode->status.size = size;
+    reply_attributes(request, *inode);
+  });
+}
+
+void truncate_open_file(fuse_req_t request, const FileHandle& handle, uint64_t size) {
+  const OpenFilePointer file = handle.file;
+  const Callback<void> reply = make_attributes_callback(request, handle.inode, size);
+  const Callback<void> truncate = [file, size, reply](const Status& status) {
+    status ? file->truncate(size, reply) : reply(status);
+  };
+  // Many programs empty their destination this way instead of with O_TRUNC.
+  if (size == 0 && !get_state(request).file_system.predict_attributes(handle.inode->path)) {
+    return inspect_open(request, handle.inode->path, O_CREAT | O_TRUNC,
+                        [file, truncate](const CallerOpen& caller) {
+                          file->check_truncation(caller.source_files, truncate);
+                        });
+  }
+  const std::optional<uint64_t> assumed_size = handle.write_position.find_assumed_size(size);
+  if (!assumed_size) return truncate({});
+  // The caller has probably derived the size from a file position, which is right only for such members.
+  file->read_group_size([assumed_size, truncate](const Result<GroupSize>& group) {
+    const bool is_right = group && group->is_uniform && group->size == assumed_size;
+    truncate(is_right ? Status() : make_error(ESPIPE, "the members have no common size"));
+  });
+}
+
+// Supports the size and the modification time, and ignores the access time.
 void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* attributes, int fields,
                     fuse_file_info* info) {
   MountState& state = get_state(request);
-  const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0) {
     fuse_reply_err(request, EOPNOTSUPP);
     return;
   }
-  if (!has_size) return reply_attributes(request, *inode);
-  const auto truncate = [request, inode, size = attributes->st_size](const OpenFilePointer& file) {
-    file->truncate(size, make_callback<void>(request, OnInterrupt::kContinue,
-                                             [request, inode] { reply_attributes(request, *inode); }));
-  };
-  if (info != nullptr) return truncate(state.files.at(info->fh).file);
-  state.file_system.open_file(inode->path, O_WRONLY,
-                              make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, truncate));
+  state.listed_lookup = {};
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    if (info != nullptr) return truncate_open_file(request, state.files.at(info->fh), attributes->st_size);
+    return use_writable_file(request, inode,
+                             [request, inode, size = attributes->st_size](const OpenFilePointer& file) {
+                               file->truncate(size, make_attributes_callback(request, inode, size));
+                             });
+  }
+  if ((fields & FUSE_SET_ATTR_MTIME) == 0 || is_directory(inode->status) ||
+      state.file_system.predict_attributes(inode->path))
+    return reply_attributes(request, *inode);
+  const timespec time =
+      (fields & FUSE_SET_ATTR_MTIME_NOW) != 0 ? timespec{0, UTIME_NOW} : attributes->st_mtim;
+  use_writable_file(request, inode, [request, inode, time](const OpenFilePointer& file) {
+    file->set_modification_time(time, make_attributes_callback(request, inode));
+  });
 }
 
 }  // namespace
@@ -196,6 +308,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = write_file;
   operations.flush = flush_file;
   operations.fsync = sync_file;
+  operations.fallocate = allocate_range;
   operations.release = release_file;
   operations.setattr = pass_inode<set_attributes>;
 }

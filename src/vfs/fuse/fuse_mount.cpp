@@ -62,8 +62,12 @@ class SessionMount final : public FuseMount {
   ~SessionMount() override {
     watch_.reset();
     if (state_->session != nullptr) {
+      // An invalidation of pages on a worker thread may still use the session.
+      constexpr int kMaxWaitMilliseconds = 1000;
+      for (int count = 0; !state_->page_cache->release_session() && count < kMaxWaitMilliseconds; ++count)
+        usleep(1000);
       fuse_session_unmount(state_->session);
-      fuse_session_destroy(state_->session);
+      if (state_->page_cache->release_session()) fuse_session_destroy(state_->session);
     }
     std::free(buffer_.mem);
   }

@@ -116,9 +116,11 @@ struct stat make_stat(const Inode& inode) {
   result.st_blocks = (result.st_size + 511) / 512;
   result.st_blksize = kMaxWriteBytes;  // Programs size their buffers by it.
   result.st_atime = result.st_mtime = result.st_ctime = std::time(nullptr);
-  if (const std::optional<FileVersion>& version = inode.status.version)
+  if (const std::optional<FileVersion>& version = inode.status.version) {
     result.st_atim = result.st_mtim =
         result.st_ctim = {version->modification_seconds, version->modification_nanoseconds};
+    result.st_ino ^= version->inode_number;  // `tail -F` detects a rotation by it.
+  }
   return result;
 }
 

@@ -17,6 +17,11 @@ enum class Retention : uint8_t {
   kEntered,    // A directory that may be the working directory of a process that /proc doesn't show.
 };
 
+// sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of
+// a generated file has this size, which makes such a read arrive here and fail; the caller then falls back to
+// read.
+inline constexpr off_t kGeneratedInodeSize = 4096;
+
 struct Inode;
 using InodePointer = std::shared_ptr<Inode>;
 
@@ -28,6 +33,7 @@ struct Inode {
   uint64_t lookup_count = 0;
   uint64_t last_use = 0;
   uint32_t open_count = 0;
+  bool has_nominal_size = false;  // A real file that reported size 0 has kGeneratedInodeSize in the kernel.
   Retention retention = Retention::kTransient;
 
   std::string get_child_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
@@ -72,7 +78,8 @@ inline bool is_generated_file(const FileStatus& status) { return !is_directory(s
 // Generated files have size 0, as in /proc.
 struct stat make_stat(const Inode& inode);
 
-// Returns `st_ino`, which depends only on the path: cp compares the results of stat and fstat.
+// Returns the part of `st_ino` that the path gives. It ignores `id`: cp compares the results of stat and
+// fstat.
 ino_t get_serial_number(std::string_view path);
 
 }  // namespace tgfs::fuse

@@ -15,11 +15,6 @@ constexpr double kDirectoryEntryTimeoutSeconds = 1.0;
 constexpr double kSizeTimeoutSeconds = 0.002;
 constexpr Duration kListedLookupTimeout = std::chrono::milliseconds(2);
 
-// sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of
-// a generated file has this size, which makes such a read arrive here and fail; the caller then falls back to
-// read.
-constexpr off_t kGeneratedInodeSize = 4096;
-
 void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
                  const FileStatus& status) {
   MountState& state = get_state(request);
@@ -68,28 +63,69 @@ void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
   fuse_reply_none(request);
 }
 
+void record_found_group(fuse_req_t request, const Inode& inode) {
+  constexpr size_t kMaxRecordCount = 1024;
+  MountState& state = get_state(request);
+  if (!is_generated_file(inode.status) || state.file_system.predict_attributes(inode.path)) return;
+  if (state.found_groups.size() == kMaxRecordCount) state.found_groups.pop_front();
+  state.found_groups.emplace_back(fuse_req_ctx(request)->pid, get_serial_number(inode.path));
+}
+
+// Sets the size of the kernel's inode, which SEEK_END uses.
+void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size) {
+  struct stat attributes = make_stat(inode);
+  attributes.st_size = static_cast<off_t>(size);
+  fuse_reply_attr(request, &attributes, 0);
+}
+
+// A writer derives offsets from the size, so it gets that of the largest member: no write there overwrites
+// data.
+void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
+  MountState& state = get_state(request);
+  const auto reply = make_callback<Result<GroupSize>>(
+      request, OnInterrupt::kFail, [&state, request, key, is_seek](const Result<GroupSize>& result) {
+        // A stat through /proc/PID/fd can outlast the descriptor.
+        if (!state.files.contains(key)) return reply_status(request, make_error(ESTALE, ""));
+        FileHandle& handle = state.files.at(key);
+        const bool has_real_files = result || result.error().code != ENODATA;
+        const GroupSize size = result.value_or(GroupSize{.is_uniform = !has_real_files});
+        if (is_seek && !size.is_uniform && (handle.flags & O_APPEND) == 0)
+          return reply_status(request, make_error(ESPIPE, ""));
+        handle.write_position.record_size(size.size, size.is_uniform);
+        is_seek ? reply_seek_attributes(request, *handle.inode, size.size)
+                : reply_attributes(request, *handle.inode, size.size);
+      });
+  state.files.at(key).file->read_group_size(
+      [reply](const Result<GroupSize>& size) { reply(Result<Result<GroupSize>>(tl::in_place, size)); });
+}
+
 void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
   const bool is_open = inode->open_count > 0 && !is_directory(inode->status);
+  // Each open has its own inode, and fstat passes no handle.
+  const auto handle =
+      is_open
+          ? std::ranges::find_if(state.files, [&](const auto& entry) { return entry.second.inode == inode; })
+          : state.files.end();
+  if (is_open && handle->second.file->has_group_size())
+    return reply_group_size(request, handle->first, /*is_seek=*/info != nullptr);
   if (is_open && is_generated_file(inode->status)) {
-    if (info == nullptr) return reply_attributes(request, *inode);
-    // SEEK_END uses the size of the kernel's inode, and tail relies on that being 0.
-    const struct stat attributes = make_stat(*inode);
-    fuse_reply_attr(request, &attributes, 0);
-    return;
+    // tail relies on SEEK_END giving 0.
+    return info == nullptr ? reply_attributes(request, *inode) : reply_seek_attributes(request, *inode, 0);
   }
-  const auto reply =
-      make_callback<FileStatus>(request, OnInterrupt::kFail, [request, inode](const FileStatus& status) {
+  const auto reply = make_callback<FileStatus>(
+      request, OnInterrupt::kFail, [request, inode, is_seek = info != nullptr](const FileStatus& status) {
         if (status.attributes.type != inode->status.attributes.type)
           return reply_status(request, make_error(ESTALE, ""));
         inode->status = status;
-        reply_attributes(request, *inode);
+        record_found_group(request, *inode);
+        is_seek && inode->has_nominal_size ? reply_seek_attributes(request, *inode, status.size.value_or(0))
+                                           : reply_attributes(request, *inode);
       });
   if (!is_open) return state.file_system.stat_path(inode->path, reply);
-  // The path may lead to another file by now. Each open has its own inode, and fstat passes no handle.
-  const auto handle =
-      std::ranges::find_if(state.files, [&](const auto& entry) { return entry.second.inode == inode; });
+  // The path may lead to another file by now.
   handle->second.file->read_version([reply, last_status = inode->status](const Result<FileVersion>& version) {
+    if (!version && version.error().code != EINVAL) return reply(forward_error(version));
     reply(version ? FileStatus{last_status.attributes, version->size, {}, *version} : last_status);
   });
 }
@@ -97,7 +133,8 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
 void check_access(fuse_req_t request, const InodePointer& inode, int mask) {
   MountState& state = get_state(request);
   if (is_directory(inode->status)) inode->retention = Retention::kEntered;  // chdir sends this request.
-  const auto reply = [request, mask](const FileStatus& status) {
+  const auto reply = [request, inode, mask](const FileStatus& status) {
+    record_found_group(request, *inode);
     const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_directory(status) ? X_OK : 0);
     fuse_reply_err(request, (mask & ~allowed) == 0 ? 0 : EACCES);
   };
@@ -130,11 +167,13 @@ fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::s
   return entry;
 }
 
-void reply_attributes(fuse_req_t request, const Inode& inode) {
+void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint64_t> size) {
   MountState& state = get_state(request);
   // The kernel returns a reply that an invalidation overtook to the caller, but keeps kGeneratedInodeSize.
-  if (is_generated_file(inode.status)) fuse_lowlevel_notify_inval_inode(state.session, inode.id, -1, 0);
-  const struct stat attributes = make_stat(inode);
+  if (is_generated_file(inode.status) || (inode.has_nominal_size && inode.status.size == uint64_t{0}))
+    fuse_lowlevel_notify_inval_inode(state.session, inode.id, -1, 0);
+  struct stat attributes = make_stat(inode);
+  if (size) attributes.st_size = static_cast<off_t>(*size);
   fuse_reply_attr(request, &attributes, 0);
 }
 

@@ -1,9 +1,13 @@
 // What the handlers of FUSE requests share.
 #pragma once
 
+#include <deque>
+
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
+#include "vfs/fuse/page_cache.h"
 #include "vfs/fuse/read_replies.h"
+#include "vfs/fuse/timed_jobs.h"
 #include "vfs/fuse/walk_timer.h"
 #include "vfs/fuse/write_position.h"
 #include "vfs/namespace/file_system.h"
@@ -15,6 +19,8 @@ struct FileHandle {
   InodePointer inode;
   pid_t thread = 0;  // That opened it.
   WritePosition write_position;
+  bool has_call_appends = false;      // A write had RWF_APPEND.
+  int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
 };
@@ -39,7 +45,9 @@ struct MountState : std::enable_shared_from_this<MountState> {
       : file_system(served_file_system),
         inodes(served_file_system.get_budget()),
         interrupts(loop),
-        read_replies(loop) {}
+        read_replies(loop),
+        jobs(loop),
+        page_cache(std::make_shared<PageCache>(loop, jobs)) {}
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
@@ -48,6 +56,10 @@ struct MountState : std::enable_shared_from_this<MountState> {
   InodeTable inodes;
   InterruptMonitor interrupts;
   ReadReplies read_replies;
+  TimedJobs jobs;
+  std::shared_ptr<PageCache> page_cache;
+  // The latest threads that were told that a group of real files exists, each with the path's serial number.
+  std::deque<std::pair<pid_t, ino_t>> found_groups;
   WalkTimer walk_timer;
   ListedLookup listed_lookup;  // The latest by a thread that is listing the file's directory.
   absl::flat_hash_map<uint64_t, FileHandle> files;
@@ -103,8 +115,8 @@ void pass_inode(fuse_req_t request, fuse_ino_t id, Arguments... arguments) {
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
                            const FileStatus& status);
 
-// Answers with the attributes that the inode has now.
-void reply_attributes(fuse_req_t request, const Inode& inode);
+// Answers with the attributes that the inode has now, or with `size` instead of its own.
+void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint64_t> size = std::nullopt);
 
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);

@@ -6,11 +6,25 @@
 
 namespace tgfs::fuse {
 
-uint64_t WritePosition::translate_offset(uint64_t offset,
-                                         const std::function<bool()>& may_be_sequential) const {
-  uint64_t sequential_offset = std::ranges::binary_search(line_ends_, offset) ? kAmbiguousOffset : offset;
-  if (offset == position_) sequential_offset = write_end_;
-  return sequential_offset != offset && may_be_sequential() ? sequential_offset : offset;
+uint64_t WritePosition::translate_offset(uint64_t offset) const {
+  if (offset == position_) return write_end_;
+  const bool is_assumed_end = assumed_ends_ && offset > 0 && offset == assumed_ends_->second;
+  return is_assumed_end || std::ranges::binary_search(line_ends_, offset) ? kAmbiguousOffset : offset;
+}
+
+void WritePosition::record_size(uint64_t size, bool is_uniform) {
+  assumed_ends_.reset();
+  if (!is_uniform) assumed_ends_.emplace(size, size);
+}
+
+void WritePosition::record_append(uint64_t position, uint64_t size) {
+  assumed_ends_ = {assumed_ends_ ? assumed_ends_->first : position, position + size};
+}
+
+std::optional<uint64_t> WritePosition::find_assumed_size(uint64_t offset) const {
+  if (!assumed_ends_ || offset == 0 || (offset != assumed_ends_->first && offset != assumed_ends_->second))
+    return std::nullopt;
+  return assumed_ends_->second;
 }
 
 void WritePosition::record_write(uint64_t position, uint64_t write_end) {

@@ -1,7 +1,7 @@
 // Translates the kernel's offsets of one descriptor, whose file position also advances with reads of reports.
 #pragma once
 
-#include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/common/chunked_content.h"
@@ -10,17 +10,27 @@ namespace tgfs::fuse {
 
 class WritePosition {
  public:
-  // Returns the offset in the members' files of a write at the kernel's `offset`, or kAmbiguousOffset.
-  // `may_be_sequential` tells whether the descriptor's file position may be `offset`.
-  uint64_t translate_offset(uint64_t offset, const std::function<bool()>& may_be_sequential) const;
+  // Returns the offset in the members' files of a write at the file position `offset`, or kAmbiguousOffset.
+  uint64_t translate_offset(uint64_t offset) const;
+  // Whether a write at `offset` follows the previous one.
+  bool is_continuation(uint64_t offset) const { return offset > 0 && offset == position_; }
   // Makes a sequential write at the kernel's `position` continue at `write_end`.
   void record_write(uint64_t position, uint64_t write_end);
   void record_report_read(uint64_t offset, const ChunkedContent& content);
+
+  // Records what the caller was told about the size of a group's members.
+  void record_size(uint64_t size, bool is_uniform);
+  // Records an append to a group, for which the kernel assumed that the members end at `position`.
+  void record_append(uint64_t position, uint64_t size);
+  // Returns the size that each member must have if the caller has derived `offset` from the end of the files.
+  std::optional<uint64_t> find_assumed_size(uint64_t offset) const;
 
  private:
   uint64_t position_ = 0;
   uint64_t write_end_ = 0;
   std::vector<uint64_t> line_ends_;  // Of the latest report read. A shell's `read` seeks back to one.
+  // The end of the files that the caller may assume, before and after its appends, unless that is verified.
+  std::optional<std::pair<uint64_t, uint64_t>> assumed_ends_;
 };
 
 }  // namespace tgfs::fuse

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/common/event_log.h"
+#include "base/common/parsing.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/read_ahead.h"
 
@@ -16,6 +17,15 @@ uint64_t generate_creation_token() {
   uint32_t random_number = 0;
   if (getentropy(&random_number, sizeof random_number) != 0) return 0;
   return std::time(nullptr) + (1 << 16) + random_number % (1 << 24);
+}
+
+// A caller would repeat a call that fails with EINTR, which here means an unknown outcome.
+tl::unexpected<Error> get_member_error(const Report& report) {
+  const int code =
+      report.member_error && report.member_error->code != EINTR ? report.member_error->code : EIO;
+  return make_error(code, "{}; see results/{}",
+                    report.member_error ? report.member_error->message : format_undecided(report.undecided),
+                    report.operation);
 }
 
 class MemberFile final : public GeneratedFile {
@@ -58,6 +68,7 @@ class MemberFile final : public GeneratedFile {
     creation_permissions_ = settings.permissions;
     if (!std::exchange(needs_write_at_close_, false)) return on_done({});
     if ((settings.flags & O_EXCL) != 0) return create_exclusively(on_done);
+    if (!is_truncation_pending_) return send_open_request(make_request(WriteMode::kOpen, 0), on_done);
     check_truncation(settings.source_files, [this, on_done = std::move(on_done)](const Status& status) {
       status ? send_open_request(make_request(WriteMode::kOpen, 0), on_done) : on_done(status);
     });
@@ -70,16 +81,50 @@ class MemberFile final : public GeneratedFile {
 
   void cancel_writes() override { is_canceled_ = true; }
 
-  // Leaves the descriptor's report, which belongs to its latest write.
   void sync(Callback<void> on_done) override {
-    if (!may_be_real()) return on_done({});
-    send_request(
-        {.mode = WriteMode::kSync}, [this, on_done = std::move(on_done)](const Result<Report>& report) {
-          if (!report) return on_done(forward_error(report));
-          if (report->is_complete()) return on_done({});
-          store_report(*report);
-          on_done(make_error(EIO, "not every member was flushed; see results/{}", report->operation));
-        });
+    send_without_report({.mode = WriteMode::kSync}, [on_done = std::move(on_done)](const Status& status) {
+      on_done(status ? status : make_error(EIO, "not every member was flushed: {}", status.error().message));
+    });
+  }
+
+  void set_modification_time(timespec time, Callback<void> on_done) override {
+    send_without_report({.mode = WriteMode::kSetTime,
+                         .modification_seconds = time.tv_sec,
+                         .modification_nanoseconds = time.tv_nsec},
+                        std::move(on_done));
+  }
+
+  void test_read_lock(uint64_t offset, uint64_t size, Callback<void> on_done) override {
+    if (!is_single_real_file()) return on_done({});
+    send_request({.mode = WriteMode::kTestLock, .offset = offset, .range_size = size},
+                 [on_done = std::move(on_done)](const Result<Report>& report) {
+                   if (!report) return on_done(forward_error(report));
+                   on_done(report->member_error ? tl::unexpected(*report->member_error) : Status());
+                 });
+  }
+
+  // Only the nodes know which members are real files.
+  void check_truncation(const std::vector<FileVersion>& source_files,
+                        const Callback<void>& on_done) override {
+    const Undecided undecided = group_.get_service().get_undecided(group_.get_handle());
+    const bool will_write_fail = (!undecided.empty() || traits_.pin_error) && !traits_.has_explicit_quorum;
+    const bool needs_write_access = traits_.is_group && !traits_.has_explicit_quorum;
+    if (!may_be_real() || (!will_write_fail && !needs_write_access && source_files.empty()))
+      return on_done({});
+    WriteRequest request{.mode = WriteMode::kRefuse};
+    if (!will_write_fail) {
+      request.refused_files = source_files;
+      request.needs_write_access = needs_write_access;
+    }
+    send_request(std::move(request), [this, will_write_fail, on_done](const Result<Report>& report) {
+      if (!report) return on_done(forward_error(report));
+      if (!report->member_error) return on_done({});
+      store_report(*report);
+      if (!will_write_fail) return on_done(get_member_error(*report));
+      on_done(
+          make_error(EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; {}",
+                     traits_.pin_error ? traits_.pin_error->message : format_undecided(report->undecided)));
+    });
   }
 
   void read_version(Callback<FileVersion> on_done) override {
@@ -89,6 +134,30 @@ class MemberFile final : public GeneratedFile {
         [on_done = std::move(on_done)](const Result<FileContent>& content) {
           on_done(content ? decode_value<FileVersion>(content->bytes.view) : forward_error(content));
         });
+  }
+
+  bool has_group_size() const override {
+    return traits_.is_group && may_be_real() && is_opened_for_writing(traits_.flags);
+  }
+
+  void read_group_size(Callback<GroupSize> on_done) override {
+    if (has_real_file_flag(O_TRUNC) && !report_) return on_done(GroupSize{});
+    group_.get_service().read_file(group_.get_handle(), {.is_size = true},
+                                   [on_done = std::move(on_done)](const Result<FileContent>& content) {
+                                     on_done(content.map([](const FileContent& size) {
+                                       return GroupSize{parse_leading_number(size.bytes.view), !size.failure};
+                                     }));
+                                   });
+  }
+
+  void allocate_range(uint64_t offset, uint64_t size, Callback<void> on_done) override {
+    if (!may_be_real()) return GeneratedFile::allocate_range(offset, size, std::move(on_done));
+    if (const Status status = prepare_write(0); !status) return on_done(status);
+    WriteRequest request = make_request(WriteMode::kAllocate, offset);
+    request.range_size = size;
+    send_request(std::move(request), [this, on_done = std::move(on_done)](const Result<Report>& report) {
+      on_done(report ? record_report(*report) : forward_error(report));
+    });
   }
 
   void truncate(uint64_t size, Callback<void> on_done) override {
@@ -239,21 +308,14 @@ class MemberFile final : public GeneratedFile {
     });
   }
 
-  // Refuses an O_TRUNC that would lose content for certain. Only the nodes know which members are real files.
-  void check_truncation(const std::vector<FileVersion>& source_files, const Callback<void>& on_done) {
-    const Undecided undecided = group_.get_service().get_undecided(group_.get_handle());
-    const bool will_write_fail = (!undecided.empty() || traits_.pin_error) && !traits_.has_explicit_quorum;
-    if (!is_truncation_pending_ || (!will_write_fail && source_files.empty())) return on_done({});
-    WriteRequest request{.mode = WriteMode::kRefuse};
-    if (!will_write_fail) request.refused_files = source_files;
-    send_request(std::move(request), [this, will_write_fail, on_done](const Result<Report>& report) {
+  // Leaves the descriptor's report, which belongs to its latest write.
+  void send_without_report(WriteRequest request, Callback<void> on_done) {
+    if (!may_be_real()) return on_done({});
+    send_request(std::move(request), [this, on_done = std::move(on_done)](const Result<Report>& report) {
       if (!report) return on_done(forward_error(report));
-      if (!report->member_error) return on_done({});
+      if (report->is_complete()) return on_done({});
       store_report(*report);
-      if (!will_write_fail) return on_done(tl::unexpected(*report->member_error));
-      on_done(
-          make_error(EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; {}",
-                     traits_.pin_error ? traits_.pin_error->message : format_undecided(report->undecided)));
+      on_done(get_member_error(*report));
     });
   }
 

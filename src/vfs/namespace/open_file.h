@@ -21,6 +21,11 @@ struct OpenSettings {
   std::vector<FileVersion> source_files;  // The caller has yet to read these, so O_TRUNC must spare them.
 };
 
+struct GroupSize {
+  uint64_t size = 0;       // Of the largest member.
+  bool is_uniform = true;  // Every member is known to have it.
+};
+
 // Dropping the last reference releases the file's group. A pending operation holds a reference.
 class OpenFile : public std::enable_shared_from_this<OpenFile> {
  public:
@@ -47,6 +52,23 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void read_version(Callback<FileVersion> on_done) {
     on_done(make_error(EINVAL, "the file is not a single real file"));
   }
+  // Whether this is a group that is open for writing and may have real files.
+  virtual bool has_group_size() const { return false; }
+  // Needs has_group_size. Returns ENODATA if no member is a real file.
+  virtual void read_group_size(Callback<GroupSize> on_done) { on_done(GroupSize{}); }
+  // As posix_fallocate.
+  virtual void allocate_range(uint64_t /*offset*/, uint64_t /*size*/, Callback<void> on_done) {
+    on_done(make_error(ENODEV, "the file is not a real file"));
+  }
+  // Fails if emptying real files would lose content for certain. `source_files` is as in OpenSettings.
+  virtual void check_truncation(const std::vector<FileVersion>& /*source_files*/,
+                                const Callback<void>& on_done) {
+    on_done({});
+  }
+  // As futimens, for real files.
+  virtual void set_modification_time(timespec /*time*/, Callback<void> on_done) { on_done({}); }
+  // Returns EDEADLK if a real file has a write lock in the range. A `size` of 0 means all from `offset` on.
+  virtual void test_read_lock(uint64_t /*offset*/, uint64_t /*size*/, Callback<void> on_done) { on_done({}); }
   // Sets the size of a real file.
   virtual void truncate(uint64_t /*size*/, Callback<void> on_done) { on_done({}); }
   // Called at each close of a descriptor, whose duplicates may still be open.

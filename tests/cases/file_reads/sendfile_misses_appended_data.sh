@@ -1,8 +1,6 @@
 #!/bin/bash
-# sendfile on a descriptor of the mount stops at the size that the file had at the open, and returns 0 although data was
-# appended a second ago. Expected: a read never misses appended data.
+# sendfile on a descriptor of the mount copies data that was appended a second ago.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,8 +1,6 @@
 #!/bin/bash
-# The log's writer ignores a failed write. Events during a full disk, such as the stop of a rank, are missing from the
-# file, and after the disk has space again nothing says so.
+# Events during a full disk reach the log file once it has space again, or the log says that it missed them.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir disk

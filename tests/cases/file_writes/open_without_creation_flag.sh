@@ -1,8 +1,7 @@
 #!/bin/bash
-# Only sim0 has two files. A program opens them on the mount as groups, with O_TRUNC and with O_APPEND but without
-# O_CREAT, and closes them. Both are created on sim1. An open without O_CREAT must create no file (open(2)).
+# Only sim0 has two files. Opening them on the mount as groups, with O_TRUNC or O_APPEND but without O_CREAT, creates
+# no file.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}

@@ -1,9 +1,8 @@
 #!/bin/bash
-# A node server crashes during a replacement on a file system without O_TMPFILE. bindfs stands for NFS. The file
-# .tgfs-RANDOM outlasts the node server's restart, another replacement and `down`. No temporary file must stay.
+# A node server crashes during a replacement on a file system without O_TMPFILE. bindfs stands for NFS. No temporary
+# file outlasts its restart and `down`.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote

@@ -1,6 +1,5 @@
 #!/bin/bash
 # `tgfs write PATH ++` writes the word, or refuses it and keeps the files.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}

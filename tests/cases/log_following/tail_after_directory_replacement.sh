@@ -1,8 +1,6 @@
 #!/bin/bash
-# A restarted job writes its log under the same path, but in a new directory: the symbolic link `latest` has a new
-# target, or the directory was renamed or removed and created again. `tgfs tail -f` keeps resolving the file name in the
-# old directory, so it prints no further line and no diagnostic.
-# expected_failure: strict
+# `tgfs tail -f` follows a log into a new directory at the same path: the symbolic link `latest` has a new target, or
+# the directory was renamed or removed and created again.
 . "$CASE_COMMON"
 trigger=1
 directories=(latest renamed removed)

@@ -1,8 +1,5 @@
 #!/bin/bash
-# `tgfs tail -f FILE | grep -m1 PATTERN` does not return after the match while the log is idle, as that of a hung job
-# is. tgfs detects the closed pipe only at its next write, whereas GNU tail exits. Breaks docs/tools.md, tail, only by
-# analogy ("as `tail -F` does"); no promise covers the exit.
-# expected_failure: strict
+# `tgfs tail -f FILE | grep -m1 PATTERN` returns after the match, although the log is idle.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,7 +1,5 @@
 #!/bin/bash
-# Another client's results fill the front end's budget for three seconds. One poll of `tgfs tail -f` is refused with
-# ENOMEM, and the command exits instead of lagging, although its batches would repeat.
-# expected_failure: strict
+# Another client's results fill the front end's budget for three seconds. `tgfs tail -f` lags, and prints every line.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..7}

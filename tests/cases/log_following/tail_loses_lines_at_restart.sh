@@ -1,7 +1,6 @@
 #!/bin/bash
-# A node server restarts during tgfs tail -f. 30 lines are appended while it is down. tail resumes at the last 10 lines,
-# and loses the others. Each line must be printed once and in order.
-# expected_failure: strict
+# A node server restarts during `tgfs tail -f`, and 30 lines are appended while it is down. Each line is printed once
+# and in order.
 . "$CASE_COMMON"
 trigger=1
 last_number=40

@@ -1,8 +1,6 @@
 #!/bin/bash
-# `tgfs tail -f` starts while sim1 hangs, so its open takes over a second. sim0 answers the open and then pauses. A
-# cursor is set only by the first read, so of the lines that are logged while `tail` runs and sim0 is paused, only the
-# last 10 are printed.
-# expected_failure: strict
+# `tgfs tail -f` starts while sim1 hangs, so its open takes over a second. sim0 answers the open and then pauses. All
+# lines that are logged during that pause are printed.
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..2}

@@ -1,8 +1,6 @@
 #!/bin/bash
 # Two processes append to one log. After a rotation, the first reopens the name at once and the second a little later.
-# `tgfs tail -f` leaves the old file as soon as the new one has data, so it silently loses the second process's lines
-# from in between. Expected: each line once, through rotation.
-# expected_failure: strict
+# `tgfs tail -f` prints the second process's line from in between.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,7 +1,5 @@
 #!/bin/bash
-# `tgfs tail` locates the last lines from st_size, which is 4096 in sysfs and 0 in procfs. With `-n 1` it prints no line
-# of a sysfs file and every line of a procfs file, with exit status 0.
-# expected_failure: strict
+# `tgfs tail -n 1` prints the last line of a sysfs file and of a procfs file, whose sizes are nominal.
 . "$CASE_COMMON"
 trigger=1
 mkdir copies

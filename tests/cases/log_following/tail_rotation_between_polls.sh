@@ -1,7 +1,6 @@
 #!/bin/bash
-# A log is rotated twice between two polls of tgfs tail -f. The line of the second file is never printed, and there is
-# no diagnostic. tail must print it or report the gap.
-# expected_failure: strict
+# A log is rotated twice between two polls of `tgfs tail -f`, which prints the line of the second file or reports the
+# gap.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rotation leaves an empty file without read permission for a second, and then a readable log takes the name. `tgfs
-# tail -f` keeps the removed file pinned as a successor, and prints no further line.
-# expected_failure: strict
+# tail -f` follows that log.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A line is appended and the log is truncated, as by logrotate's copytruncate, between two polls of tgfs tail -f. The
-# line is never printed, and there is no diagnostic. tail must print it or report the truncation.
-# expected_failure: strict
+# A line is appended and the log is truncated, as by logrotate's copytruncate, between two polls of `tgfs tail -f`,
+# which prints the line or reports the truncation.
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -174,13 +174,25 @@ def test_tail_follows_a_node_through_restarts(cluster, directories):
     directories.write_files("log", "")
     with run_in_background(cluster, "tail", "-fn1", "--interval=10ms", "ro/log") as (_, output_path):
         append_and_wait("first\n")
-        for last_line, next_line in [("first\n", "second\n"), ("second\n", "third\n")]:
+        for line in ("second\n", "third\n"):
             cluster.restart_daemons("sim3")
-            wait_until(lambda line=last_line: read_output()["sim3"].endswith(line * 2), "the reopen")
-            append_and_wait(next_line)
-    printed = read_output()
-    assert printed.pop("sim3") == "first\nfirst\nsecond\nsecond\nthird\n"
-    assert set(printed.values()) == {"first\nsecond\nthird\n"}
+            append_and_wait(line)
+    assert list(read_output().values()) == ["first\nsecond\nthird\n"] * 8
+
+
+def test_tail_continues_in_a_file_that_was_rotated_during_a_restart(cluster, directories):
+    path = directories.paths[3] / "log"
+    with run_in_background(cluster, "tail", "-f", "--interval=10ms", "ro/log") as (_, output_path):
+        path.write_text("first\n")
+        wait_until(lambda: "first" in output_path.read_text(), "the first line")
+        cluster.kill_daemons("sim3")
+        with path.open("a") as log:
+            log.write("second\n")
+        path.rename(path.with_suffix(".1"))
+        path.write_text("third\n")
+        cluster.start_daemons("sim3")
+        wait_until(lambda: "third" in output_path.read_text(), "the third line")
+    assert unfold_lines(output_path.read_text()) == {"sim3": "first\nsecond\nthird\n"}
 
 
 def test_grep_searches_a_large_file(cluster, directories):
@@ -198,3 +210,4 @@ def test_grep_searches_a_large_file(cluster, directories):
         "sim[0-1,4-7]: 1:error",
     ]
     assert cluster.run("grep", "--tail", "6", "error", "ro/log").stdout == "sim[0-7]: error\n"
+    assert cluster.run("grep", "--tail", "3", "^error", "ro/log").stdout == "sim[0-7]: error\n"

@@ -82,6 +82,43 @@ TEST_F(FollowTest, KeepsEachFileThatHadTheNameDuringABacklog) {
     EXPECT_EQ(consume_batch(), expected);
 }
 
+TEST_F(FollowTest, KeepsTheOrderOfAWriterThatReopensLate) {
+  write_file("log", "a\n");
+  open_log();
+  EXPECT_EQ(consume_batch(), "a\n");
+  std::filesystem::rename(directory_ / "log", directory_ / "log.1");
+  write_file("log", "b\n");
+  EXPECT_EQ(consume_batch(), "b\n");
+  std::string expected;
+  for (int index = 0; index < 100000; ++index) expected += fmt::format("line {}\n", index);
+  append_to_file("log.1", expected);
+  append_to_file("log", "c\n");
+  std::string received;
+  for (std::string batch = consume_batch(); !batch.empty(); batch = consume_batch()) received += batch;
+  EXPECT_TRUE(received == expected + "c\n");
+}
+
+TEST_F(FollowTest, ContinuesAFileThatGetsItsNameBack) {
+  write_file("log", "a\n");
+  open_log();
+  EXPECT_EQ(consume_batch(), "a\n");
+  std::filesystem::rename(directory_ / "log", directory_ / "old");
+  write_file("log", "b\n");
+  EXPECT_EQ(consume_batch(), "b\n");
+  std::filesystem::rename(directory_ / "old", directory_ / "log");
+  append_to_file("log", "c\n");
+  EXPECT_EQ(consume_batch(), "c\n");
+  EXPECT_EQ(consume_batch(), "");
+}
+
+TEST_F(FollowTest, ReportsAPositionThatNoLongerExists) {
+  write_file("log", "a\n");
+  open_log();
+  EXPECT_EQ(write_path(log_, "", {"1\nresume 1 100 0 sim0\n"}), "ok");
+  EXPECT_THAT(read_path(log_, "", {.cursor_mode = CursorMode::kResumable}),
+              testing::MatchesRegex("1 inode=[0-9]+ offset=2 checksum=[0-9]+ gap=restart\na\n"));
+}
+
 TEST_F(FollowTest, DetectsTruncationAfterTheFileHasGrownAgain) {
   write_file("log", "old\n");
   open_log();

@@ -19,8 +19,9 @@ constexpr uint64_t kBudgetBytes = 1 << 20;
 constexpr std::string_view kExportedGroup = "nodes/@all/files/data/file";
 
 MATCHER_P4(IsWrite, data, mode, offset, should_truncate, "") {
-  return testing::Value(std::tie(arg.data, arg.mode, arg.offset, arg.should_truncate),
-                        FieldsAre(data, mode, offset, should_truncate));
+  return testing::Value(
+      std::tie(arg.data, arg.mode, arg.offset, arg.creation_permissions, arg.should_truncate),
+      FieldsAre(data, mode, offset, kDefaultPermissions, should_truncate));
 }
 
 class FakeGroupService final : public GroupService {

@@ -1,0 +1,12 @@
+# Appends above one mebibyte interleave
+
+**Found by:** an independent tester (a model), on 8c2c8d5.
+
+**Symptom:** Concurrent appends above 1 MiB through the mount interleave.
+
+**Cause:** The kernel splits them, and a request does not say whether another part follows. Other paths and the job
+write to the same file.
+
+**Fix:** None. docs/files.md states the limit.
+
+**Test:** `tests/cases/file_writes/appends_above_one_mebibyte_interleave.sh`

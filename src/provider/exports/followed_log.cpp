@@ -1,0 +1,293 @@
+#include "provider/exports/followed_log.h"
+
+#include <dirent.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/common/digest.h"
+#include "base/common/parsing.h"
+#include "provider/entry/basic_entries.h"
+
+namespace tgfs {
+namespace {
+
+// Each takes a descriptor.
+constexpr size_t kMaxSuccessorCount = 1024;
+constexpr size_t kMaxRotatedFileCount = 8;
+// How long a rotated file without new lines stays open. A removed one holds disk space.
+constexpr Duration kRotatedFileTimeout = std::chrono::minutes(10);
+constexpr Duration kRemovedFileTimeout = std::chrono::minutes(1);
+
+// Whether a later poll of the same file is likely to fail too.
+bool is_unreadable(const Error& error) {
+  return error.code == EACCES || error.code == EPERM || error.code == ESTALE || error.code == ENOENT ||
+         error.code == EINVAL;
+}
+
+bool is_absent(const Error& error) { return error.code == ENOENT || error.code == ENOTDIR; }
+
+bool is_same_file(const InodePointer& left, const InodePointer& right) {
+  return left && right && left->is_same_file(*right);
+}
+
+// Returns a regular file in the directory of `location` that passes both tests, or null. Blocks.
+InodePointer find_sibling(const Location& location, const std::function<bool(const dirent&)>& is_candidate,
+                          const std::function<bool(const InodePointer&)>& is_match) {
+  if (!location.parent || !location.parent->inode) return nullptr;
+  const Inode& parent = *location.parent->inode;
+  FileDescriptor descriptor(openat(parent.get_descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(descriptor ? fdopendir(descriptor.get()) : nullptr,
+                                                      closedir);
+  if (!directory) return nullptr;
+  descriptor.release();
+  while (const dirent* item = readdir(directory.get())) {
+    if (!is_candidate(*item)) continue;
+    const Result<InodePointer> inode = parent.pin_child(item->d_name, Blocking::kAllowed);
+    if (inode && S_ISREG((*inode)->get_status().st_mode) && is_match(*inode)) return *inode;
+  }
+  return nullptr;
+}
+
+// Puts the new lines of the rotated files before those of `batch`. They are read last, so a writer that has
+// moved to the new file has all its earlier lines among them.
+Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position& start, uint64_t max_size,
+                         LogReader& reader) {
+  const TimePoint now = Clock::now();
+  std::vector<FollowedLog::RotatedFile> kept_files;
+  std::string text;
+  FollowedLog::Position rotated_end = start;  // After `text` alone.
+  for (FollowedLog::RotatedFile file : batch.end.rotated_files) {
+    const auto earlier = std::ranges::find(rotated_end.rotated_files, file.cursor.inode,
+                                           [](const auto& other) { return other.cursor.inode; });
+    const bool is_new = earlier == rotated_end.rotated_files.end();
+    const Result<LogLines> lines =
+        is_new ? LogLines{.end = file.cursor} : reader.read_lines(file.cursor, max_size);
+    if (!lines && !is_unreadable(lines.error())) return forward_error(lines);
+    // A rotated file with other content has been reused, for example for a copy of the log.
+    if (!lines || lines->is_truncated) continue;
+    const size_t size = lines->get_whole_size();
+    if (size > 0) file = {lines->end, now};
+    const bool is_full = lines->has_more || batch.text.size() + text.size() + size > max_size + 1;
+    if (!is_full || text.empty()) {
+      text.append(lines->text, 0, size);
+      if (!is_new) *earlier = file;
+    }
+    if (is_full) {  // The other lines come in a later batch.
+      batch = {std::move(text), std::move(rotated_end), /*has_more=*/true};
+      return {};
+    }
+    const Result<struct stat> status = file.cursor.inode->read_status(reader.get_blocking());
+    const bool is_removed = status && status->st_nlink == 0;
+    if (now - file.last_use_time < (is_removed ? kRemovedFileTimeout : kRotatedFileTimeout))
+      kept_files.push_back(std::move(file));
+  }
+  kept_files.erase(kept_files.begin(),
+                   kept_files.end() - std::min<ssize_t>(std::ssize(kept_files), kMaxRotatedFileCount));
+  batch.end.rotated_files = std::move(kept_files);
+  batch.text.insert(0, text);
+  return {};
+}
+
+}  // namespace
+
+uint64_t compute_checksum(const LogCursor& cursor) {
+  return static_cast<uint32_t>(compute_digest(cursor.fingerprint).low);
+}
+
+Status FollowedLog::start_at_range(const ByteRange& range, LogReader& reader) {
+  const InodePointer& inode = lookup_.target->inode;
+  const bool is_snapshot = range.cursor_mode == CursorMode::kSnapshot;
+  Position position{{inode}};
+  if (inode && (range.is_tail || is_snapshot)) {
+    const Result<uint64_t> size = reader.read_size(inode);
+    if (!size && !is_snapshot && !successors_.empty() && is_unreadable(size.error())) {
+      position_ = std::move(position);  // The first batch leaves this file.
+      return {};
+    }
+    if (!size) return forward_error(size);
+    // The lines that were appended since the open are new.
+    const uint64_t end = is_snapshot || inode->is_pseudo_file() ? *size : inode->get_status().st_size;
+    if (end > *size) {
+      position.gaps.insert("truncation");
+    } else if (range.is_tail) {
+      Result<LogCursor> cursor = reader.find_last_lines(inode, range.length, end);
+      if (!cursor) return forward_error(cursor);
+      position.cursor = std::move(*cursor);
+    }
+    if (is_snapshot) snapshot_size_ = end;
+  }
+  position_ = std::move(position);
+  return {};
+}
+
+Status FollowedLog::start_at_position(const SavedPosition& saved, LogReader& reader) {
+  const InodePointer& named_inode = lookup_.target->inode;
+  const auto is_saved_file = [&](const InodePointer& inode) {
+    return inode && inode->get_status().st_ino == saved.inode_number;
+  };
+  InodePointer inode = named_inode;
+  if (saved.inode_number != 0 && !is_saved_file(inode)) {
+    if (reader.get_blocking() == Blocking::kForbidden) return make_would_block_error();
+    inode = find_sibling(
+        *lookup_.target, [&](const dirent& item) { return item.d_ino == saved.inode_number; }, is_saved_file);
+  }
+  Position position{{named_inode}};
+  if (saved.inode_number != 0) {
+    const Result<LogCursor> cursor = inode ? reader.make_cursor(inode, saved.offset) : LogCursor();
+    if (!cursor && !is_unreadable(cursor.error())) return forward_error(cursor);
+    if (inode && cursor && compute_checksum(*cursor) == saved.checksum) {
+      position.cursor = *cursor;
+      if (named_inode && inode != named_inode) successors_.push_front(named_inode);
+    } else {
+      position.gaps.insert("restart");
+    }
+  }
+  position_ = std::move(position);
+  return {};
+}
+
+Result<LocationPointer> FollowedLog::resolve_path(Blocking blocking) const {
+  Result<LocationPointer> location = resolve_root(lookup_.root_path, blocking);
+  for (const auto& name :
+       std::filesystem::path(lookup_.directory_path + '/' + lookup_.name).relative_path()) {
+    if (location) location = resolve_child(*location, name.native(), blocking);
+  }
+  return location;
+}
+
+Status FollowedLog::pin_successor(Blocking blocking) {
+  if (snapshot_size_) return {};
+  const Result<LocationPointer> location = resolve_path(blocking);
+  if (!location) return is_absent(location.error()) ? Status() : forward_error(location);
+  const InodePointer& inode = (*location)->inode;
+  if (!inode || successors_.size() == kMaxSuccessorCount) return {};
+  const auto is_known = std::bind_front(is_same_file, inode);
+  if (!is_known(position_ ? position_->cursor.inode : lookup_.target->inode) &&
+      std::ranges::none_of(successors_, is_known))
+    successors_.push_back(inode);
+  return {};
+}
+
+void FollowedLog::set_position(Position position) {
+  const auto successor =
+      std::ranges::find_if(successors_, std::bind_front(is_same_file, position.cursor.inode));
+  if (successor != successors_.end()) successors_.erase(successors_.begin(), successor + 1);
+  position.gaps.clear();
+  position_ = std::move(position);
+}
+
+// Returns the file to read after the cursor's, or null. A writer keeps appending to a rotated file until it
+// reopens the name, so an empty file is not yet a successor.
+Result<InodePointer> FollowedLog::find_successor(LogReader& reader) const {
+  for (const InodePointer& inode : successors_) {
+    if (!position_->cursor.inode) return inode;
+    if (!S_ISREG(inode->get_status().st_mode)) continue;
+    const Result<struct stat> status = inode->read_status(reader.get_blocking());
+    if (status && status->st_size == 0 && !inode->is_pseudo_file()) {
+      // Only an open makes a network file system fetch the size again.
+      const Result<uint64_t> size = LogReader(reader.get_blocking()).read_size(inode);
+      if (!size && !is_unreadable(size.error())) return forward_error(size);
+      if (size.value_or(0) == 0) continue;
+    }
+    if (!status && !is_unreadable(status.error())) return forward_error(status);
+    return inode;
+  }
+  return nullptr;
+}
+
+// Whether a file with a name such as LOG.1 has lines newer than the cursor's file, and was never pinned.
+Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
+  if (blocking == Blocking::kForbidden) return make_would_block_error();
+  const Result<LocationPointer> location = resolve_path(blocking);
+  const Result<struct stat> status = position_->cursor.inode->read_status(blocking);
+  if (!location || !status) return false;
+  const auto has_rotated_name = [&](const dirent& item) {
+    std::string_view name = item.d_name;
+    return consume_prefix(name, (*location)->name) && name.size() > 1 &&
+           std::isdigit(static_cast<unsigned char>(name[1])) != 0;
+  };
+  const auto get_time = [](const struct stat& file) {
+    return std::pair(file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
+  };
+  return nullptr != find_sibling(**location, has_rotated_name, [&](const InodePointer& inode) {
+           const auto is_known = std::bind_front(is_same_file, inode);
+           return inode->get_status().st_size > 0 && get_time(inode->get_status()) > get_time(*status) &&
+                  !is_known(position_->cursor.inode) && std::ranges::none_of(successors_, is_known) &&
+                  std::ranges::none_of(position_->rotated_files, is_known,
+                                       [](const RotatedFile& file) { return file.cursor.inode; });
+         });
+}
+
+Status FollowedLog::move_to_successor(Position& position, const InodePointer& successor,
+                                      Blocking blocking) const {
+  std::vector<RotatedFile>& files = position.rotated_files;
+  if (position.cursor.inode) {
+    const Result<bool> has_gap = has_unseen_rotation(blocking);
+    if (!has_gap) return forward_error(has_gap);
+    if (*has_gap) position.gaps.insert("rotation");
+    files.push_back({position.cursor, Clock::now()});
+  }
+  for (const InodePointer& inode : successors_) {
+    // A file can get the path back.
+    const auto known = std::ranges::find_if(files, std::bind_front(is_same_file, inode),
+                                            [](const RotatedFile& file) { return file.cursor.inode; });
+    if (inode == successor) {
+      position.cursor = known == files.end() ? LogCursor{inode} : known->cursor;
+      if (known != files.end()) files.erase(known);
+      break;
+    }
+    if (known == files.end()) files.push_back({{inode}, Clock::now()});
+  }
+  return {};
+}
+
+Result<FollowedLog::Batch> FollowedLog::read_current_file(uint64_t max_size, LogReader& reader) const {
+  // The successor is looked up first: whatever was written before it began is then in the old file.
+  const Result<InodePointer> successor = find_successor(reader);
+  if (!successor) return forward_error(successor);
+  Batch batch{.end = *position_};
+  LogCursor& cursor = batch.end.cursor;
+  if (!cursor.inode && !*successor) return make_not_found_error(lookup_.name);
+  const auto read_lines = [&] {
+    return reader.read_lines(cursor, max_size).map([&](LogLines lines) {
+      if (lines.is_truncated) batch.end.gaps.insert("truncation");
+      batch.text = std::move(lines.text);
+      batch.has_more = lines.has_more;
+      cursor = std::move(lines.end);
+    });
+  };
+  Status status = cursor.inode ? read_lines() : Status();
+  if (!status && (!*successor || !is_unreadable(status.error()))) return forward_error(status);
+  if (!*successor) return batch;
+  if (!status) batch.end.gaps.insert("unreadable");
+  batch.has_more = true;
+  if (batch.text.find('\n') != std::string::npos) return batch;
+  cursor.skip_bytes(batch.text);
+  if (status = move_to_successor(batch.end, *successor, reader.get_blocking()); !status)
+    return forward_error(status);
+  if (!batch.text.empty()) {
+    batch.text += '\n';
+    return batch;
+  }
+  // The next read reports an unreadable successor, or leaves it.
+  if (status = read_lines(); !status && !is_unreadable(status.error())) return forward_error(status);
+  batch.has_more |= *successor != successors_.back();
+  return batch;
+}
+
+Result<FollowedLog::Batch> FollowedLog::read_snapshot(uint64_t max_size, LogReader& reader) const {
+  Result<LogLines> lines = reader.read_lines(position_->cursor, max_size, *snapshot_size_);
+  if (!lines) return forward_error(lines);
+  if (lines->is_truncated) return make_error(EIO, "the file was truncated while it was read");
+  return Batch{std::move(lines->text), {std::move(lines->end)}, lines->has_more};
+}
+
+Result<FollowedLog::Batch> FollowedLog::read_batch(uint64_t max_size, LogReader& reader) const {
+  if (snapshot_size_) return read_snapshot(max_size, reader);
+  Result<Batch> batch = read_current_file(max_size, reader);
+  if (!batch) return batch;
+  return add_rotated_lines(*batch, *position_, max_size, reader).map([&] { return std::move(*batch); });
+}
+
+}  // namespace tgfs

@@ -1,0 +1,33 @@
+// Blocking work for which a request waits only until a timeout.
+#pragma once
+
+#include <map>
+
+#include "runtime/transport/worker_pool.h"
+
+namespace tgfs::fuse {
+
+// Destruction drops the callbacks.
+class TimedJobs {
+ public:
+  explicit TimedJobs(EventLoop& loop)
+      : workers_(loop), timer_(loop.create_timer([this] { expire_jobs(); })) {}
+
+  // Runs `work` on a worker thread. Calls `on_done` once, when `work` has ended or after `timeout`.
+  void run_job(std::function<void()> work, Duration timeout, std::function<void()> on_done);
+
+ private:
+  using Key = std::pair<TimePoint, uint64_t>;  // The deadline and a serial number.
+
+  void finish_job(Key key);
+  void expire_jobs();
+
+  WorkerPool workers_;
+  std::unique_ptr<Timer> timer_;
+  std::map<Key, std::function<void()>> callbacks_;
+  uint64_t job_count_ = 0;
+  const std::shared_ptr<TimedJobs*> self_ =
+      std::make_shared<TimedJobs*>(this);  // A posted completion can outlive this object.
+};
+
+}  // namespace tgfs::fuse

@@ -1,0 +1,16 @@
+#!/bin/bash
+# A write after a seek to the end of a group of exported files goes to the end of each file, or a call fails.
+# user: root
+. "$CASE_COMMON"
+trigger=1
+mkdir -p hosts/sim{0,1}
+for node in sim0 sim1; do printf 0123456789 > hosts/$node/data; done
+start_mounted_session --simulate 2 --export 'work=hosts/{node}:rw'
+if ((trigger)); then nodes=@all; else nodes=sim0; fi
+run_command python3 -c 'import os, sys
+with open(sys.argv[1], "r+b", buffering=0) as file:
+    file.seek(0, os.SEEK_END)
+    file.write(b"abc")' "mnt/nodes/$nodes/files/work/data"
+if ((exit_status == 0)); then expected=0123456789abc; else expected='0123456789(abc)?'; fi
+run_command cat -v hosts/sim0/data
+expect_output "^$expected\$"
