@@ -104,6 +104,8 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   const auto mount = mount_namespace(runtime.get_loop(), file_system, session, options);
   if (!mount) return forward_error(mount);
   const DaemonIdentity& identity = runtime.get_config().identity;
+  // The record describes the tree of an earlier front end, whose unconfirmed nodes are still on the roster.
+  session.remove_state(SavedState::kShutdownRecord);
   if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
 
   startup.report_ready(identity.address);

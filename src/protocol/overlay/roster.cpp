@@ -3,12 +3,11 @@
 #include <unordered_set>
 
 #include "base/common/event_log.h"
+#include "protocol/overlay/roster_format.h"
 
 namespace tgfs {
 namespace {
 
-constexpr std::string_view kFormatName = "tgfs roster ";
-constexpr std::string_view kFormatHeader = "tgfs roster 4\n";
 constexpr const char* kUnknownNodesReason =
     "nodes of an earlier front end at this address may not have joined yet; if they are gone, run `tgfs "
     "remove unknown_nodes`";
@@ -52,10 +51,11 @@ Result<std::vector<std::string>> expand_node_names(std::string_view folded_names
 }
 
 Status Roster::restore_daemons(std::string_view saved) {
-  if (!saved.starts_with(kFormatName)) return make_error(EINVAL, "the saved roster has an unknown format");
-  if (!saved.starts_with(kFormatHeader)) return {};
+  if (!saved.starts_with(kRosterFormatName))
+    return make_error(EINVAL, "the saved roster has an unknown format");
+  if (!saved.starts_with(kRosterFormatHeader)) return {};
   Roster latest;  // Has the last record of each name.
-  ByteReader reader(saved.substr(kFormatHeader.size()));
+  ByteReader reader(saved.substr(kRosterFormatHeader.size()));
   std::optional<RosterVersion> version_before_gap;
   for (bool is_snapshot = true; is_snapshot || reader.get_remaining_size() > 0; is_snapshot = false) {
     std::pair<Header, std::vector<RosterEntry>> update;
@@ -109,7 +109,7 @@ std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
                       .version = header_.version};
   RangeSet ids = std::exchange(unsaved_daemons_, {});
   if (update.is_snapshot) {
-    update.bytes = kFormatHeader;
+    update.bytes = kRosterFormatHeader;
     ids = RangeSet::from_range(0, entries_.size());
     saved_record_count_ = 0;
   }

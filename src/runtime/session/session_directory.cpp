@@ -68,6 +68,7 @@ constexpr std::array kFileNames = {"address",
                                    "launch_timeout",
                                    "launch_workload",
                                    "shutdown_record",
+                                   "launch_record",
                                    "launch_plan"};
 
 std::string get_marker_path(const std::string& directory) { return directory + "/" + kMarkerName; }
@@ -89,18 +90,41 @@ bool is_marked_as_used(const SessionDirectory& session) {
            session.has_state(SavedState::kSocket)));
 }
 
+// Whether a front end has run here and has not ended its session, even if the marker was deleted.
+bool has_front_end_state(const SessionDirectory& session) {
+  std::error_code error;
+  return session.has_lock_file() && session.has_state(SavedState::kAddress) &&
+         session.has_state(SavedState::kEpoch) &&
+         std::filesystem::is_socket(session.get_socket_path(), error);
+}
+
+bool has_had_session(const SessionDirectory& session) {
+  return session.has_lock_file() || access(get_marker_path(session.get_path()).c_str(), F_OK) == 0 ||
+         access(session.get_log_path("front_end").c_str(), F_OK) == 0;
+}
+
+Status make_foreign_file_error(const SessionDirectory& session, std::string_view name) {
+  return make_error(EEXIST, "{} is not a session directory, and a session would remove its file '{}'",
+                    session.get_path(), name);
+}
+
 // A session replaces and removes these files, so they must not be the user's.
 Status check_no_foreign_files(const SessionDirectory& session) {
+  // tgfs never writes to this file.
+  if (struct stat status{};
+      stat(fmt::format("{}/{}", session.get_path(), kLaunchLockName).c_str(), &status) == 0 &&
+      status.st_size > 0)
+    return make_foreign_file_error(session, kLaunchLockName);
   for (size_t index = 0; index < kFileNames.size(); ++index) {
     const auto state = static_cast<SavedState>(index);
+    if (!session.has_state(state)) continue;
     // The first outlives its session, and earlier releases leave the others.
-    if (state == SavedState::kEpoch || state == SavedState::kStepHosts || state == SavedState::kKeyGrants ||
-        !session.has_state(state))
+    if ((state == SavedState::kEpoch || state == SavedState::kStepHosts || state == SavedState::kKeyGrants) &&
+        has_had_session(session))
       continue;
     // A concurrent `clear_state` removes the file before the marker.
-    if (is_marked_as_used(session) || !session.has_state(state)) return {};
-    return make_error(EEXIST, "{} is not a session directory, and a session would remove its file '{}'",
-                      session.get_path(), kFileNames.at(index));
+    if (is_marked_as_used(session) || has_front_end_state(session) || !session.has_state(state)) return {};
+    return make_foreign_file_error(session, kFileNames.at(index));
   }
   return {};
 }
@@ -143,6 +167,20 @@ Result<SessionDirectory> SessionDirectory::create(const std::string& option) {
   return create_private_directories(log_directory)
       .and_then([&] { return check_private_directory(log_directory, "log directory"); })
       .and_then([&] { return directory; });
+}
+
+Result<SessionDirectory> SessionDirectory::open_for_shutdown(const std::string& option) {
+  Result<SessionDirectory> session = open(option);
+  if (session || session.error().code != EACCES) return session;
+  SessionDirectory pinned(resolve_session_path(option));
+  // Another user's link could lead to another session of this user.
+  if (!*pinned.handle_ || !has_only_trusted_links(pinned.path_)) return session;
+  // Unlike /proc/self, this path also serves a child process.
+  std::error_code error;
+  pinned.path_ = fmt::format("{}/{}", std::filesystem::canonical("/proc/self/fd", error).string(),
+                             pinned.handle_->get());
+  if (error || !open(pinned.path_)) return session;
+  return pinned;
 }
 
 SessionDirectory::SessionDirectory(std::string path)

@@ -35,6 +35,7 @@ enum class SavedState : uint8_t {
   kLaunchTimeout,  // `--timeout` in seconds, once the launch has finished.
   kWorkload,
   kShutdownRecord,
+  kLaunchRecord,
   kLaunchPlan,
 };
 
@@ -52,6 +53,9 @@ class SessionDirectory {
   // one keeps its mode.
   static Result<SessionDirectory> open(const std::string& option);
   static Result<SessionDirectory> create(const std::string& option);
+  // As `open`, but accepts a private directory that another user can rename. Its path then leads through a
+  // descriptor of this process, which a rename cannot redirect.
+  static Result<SessionDirectory> open_for_shutdown(const std::string& option);
 
   const std::string& get_path() const { return path_; }
   std::string get_state_path(SavedState state) const;

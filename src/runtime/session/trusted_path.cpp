@@ -35,13 +35,20 @@ bool can_others_rename_entries(const std::filesystem::path& path, const struct s
           getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0);
 }
 
+// Whether `link` is /proc/PID/fd/N, which names an open file wherever that is moved.
+bool is_descriptor_link(const std::filesystem::path& link) {
+  const std::filesystem::path directory = link.parent_path();
+  return directory.filename() == "fd" && directory.parent_path().parent_path() == "/proc";
+}
+
 // The caller has resolved `path`, so its symbolic links have no cycle.
-Status check_path_components(const std::filesystem::path& path) {
+Status check_path_components(const std::filesystem::path& path, bool should_check_directories = true) {
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : path) {
     prefix /= component;
     struct stat status {};
     if (lstat(prefix.c_str(), &status) != 0) return make_system_error(prefix.string());
+    if (!should_check_directories && !S_ISLNK(status.st_mode)) continue;
     if (!is_trusted_owner(status.st_uid))
       return make_error(EACCES, "{} belongs to another user (UID {})", prefix.string(), status.st_uid);
     if (can_others_rename_entries(prefix, status)) {
@@ -51,7 +58,11 @@ Status check_path_components(const std::filesystem::path& path) {
     if (!S_ISLNK(status.st_mode)) continue;
     std::error_code error;
     const std::filesystem::path target = prefix.parent_path() / std::filesystem::read_symlink(prefix, error);
-    if (Status checked = check_path_components(target); !checked) return checked;
+    if (is_descriptor_link(prefix)) {
+      if (stat(prefix.c_str(), &status) != 0) return make_system_error(prefix.string());
+      if (is_trusted_owner(status.st_uid) && !can_others_rename_entries(prefix, status)) continue;
+    }
+    if (Status checked = check_path_components(target, should_check_directories); !checked) return checked;
   }
   return {};
 }
@@ -84,8 +95,14 @@ Status check_private_directory(const std::string& path, std::string_view kind) {
   if (Status checked = check_private_status(status, S_IWGRP | S_IWOTH, description); !checked) return checked;
   const Status checked = check_path_components(path);
   if (checked) return {};
-  return make_error(checked.error().code, "{} is not private: {}; choose another, such as one in /tmp",
-                    description, checked.error().message);
+  return make_error(
+      checked.error().code,
+      "{} is not private: {}; end a session in it with `tgfs down`, and choose another, such as one in /tmp",
+      description, checked.error().message);
+}
+
+bool has_only_trusted_links(const std::string& path) {
+  return access(path.c_str(), F_OK) == 0 && check_path_components(path, /*should_check_directories=*/false);
 }
 
 bool is_same_file(const FileDescriptor& file, int directory_descriptor, const char* path) {

@@ -20,6 +20,9 @@ Status check_private_status(const struct stat& status, mode_t forbidden_mode, st
 // a directory or symbolic link that leads to it.
 Status check_private_directory(const std::string& path, std::string_view kind);
 
+// Whether this user or root owns each symbolic link that leads to the absolute `path`.
+bool has_only_trusted_links(const std::string& path);
+
 // Whether `path`, which may be relative to `directory_descriptor`, still names `file`.
 bool is_same_file(const FileDescriptor& file, int directory_descriptor, const char* path);
 

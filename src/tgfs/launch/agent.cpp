@@ -127,7 +127,8 @@ Result<AgentRequest> read_request(const std::optional<PublicKey>& key) {
 Status run_request(const AgentRequest& request) {
   if (request.should_stop) return stop_daemons(request);
   Status started = start_daemons(request);
-  if (!started) std::ignore = end_session_processes(get_host_tag(request));
+  // Another agent may have replaced this one, and its daemons have the same tag.
+  if (!started) std::ignore = end_own_session_processes(get_host_tag(request));
   return started;
 }
 

@@ -79,4 +79,7 @@ std::optional<std::vector<std::string>> parse_relays(const std::string& line);
 // Adds the remedy to a known message of ssh, srun or the remote shell.
 std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote);
 
+// Whether the HostReport::error `error` says that `tgfs_path` is missing or has another version.
+bool is_remote_program_error(const std::string& error);
+
 }  // namespace tgfs

@@ -1,5 +1,6 @@
 #include "tgfs/launch/launch_plan.h"
 
+#include "protocol/overlay/roster_format.h"
 #include "provider/simulated/workload.h"
 
 namespace tgfs {
@@ -44,7 +45,12 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 }
 
 bool has_saved_roster(const SessionDirectory& session) {
-  return !session.load_state(SavedState::kRoster).value_or("").empty();
+  return !session.load_state(SavedState::kRoster).value_or("").empty() && !has_incompatible_roster(session);
+}
+
+bool has_incompatible_roster(const SessionDirectory& session) {
+  const std::string roster = session.load_state(SavedState::kRoster).value_or("");
+  return roster.starts_with(kRosterFormatName) && !roster.starts_with(kRosterFormatHeader);
 }
 
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
@@ -81,7 +87,8 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
     options.mount_point = plan.mount_point;
     options.listen_address = plan.listen_address;
     // A restarted front end must not bring back the nodes that `tgfs remove` took off its roster.
-    if (has_saved_roster(session)) return options;
+    // Without a saved plan, `plan.hosts` is new to the session.
+    if (has_saved_roster(session) && session.has_state(SavedState::kLaunchPlan)) return options;
     options.expected_nodes = plan.hosts;
     for (uint32_t index = 0; index < plan.workload.initial_node_count; ++index) {
       options.expected_nodes.push_back(get_simulated_node_name(index));

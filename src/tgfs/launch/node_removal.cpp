@@ -50,6 +50,13 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
   });
 }
 
+Status add_removed_nodes(const SessionDirectory& session, const std::vector<std::string>& names) {
+  return session.load_state(SavedState::kRemovedNodes).and_then([&](std::string lines) {
+    for (const std::string& name : names) lines += name + '\n';
+    return session.save_state(SavedState::kRemovedNodes, lines);
+  });
+}
+
 std::vector<DaemonIdentity> load_removed_daemons(const SessionDirectory& session) {
   const std::string lines = session.load_state(SavedState::kRemovedNodes).value_or("");
   std::vector<DaemonIdentity> daemons;

@@ -6,6 +6,7 @@
 #include "tgfs/command/command.h"
 #include "tgfs/command/progress_line.h"
 #include "tgfs/launch/agent.h"
+#include "tgfs/launch/launch_record.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/srun_launcher.h"
 #include "tgfs/launch/ssh_launcher.h"
@@ -67,7 +68,7 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
   };
   const bool is_ssh = plan.kind == SessionKind::kSsh;
   const size_t relay_count = is_ssh ? 0 : count_inner_vertices(plan.hosts.size(), plan.fan_out);
-  const AgentRequest request{.session_tag = get_session_tag(session),
+  const AgentRequest request{.session_tag = get_launch_tag(session),
                              .key_text = is_ssh ? format_key(*key) : "",
                              .join_address = join_address,
                              .node_arguments = format_arguments(DaemonMode::kNode),
@@ -148,23 +149,34 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
   return RemoteStart{outcome->errors, find_aliases(plan.hosts, outcome->host_ids)};
 }
 
-Result<HostList> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
-                                     bool should_resume, bool has_unconfirmed_node) {
-  // An allocation that srun made for the session ends with srun.
-  if (plan.kind != SessionKind::kSsh && (plan.kind != SessionKind::kSrun || plan.remote.slurm_job.empty()))
-    return HostList{};
-  const AgentRequest request{.should_stop = true,
-                             .should_resume = should_resume,
-                             .session_tag = get_session_tag(session),
-                             .remote = plan.remote,
-                             .fan_out = plan.fan_out,
-                             .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
-                             .delegated_hosts = std::move(hosts)};
-  HostList confirmed_hosts;
-  const Status status = run_agents(session, plan.kind, request, [&](const HostReport& report) {
-    if (report.was_reached && report.error.empty()) confirmed_hosts.push_back(report.host);
-  });
-  return status.map([&] { return confirmed_hosts; });
+Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                           HostList hosts, bool should_resume, bool has_unconfirmed_node) {
+  AgentRequest request{.should_stop = true,
+                       .should_resume = should_resume,
+                       .session_tag = get_launch_tag(session),
+                       .remote = plan.remote,
+                       .fan_out = plan.fan_out,
+                       .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
+                       .delegated_hosts = std::move(hosts)};
+  MessagesByName errors;
+  for (const std::string& host : request.delegated_hosts) errors[host] = "no report";
+  const ReportHandler on_report = [&](const HostReport& report) {
+    errors[report.host] = report.error;
+    if (report.was_reached && report.error.empty()) errors.erase(report.host);
+  };
+  Status status = run_agents(session, plan.kind, request, on_report);
+  // After an upgrade, the saved path has the previous release or none. This release finds its daemons too.
+  if (status && request.remote.tgfs_path != get_tgfs_path()) {
+    request.remote.tgfs_path = get_tgfs_path();
+    std::erase_if(request.delegated_hosts, [&](const std::string& host) {
+      return !errors.contains(host) || !is_remote_program_error(errors[host]);
+    });
+    status = run_agents(session, plan.kind, request, [&](HostReport report) {
+      if (!report.error.empty()) report.error = errors[report.host];
+      on_report(report);
+    });
+  }
+  return status.map([&] { return errors; });
 }
 
 }  // namespace tgfs

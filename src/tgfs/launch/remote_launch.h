@@ -21,9 +21,10 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
 // Whether each agent of `start_remote_daemons` has reported or timed out.
 bool is_launch_finished(const SessionDirectory& session);
 
-// Kills the daemons that `start_remote_daemons` started on `hosts`, and returns the hosts that confirmed it.
-// With `has_unconfirmed_node`, the logins get at least as much time as those of the launch.
-Result<HostList> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan, HostList hosts,
-                                     bool should_resume, bool has_unconfirmed_node);
+// Kills the daemons that `start_remote_daemons` started on `hosts`, and returns the cause for each host that
+// did not confirm it. With `has_unconfirmed_node`, the logins get at least as much time as those of the
+// launch.
+Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                           HostList hosts, bool should_resume, bool has_unconfirmed_node);
 
 }  // namespace tgfs

@@ -17,7 +17,7 @@ Result<ExitStatus> convert_status(const Status& status) {
 }
 
 Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
-  const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
+  const Result<SessionDirectory> session = SessionDirectory::open_for_shutdown(context.session_directory);
   if (!session && session.error().code == ENOENT) return ExitStatus::kComplete;
   if (!session) return forward_error(session);
   // A full or read-only file system must not prevent the resumption of a job.
@@ -35,7 +35,7 @@ Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
 }
 
 Result<ExitStatus> run_remove(const CommandContext& context, const std::string& names) {
-  const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
+  const Result<SessionDirectory> session = SessionDirectory::open_for_shutdown(context.session_directory);
   if (!session) {
     // The client's error says how to start a session.
     const Result<AdminClient> client = AdminClient::connect(context.session_directory);

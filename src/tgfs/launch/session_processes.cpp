@@ -101,6 +101,30 @@ int choose_exit_signal(ProcessKind kind, Duration elapsed) {
   return kind == ProcessKind::kSrun && elapsed < kSrunExitTimeout ? SIGTERM : SIGKILL;
 }
 
+bool is_own_descendant(pid_t pid) {
+  const auto stat = Process::open(pid).and_then(&Process::read_stat);
+  return stat && stat->parent_pid > 0 &&
+         (stat->parent_pid == getpid() || is_own_descendant(stat->parent_pid));
+}
+
+Status end_processes(const std::string& tag,
+                     const std::function<std::vector<SessionProcess>()>& find_processes) {
+  const TimePoint start_time = Clock::now();
+  // A simulation may still be forking, so only an empty scan ends the loop.
+  for (auto processes = find_processes(); !processes.empty(); processes = find_processes()) {
+    if (Clock::now() - start_time > kExitTimeout) {
+      return make_error(ETIMEDOUT, "{} processes of the session, such as PID {}, did not exit after SIGKILL",
+                        processes.size(), processes.back().pid);
+    }
+    const TimePoint deadline = Clock::now() + kRescanInterval;
+    for (const SessionProcess& process : processes) {
+      wait_for_exit(Process::open(process.pid), deadline);
+      signal_session_process(tag, process, choose_exit_signal(process.kind, Clock::now() - start_time));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string read_process_file(pid_t pid, std::string_view name) {
@@ -159,21 +183,15 @@ bool continue_session_processes(const std::string& tag) {
 }
 
 Status end_session_processes(const std::string& tag) {
-  const TimePoint start_time = Clock::now();
-  // A simulation may still be forking, so only an empty scan ends the loop.
-  for (auto processes = find_session_processes(tag); !processes.empty();
-       processes = find_session_processes(tag)) {
-    if (Clock::now() - start_time > kExitTimeout) {
-      return make_error(ETIMEDOUT, "{} processes of the session, such as PID {}, did not exit after SIGKILL",
-                        processes.size(), processes.back().pid);
-    }
-    const TimePoint deadline = Clock::now() + kRescanInterval;
-    for (const SessionProcess& process : processes) {
-      wait_for_exit(Process::open(process.pid), deadline);
-      signal_session_process(tag, process, choose_exit_signal(process.kind, Clock::now() - start_time));
-    }
-  }
-  return {};
+  return end_processes(tag, [&] { return find_session_processes(tag); });
+}
+
+Status end_own_session_processes(const std::string& tag) {
+  return end_processes(tag, [&] {
+    std::vector<SessionProcess> processes = find_session_processes(tag);
+    std::erase_if(processes, [](const SessionProcess& process) { return !is_own_descendant(process.pid); });
+    return processes;
+  });
 }
 
 Status end_session_on_host(const std::string& tag, bool should_resume) {

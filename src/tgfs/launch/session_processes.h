@@ -35,7 +35,10 @@ bool has_session_processes(const std::string& tag);
 bool continue_session_processes(const std::string& tag);
 // Kills the processes that have `tag` and do not exit promptly, and returns when their PIDs are free.
 Status end_session_processes(const std::string& tag);
-// The same, and then with `should_resume` resumes the processes that a killed node server left stopped.
+// The same for only the descendants of this process.
+Status end_own_session_processes(const std::string& tag);
+// As end_session_processes, and then with `should_resume` resumes the processes that a killed node server
+// left stopped.
 Status end_session_on_host(const std::string& tag, bool should_resume);
 
 // Makes the srun that has `tag` and is a child of `reaper_pid` end its job step.

@@ -8,6 +8,7 @@
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/interruption.h"
+#include "tgfs/launch/node_removal.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
@@ -64,7 +65,9 @@ Result<MessagesByName> start_local_daemons(const SessionDirectory& session, cons
 
 Result<MessagesByName> start_daemons(const SessionDirectory& session, const StartRequest& request) {
   const LaunchPlan& plan = request.plan;
-  Status saved = save_plan(session, plan);
+  LaunchRecord record = request.record;
+  record.session_tag = get_session_tag(session);
+  Status saved = save_plan(session, plan).and_then([&] { return save_launch_record(session, record); });
   if (saved && request.key)
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
   if (saved && request.key) saved = session.save_state(SavedState::kKeyFile, request.key_file);
@@ -88,6 +91,7 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   if (const auto stopped = undo_launch(session); !stopped) return forward_error(stopped);
   StartRequest reduced = request;
   std::erase_if(reduced.plan.hosts, [&](const std::string& host) { return started->aliases.contains(host); });
+  for (const auto& [alias, message] : started->aliases) reduced.record.aliases.push_back(alias);
   return start_daemons(session, reduced);
 }
 
@@ -124,7 +128,9 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
 
 Status check_same_options(const SessionDirectory& session, const LaunchPlan& saved,
                           const StartRequest& request) {
-  std::vector<std::string_view> options = find_changed_options(saved, request.plan, request.given_options);
+  LaunchPlan requested = request.plan;
+  for (const std::string& alias : load_launch_record(session).aliases) std::erase(requested.hosts, alias);
+  std::vector<std::string_view> options = find_changed_options(saved, requested, request.given_options);
   const Result<SessionKey> key = load_key(session.find_key_file());
   if (request.key && key && *key != *request.key) options.emplace_back("--key-file");
   if (options.empty()) return {};
@@ -158,7 +164,12 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
   Status checked = check_same_options(session, plan, request);
   if (checked && request.key && !load_key(session.find_key_file()))
     checked = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
+  // The new roster does not say where the old release has stopped processes, so `down` must log in to each
+  // host.
+  if (checked && has_incompatible_roster(session)) checked = add_removed_nodes(session, plan.hosts);
   if (!checked) return forward_error(checked);
+  // The plan lacks the mount of a front end that was started with `tgfsd`.
+  if (plan.mount_point.empty()) plan.mount_point = session.load_state(SavedState::kMountPoint).value_or("");
   if (!request.plan.mount_point.empty()) plan.mount_point = request.plan.mount_point;
   if (request.plan.has_launcher()) plan.remote = request.plan.remote;
   Result<ExitStatus> status = reattach_daemons(session, plan, request);
@@ -183,16 +194,20 @@ std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, co
 bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
   if (!session.has_state(SavedState::kAddress) || session.has_state(SavedState::kShutdownRecord))
     return false;
-  if (plan.is_single_host()) return has_session_processes(get_session_tag(session));
-  return plan.remote.slurm_job.empty() ||
-         query_allocation_state(plan.remote.slurm_job) != AllocationState::kEnded;
+  if (plan.is_single_host()) return has_session_processes(get_launch_tag(session));
+  if (plan.remote.slurm_job.empty()) return true;
+  const Result<SlurmJob> job = query_slurm_job(plan.remote.slurm_job, kStateQueryTimeout);
+  if (!job) return query_allocation_state(plan.remote.slurm_job) != AllocationState::kEnded;
+  // A requeue has ended the session's run if the start time differs.
+  const std::string start_time = load_launch_record(session).slurm_start_time;
+  return start_time.empty() || start_time == job->start_time;
 }
 
 Status end_previous_session(const SessionDirectory& session, const LaunchPlan& plan) {
   const std::optional<ShutdownRecord> record = load_shutdown_record(session);
-  // The record of this host's stopped processes passes to the next session of the directory.
   if (plan.is_single_host() && !record) {
-    return end_session_processes(get_session_tag(session))
+    return end_session_processes(get_launch_tag(session))
+        .and_then([&] { return hand_over_stop_record(session); })
         .and_then([&] { return remove_stale_mount(session); })
         .map([&] { session.clear_state(); });
   }

@@ -6,11 +6,13 @@
 #include "runtime/session/session_key.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/launch_plan.h"
+#include "tgfs/launch/launch_record.h"
 
 namespace tgfs {
 
 struct StartRequest {
   LaunchPlan plan;
+  LaunchRecord record;                     // Without the tag.
   std::string key_file;                    // The absolute path from which `key` was read.
   std::optional<SessionKey> key;           // Default: a new key.
   Duration timeout{};                      // For the launch on other hosts.

@@ -10,6 +10,7 @@
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/exit_delivery.h"
+#include "tgfs/launch/launch_record.h"
 #include "tgfs/launch/node_removal.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
@@ -59,7 +60,8 @@ class SessionShutdown {
 
  private:
   Status shut_down_tree() {
-    const bool was_any_stopped = continue_session_processes(tag_);
+    bool was_any_stopped = continue_session_processes(tag_);
+    if (launch_tag_ != tag_) was_any_stopped |= continue_session_processes(launch_tag_);
     Status status = request_shutdown(was_any_stopped && plan_.kind != SessionKind::kSimulated);
     if (!status) {
       if (Status is_local = check_front_end_is_local(session_); !is_local) return is_local;
@@ -112,6 +114,10 @@ class SessionShutdown {
   Status shut_down_with_new_front_end() {
     if (Status removed = remove_stale_mount(session_); !removed) return removed;
     if (plan_.kind == SessionKind::kSimulated) return {};
+    // The daemons of another release cannot join.
+    if (has_plan_ && has_incompatible_roster(session_)) {
+      return plan_.is_single_host() ? Status() : make_error(EPROTO, "another release of tgfs has started it");
+    }
     const bool is_roster_lost = !has_saved_roster(session_);
     if (is_roster_lost && !has_saved_address()) return {};
     if (is_roster_lost && plan_.has_launcher()) return make_error(ENOENT, "its roster is lost");
@@ -176,35 +182,76 @@ class SessionShutdown {
     }
   }
 
+  bool needs_cleanup(const std::string& host) const {
+    return unconfirmed_nodes_.contains(host) && !cleaned_hosts_.contains(host);
+  }
+
+  bool has_unconfirmed_host(const HostList& hosts) const {
+    return std::ranges::any_of(hosts, std::bind_front(&SessionShutdown::needs_cleanup, this));
+  }
+
   Status log_in_to_hosts() {
-    // The agents of an unfinished launch could start a daemon after the login.
-    if (plan_.kind == SessionKind::kSrun && !is_launch_finished(session_))
-      std::ignore = end_session_processes(tag_);
-    const auto is_unconfirmed = [this](const std::string& host) {
-      return unconfirmed_nodes_.contains(host) && !cleaned_hosts_.contains(host);
-    };
-    HostList hosts = plan_.hosts;
-    std::erase_if(hosts, [&](const std::string& host) {
-      return !login_hosts_.contains(host) && !is_unconfirmed(host);
+    HostList hosts = plan_.has_launcher() ? plan_.hosts : HostList{};
+    std::erase_if(hosts, [this](const std::string& host) {
+      return !login_hosts_.contains(host) && !needs_cleanup(host);
     });
-    const Result<HostList> cleaned_hosts = stop_remote_daemons(session_, plan_, hosts, should_resume_,
-                                                               std::ranges::any_of(hosts, is_unconfirmed));
-    if (!cleaned_hosts) return forward_error(cleaned_hosts);
-    cleaned_hosts_.insert(cleaned_hosts->begin(), cleaned_hosts->end());
-    login_hosts_.clear();
-    if (plan_.remote.slurm_job.empty()) {
-      // An allocation that srun made for the session ends with srun.
-      if (plan_.kind == SessionKind::kSrun) allocation_ = AllocationState::kEnded;
-    } else if (std::ranges::any_of(hosts, is_unconfirmed)) {
-      allocation_ = query_allocation_state(plan_.remote.slurm_job);
+    const bool has_own_allocation = plan_.kind == SessionKind::kSrun && plan_.remote.slurm_job.empty();
+    // The agents of an unfinished launch could start a daemon after the login.
+    if (plan_.kind == SessionKind::kSrun && (has_own_allocation || !is_launch_finished(session_)))
+      std::ignore = end_session_processes(launch_tag_);
+    Status status = has_own_allocation ? clean_hosts_in_new_allocation(hosts) : clean_hosts_of_job(hosts);
+    if (status) login_hosts_.clear();
+    return status;
+  }
+
+  // The end of the session's own allocation ends its daemons, but the stopped processes are not part of it.
+  Status clean_hosts_in_new_allocation(const HostList& hosts) {
+    if (is_new_session_ || !should_resume_) {
+      allocation_ = AllocationState::kEnded;
+      return {};
+    }
+    // An allocation waits for all its nodes, and a removed one is probably dead.
+    for (const bool is_removed : {false, true}) {
+      HostList selected_hosts = hosts;
+      std::erase_if(selected_hosts, [&](const std::string& host) {
+        return !needs_cleanup(host) || removed_nodes_.contains(host) != is_removed;
+      });
+      if (Status status = clean_hosts(selected_hosts); !status) return status;
     }
     return {};
+  }
+
+  Status clean_hosts_of_job(HostList hosts) {
+    const std::string& job_id = plan_.remote.slurm_job;
+    if (job_id.empty() || !has_unconfirmed_host(hosts)) return clean_hosts(hosts);
+    if (const Result<SlurmJob> job = query_slurm_job(job_id, kStateQueryTimeout)) {
+      released_hosts_.insert(hosts.begin(), hosts.end());
+      for (const std::string& host : job->hosts) released_hosts_.erase(host);
+    }
+    // srun refuses a whole step for one such host.
+    if (plan_.kind == SessionKind::kSrun)
+      std::erase_if(hosts, [this](const std::string& host) { return released_hosts_.contains(host); });
+    return clean_hosts(hosts).map([&] {
+      if (has_unconfirmed_host(hosts)) allocation_ = query_allocation_state(job_id);
+    });
+  }
+
+  Status clean_hosts(const HostList& hosts) {
+    if (hosts.empty()) return {};
+    return stop_remote_daemons(session_, plan_, hosts, should_resume_, has_unconfirmed_host(hosts))
+        .map([&](const MessagesByName& errors) {
+          for (const std::string& host : hosts) {
+            if (!errors.contains(host)) cleaned_hosts_.insert(host);
+            if (needs_cleanup(host)) login_errors_[host] = errors.at(host);
+          }
+        });
   }
 
   Status end_local_processes() const {
     // Suspended daemons can survive their step, and Slurm then never continues them. srun exits after them.
     if (plan_.kind == SessionKind::kSrun && allocation_ == AllocationState::kSuspended) return {};
-    return end_session_on_host(tag_, should_resume_);
+    Status status = launch_tag_ == tag_ ? Status() : end_session_on_host(launch_tag_, should_resume_);
+    return end_session_on_host(tag_, should_resume_).and_then([&] { return status; });
   }
 
   // Leaves the daemons that were not reached in `unconfirmed_daemons_`.
@@ -223,7 +270,7 @@ class SessionShutdown {
     for (const DaemonIdentity& daemon : unconfirmed_daemons_) names.insert(daemon.name);
     std::erase_if(names, [this](const std::string& name) {
       return !unconfirmed_nodes_.contains(name) || removed_nodes_.contains(name) ||
-             cleaned_hosts_.contains(name);
+             cleaned_hosts_.contains(name) || released_hosts_.contains(name);
     });
     return names;
   }
@@ -236,6 +283,9 @@ class SessionShutdown {
     Names unreached_daemons;
     for (const DaemonIdentity& daemon : unconfirmed_daemons_) unreached_daemons.insert(daemon.name);
     Names pending_nodes = select_pending_nodes();
+    std::erase_if(login_errors_, [&](const auto& error) { return !pending_nodes.contains(error.first); });
+    if (!login_errors_.empty())
+      print_diagnostic("cannot end the session on:" + format_messages(login_errors_));
     StopOutcome outcome{fold_names(list_names(unconfirmed_nodes_)), fold_names(list_names(pending_nodes)),
                         fold_names(list_names(unreached_daemons))};
     unconfirmed_nodes_ = std::move(pending_nodes);
@@ -247,12 +297,15 @@ class SessionShutdown {
   const bool should_resume_;
   const bool is_new_session_;
   const std::string tag_ = get_session_tag(session_);
+  const std::string launch_tag_ = get_launch_tag(session_);
   const Result<SessionKey> key_ = load_key(session_.find_key_file());
   LaunchPlan plan_;
   bool has_plan_ = false;
   bool is_continuation_ = false;  // An earlier call has shut down the tree.
   Names joined_daemons_;
-  Names cleaned_hosts_;  // An agent has ended their daemons, and resumed what those left stopped.
+  Names cleaned_hosts_;   // An agent has ended their daemons, and resumed what those left stopped.
+  Names released_hosts_;  // No longer in the Slurm job, whose processes there have ended.
+  MessagesByName login_errors_;
   AllocationState allocation_ = AllocationState::kActive;
   // As in ShutdownRecord.
   Names login_hosts_;
@@ -261,6 +314,13 @@ class SessionShutdown {
   std::vector<DaemonIdentity> unconfirmed_daemons_;
 };
 
+Status save_stopped_processes(const process::StopRecord& record, const std::set<uint64_t>& keys) {
+  for (const uint64_t key : keys) {
+    if (Status saved = record.save_key(key, /*is_stopped=*/true); !saved) return saved;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_resume) {
@@ -268,7 +328,24 @@ Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_re
 }
 
 Result<StopOutcome> undo_launch(const SessionDirectory& session) {
-  return SessionShutdown(session, /*should_resume=*/true, /*is_new_session=*/true).run();
+  const process::StopRecord record(get_session_tag(session));
+  std::set<uint64_t> keys = record.load_keys();
+  std::erase_if(keys, [](uint64_t key) { return !process::Process::reopen(key); });
+  Result<StopOutcome> outcome =
+      SessionShutdown(session, /*should_resume=*/keys.empty(), /*is_new_session=*/true).run();
+  if (keys.empty()) return outcome;
+  print_diagnostic(fmt::format(
+      "{} processes that the previous session stopped stay stopped until `tgfs down`", keys.size()));
+  return save_stopped_processes(record, keys).and_then([&] { return outcome; });
+}
+
+Status hand_over_stop_record(const SessionDirectory& session) {
+  const process::StopRecord previous(get_launch_tag(session));
+  const process::StopRecord next(get_session_tag(session));
+  if (previous.get_path() == next.get_path()) return {};
+  return save_stopped_processes(next, previous.load_keys()).map([&] {
+    previous.discard(/*should_resume=*/false);
+  });
 }
 
 std::string explain_pending_nodes(const std::string& pending_nodes) {

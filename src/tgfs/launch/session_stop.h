@@ -18,8 +18,12 @@ struct StopOutcome {
 // call then continues the work. The caller holds the launch lock.
 Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_resume);
 
-// The same for a session that the caller has just started.
+// The same for a session that the caller has just started. The processes on this host that an earlier session
+// has stopped stay stopped.
 Result<StopOutcome> undo_launch(const SessionDirectory& session);
+
+// Passes the record of this host's stopped processes to the next session of the directory.
+Status hand_over_stop_record(const SessionDirectory& session);
 
 // Names the commands that end a session which has `pending_nodes`.
 std::string explain_pending_nodes(const std::string& pending_nodes);

@@ -6,13 +6,12 @@
 #include <set>
 
 #include "base/common/parsing.h"
+#include "base/sets/name_set.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/step_secret.h"
 
 namespace tgfs {
 namespace {
-
-constexpr Duration kStateQueryTimeout = std::chrono::seconds(10);
 
 // The first line of each task is its node's name, then the agent's greeting or the shell's error. Without
 // SLURM_PROCID, node servers do not mistake the step's processes for ranks.
@@ -66,16 +65,23 @@ class SrunLauncher {
  private:
   Status start_step() {
     // srun reads a `--nodelist` that contains a slash as a file, which has no length limit.
-    const std::string node_file = session_.get_state_path(SavedState::kStepHosts);
     Status written =
         session_.save_state(SavedState::kStepHosts, fmt::format("{}\n", fmt::join(hosts_, "\n")));
-    if (!written) return written;
+    // A step that resumes processes must also work on a full file system, so it has no log file either.
+    if (!written && !request_.should_stop) return written;
+    const std::string node_list =
+        written ? session_.get_state_path(SavedState::kStepHosts) : fold_names(hosts_);
+    const std::string log_file =
+        request_.should_stop
+            ? ""
+            : session_.get_log_path(fmt::format("srun-up{}{}", ++step_count_,
+                                                component_ ? fmt::format("+{}", *component_) : ""));
     const Result<SessionKey> secret = export_step_secret(deadline_);
     if (!secret) return forward_error(secret);
     secret_ = *secret;
     std::vector<std::string> arguments = {"srun",
                                           "--job-name=tgfs",
-                                          "--nodelist=" + node_file,
+                                          "--nodelist=" + node_list,
                                           fmt::format("--nodes={}", hosts_.size()),
                                           fmt::format("--ntasks={}", hosts_.size()),
                                           "--ntasks-per-node=1",
@@ -96,11 +102,7 @@ class SrunLauncher {
     arguments.insert(arguments.end(),
                      {"/bin/sh", "-c", fmt::format("{}; {}", kDecodeSecretCommand, kTaskScript), "sh",
                       request_.remote.tgfs_path});
-    return start_session_process(request_.session_tag,
-                                 {.arguments = arguments,
-                                  .log_file = session_.get_log_path(fmt::format(
-                                      "srun-{}{}{}", request_.should_stop ? "down" : "up", ++step_count_,
-                                      component_ ? fmt::format("+{}", *component_) : ""))})
+    return start_session_process(request_.session_tag, {.arguments = arguments, .log_file = log_file})
         .map([this](std::unique_ptr<Subprocess> process) { process_ = std::move(process); });
   }
 
@@ -216,6 +218,7 @@ struct QueueRow {
   std::string state;
   std::string hosts;
   std::string display_id;  // `ARRAY_INDEX` for a task of an array, and `FIRST+NUMBER` for a component.
+  std::string start_time;
 };
 
 // squeue lists all tasks of an array and all components of a heterogeneous job, whichever was asked for.
@@ -230,7 +233,7 @@ Result<SlurmJob> select_queue_rows(const std::string& job, std::vector<QueueRow>
     return make_error(EINVAL, "Slurm job {} has several tasks; name one as squeue prints it, such as {}", job,
                       rows.front().display_id);
   }
-  SlurmJob result{rows.front().id};
+  SlurmJob result{.id = rows.front().id, .start_time = rows.front().start_time};
   std::set<std::string> known_hosts;
   for (const QueueRow& row : rows) {
     if (row.state != "RUNNING")
@@ -253,8 +256,8 @@ Result<SlurmJob> select_queue_rows(const std::string& job, std::vector<QueueRow>
 // Returns ENOENT if Slurm does not know `job`.
 Result<std::vector<QueueRow>> read_queue(const std::string& job, Duration timeout) {
   std::vector<std::string> arguments = build_unset_command();
-  arguments.insert(arguments.end(),
-                   {"squeue", "--noheader", "--states=all", "--jobs=" + job, "--format=job|%A|%T|%N|%i"});
+  arguments.insert(arguments.end(), {"SLURM_TIME_FORMAT=%s", "squeue", "--noheader", "--states=all",
+                                     "--jobs=" + job, "--format=job|%A|%T|%N|%i|%S"});
   const auto process = Subprocess::start({.arguments = arguments});
   if (!process) return forward_error(process);
   std::vector<QueueRow> rows;
@@ -262,7 +265,7 @@ Result<std::vector<QueueRow>> read_queue(const std::string& job, Duration timeou
   const Status status = (*process)->read_lines_until(Clock::now() + timeout, [&](const std::string& line) {
     if (line.starts_with("job|")) {
       const std::vector<std::string> fields = absl::StrSplit(line, '|');
-      if (fields.size() == 5) rows.push_back({fields[1], fields[2], fields[3], fields[4]});
+      if (fields.size() == 6) rows.push_back({fields[1], fields[2], fields[3], fields[4], fields[5]});
     } else {
       message = line;
     }
@@ -292,10 +295,10 @@ Result<std::string> query_job_state(const std::string& job) {
 }
 
 AllocationState query_allocation_state(const std::string& job) {
-  // A requeued job is PENDING.
+  // A requeue ends the run.
   static const RE2 kEndedState(
       "BOOT_FAIL|CANCELLED|COMPLETED|COMPLETING|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|"
-      "TIMEOUT");
+      "REQUEUE.*|RESV_DEL_HOLD|REVOKED|SPECIAL_EXIT|TIMEOUT");
   const auto state = query_job_state(job);
   if (!state) return state.error().code == ENOENT ? AllocationState::kEnded : AllocationState::kActive;
   if (state == "SUSPENDED" || state == "STOPPED") return AllocationState::kSuspended;

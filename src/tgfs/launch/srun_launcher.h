@@ -5,10 +5,13 @@
 
 namespace tgfs {
 
+inline constexpr Duration kStateQueryTimeout = std::chrono::seconds(10);
+
 struct SlurmJob {
   std::string id;  // The plain number that `srun --jobid` takes, also for an element of an array.
   HostList hosts;
   std::vector<HostList> components;  // As RemoteSettings::slurm_components. No host is in two.
+  std::string start_time;            // In seconds since 1970. Each run of a requeued job has another.
 };
 
 // Returns an error unless `job` is running.

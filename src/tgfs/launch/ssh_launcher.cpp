@@ -72,7 +72,8 @@ class SshLauncher {
   }
 
   Status run() {
-    // A host can have two agents after a hedge. One that loses its connection ends the daemons of both.
+    // A host can have two agents after a hedge. One that loses its connection ends its daemons, which may
+    // have replaced those of the other.
     while ((!pending_hosts_.empty() || std::ranges::any_of(connections_, &SshConnection::is_working)) &&
            Clock::now() < deadline_) {
       send_heartbeat();

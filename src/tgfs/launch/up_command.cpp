@@ -47,7 +47,7 @@ Status resolve_listed_hosts(const UpOptions& options, LaunchPlan& plan) {
   return {};
 }
 
-Status resolve_slurm_job(Duration timeout, LaunchPlan& plan) {
+Status resolve_slurm_job(Duration timeout, LaunchPlan& plan, LaunchRecord& record) {
   const char* current_job = std::getenv("SLURM_JOB_ID");
   if (plan.kind == SessionKind::kSrun && plan.remote.slurm_job.empty() && current_job != nullptr)
     plan.remote.slurm_job = current_job;
@@ -55,6 +55,7 @@ Status resolve_slurm_job(Duration timeout, LaunchPlan& plan) {
   Result<SlurmJob> job = query_slurm_job(plan.remote.slurm_job, timeout);
   if (!job) return forward_error(job);
   plan.remote.slurm_job = job->id;
+  record.slurm_start_time = job->start_time;
   plan.remote.slurm_components = job->components;
   if (plan.hosts.empty()) plan.hosts = job->hosts;
 
@@ -80,8 +81,9 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
   plan->kind = choose_session_kind(options, *plan);
+  LaunchRecord record;
   const Status resolved = resolve_listed_hosts(options, *plan)
-                              .and_then([&] { return resolve_slurm_job(options.timeout, *plan); })
+                              .and_then([&] { return resolve_slurm_job(options.timeout, *plan, record); })
                               .and_then([&] { return resolve_mount_point(options.mount_point, *plan); });
   if (!resolved) return forward_error(resolved);
   if (!options.launcher.empty() && plan->hosts.empty()) {
@@ -90,7 +92,7 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
   if (!plan->is_single_host() && plan->network.empty() && plan->listen_address.empty())
     plan->listen_address = kDefaultListenAddress;
 
-  StartRequest request{.plan = std::move(*plan), .timeout = options.timeout};
+  StartRequest request{.plan = std::move(*plan), .record = std::move(record), .timeout = options.timeout};
   for (const CLI::Option* option : options.command->parse_order())
     request.given_options.push_back(option->get_name());
   if (!options.key_file.empty()) {
