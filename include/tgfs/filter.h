@@ -7,7 +7,7 @@
  * A state is a byte string of at most TGFS_FILTER_MAX_STATE_BYTES. It crosses hosts, so it must hold no
  * pointer. The empty state is the identity of `merge`.
  *
- * The functions run one at a time, normally in a child process of the daemon. tgfs can reload them between
+ * The functions run one at a time, always in a child process of the daemon. tgfs can reload them between
  * any two calls, so a global variable is only a cache. Every pointer that tgfs passes or returns is valid
  * until the plug-in's function returns, and has no particular alignment. tgfs copies what it is given. */
 #ifndef TGFS_FILTER_H

@@ -3,9 +3,9 @@
  * Paths are relative to the namespace's root: "jobs/sim/@all:format=json/stack".
  *
  * A call that fails returns NULL or -1 and sets errno, and tgfs_get_error_message() names the cause. No call
- * returns EINTR. Every call returns within its path's `timeout`. If the front end itself does not answer, the
- * call fails with ETIMEDOUT two seconds later and the connection is closed; the outcome of such a write is
- * unknown.
+ * returns EINTR. Every call returns within its path's `timeout`, given CPU time. If the front end itself does
+ * not answer, the call fails with ETIMEDOUT two seconds later and the connection is closed; the outcome of
+ * such a write is unknown.
  *
  * Threads may share a session, whose calls then run one at a time, in order. A call other than tgfs_close
  * that waits for the others for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its
@@ -55,7 +55,8 @@ TGFS_API void tgfs_disconnect(tgfs_session* session);
  * option, and EHOSTUNREACH without a quorum, or if a node that may have a match did not answer. */
 TGFS_API tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags);
 
-/* Returns the number of bytes copied to `buffer`, or 0 at the end. Offset 0 reads every member afresh, and
+/* Returns the number of bytes copied to `buffer`, or 0 at the end. Offset 0 reads every member afresh
+ * (a read of stacks within 10 ms of the open may return the open's sample, unless a write came between), and
  * later offsets continue in the same result. After a write to a group, reads return the write's report from
  * its start, whatever the offset, until one returns 0. */
 TGFS_API ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t offset);
@@ -66,7 +67,8 @@ TGFS_API const char* tgfs_read_all(tgfs_file* file, size_t* size);
 
 /* Applies one command or buffer to every member, at most once. Returns `size` if the report is complete.
  * Fails with EIO if a group's is partial; `file` then refuses writes until it has read the report. Control
- * files ignore `offset`. With O_TRUNC, the first write replaces each file atomically, whatever its size. */
+ * files ignore `offset`. With O_TRUNC, the first write replaces each file atomically. It may have up to
+ * 64 MiB for a single file, and TGFS_MAX_WRITE_BYTES for a group. */
 TGFS_API ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset);
 
 /* Returns false if the latest result or report of `file` is partial. */
