@@ -126,7 +126,8 @@ class Handle:
         self._pointer = pointer
         self._owner_pid = os.getpid()
         self._release_function_name = release_function_name
-        self._call_locks: set[threading.RLock] = set()  # Each running call holds one.
+        self._call_locks: dict[threading.RLock, int] = {}  # Each running call holds one. With its thread.
+        self._deferred_releases: dict[int, str] = {}  # By the thread whose signal handler closed the handle.
         self._finalizer = weakref.finalize(
             self, _release_pointer, release_function_name, pointer, self._owner_pid
         )
@@ -137,19 +138,28 @@ class Handle:
     def _call_function(self, name: str, *arguments: object) -> Any:
         with (lock := threading.RLock()):
             try:
-                self._call_locks.add(lock)
+                self._call_locks[lock] = threading.get_ident()
                 if not self._finalizer.alive:
                     raise ValueError(f"{self!r} is closed")
                 return call_function(name, self._pointer, *arguments)
             finally:
-                self._call_locks.discard(lock)
+                self._call_locks.pop(lock, None)
+                if function_name := self._deferred_releases.pop(threading.get_ident(), None):
+                    self._release_after_calls(function_name)
 
     def _release_with(self, function_name: str) -> None:
         if self._finalizer.detach() and os.getpid() == self._owner_pid:
-            for lock in self._call_locks.copy():
-                with lock:  # Waits until another thread's call has stopped using the pointer.
-                    pass
-            call_function(function_name, self._pointer)
+            self._release_after_calls(function_name)
+
+    def _release_after_calls(self, function_name: str) -> None:
+        locks = self._call_locks.copy()
+        if threading.get_ident() in locks.values():  # A signal handler has interrupted a call.
+            self._deferred_releases[threading.get_ident()] = function_name
+            return
+        for lock in locks:
+            with lock:  # Waits until another thread's call has stopped using the pointer.
+                pass
+        call_function(function_name, self._pointer)
 
     def close(self) -> None:
         self._release_with(self._release_function_name)

@@ -51,14 +51,19 @@ std::vector<CallerDescriptor> list_descriptors(pid_t thread) {
   return descriptors;
 }
 
-// Returns the inode of the latest open of the mount's file that `descriptor` refers to, or null.
-const Inode* find_inode(const MountState& state, const CallerDescriptor& descriptor) {
-  const Inode* inode = nullptr;
-  for (const auto& [key, handle] : state.files) {
-    if (descriptor.has_path(handle.inode->path) && (inode == nullptr || handle.inode->id > inode->id))
-      inode = handle.inode.get();
+// Returns each path on a mount that `descriptor` may refer to, the longest first.
+std::vector<std::string_view> list_mount_paths(const CallerDescriptor& descriptor) {
+  constexpr std::string_view kDeletedSuffix = " (deleted)";
+  std::string_view target = descriptor.target;
+  if (target.ends_with(kDeletedSuffix)) target.remove_suffix(kDeletedSuffix.size());
+  std::vector<std::string_view> paths;
+  for (size_t index = 0; index < target.size(); index = target.find('/', index + 1)) {
+    const std::string_view path = target.substr(index);
+    for (const std::string_view root : {"/nodes/", "/jobs/", "/groups/", "/views/"}) {
+      if (path.starts_with(root)) paths.push_back(path);
+    }
   }
-  return inode;
+  return paths;
 }
 
 std::optional<FileVersion> read_cached_version(const CallerDescriptor& descriptor) {
@@ -144,6 +149,31 @@ struct OpenObservation {
   std::vector<std::pair<CallerDescriptor, std::optional<FileVersion>>> sources;
 };
 
+std::vector<FileVersion> resolve_sources(const MountState& state, const OpenObservation& observation) {
+  if (observation.sources.empty()) return {};
+  absl::flat_hash_map<std::string_view, const Inode*> inodes;  // Of each path's latest open.
+  for (const auto& [key, handle] : state.files) {
+    const Inode*& inode = inodes[handle.inode->path];
+    if (inode == nullptr || handle.inode->id > inode->id) inode = handle.inode.get();
+  }
+  std::vector<FileVersion> versions;
+  for (const auto& [descriptor, cached_version] : observation.sources) {
+    const std::vector<std::string_view> paths = list_mount_paths(descriptor);
+    const auto path =
+        std::ranges::find_if(paths, [&](std::string_view text) { return inodes.contains(text); });
+    if (path != paths.end()) {
+      if (const auto& version = inodes.at(*path)->status.version) versions.push_back(*version);
+    } else if (cached_version) {
+      versions.push_back(*cached_version);
+      // The file may be on another session's mount. See make_stat.
+      for (const std::string_view text : paths)
+        versions.emplace_back(*cached_version).inode_number ^= get_serial_number(text);
+    }
+  }
+  std::erase_if(versions, [](const FileVersion& version) { return version.size == 0; });
+  return versions;
+}
+
 // The steps that can block come last.
 void observe_open(pid_t thread, const std::string& path, int flags, SharedValue<OpenObservation>& shared) {
   OpenObservation observation;
@@ -168,19 +198,21 @@ std::vector<CallerDescriptor> find_descriptors(pid_t thread, const std::string& 
   return descriptors;
 }
 
-WriteKind classify_write(pid_t thread, const std::string& path, uint64_t position, bool needs_position) {
+TransferKind classify_transfer(pid_t thread, const std::string& path, uint64_t position,
+                               bool needs_position) {
   const SystemCall call = read_system_call(thread);
-  if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) return WriteKind::kAppend;
-  if (call.number == SYS_pwrite64 || call.number == SYS_pwritev ||
-      (call.number == SYS_pwritev2 && call.arguments[3] != UINT64_MAX))
-    return WriteKind::kPositioned;
-  if (!needs_position) return WriteKind::kSequential;
+  if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) return TransferKind::kAppend;
+  const bool has_optional_offset = call.number == SYS_pwritev2 || call.number == SYS_preadv2;
+  if (call.number == SYS_pread64 || call.number == SYS_preadv || call.number == SYS_pwrite64 ||
+      call.number == SYS_pwritev || (has_optional_offset && call.arguments[3] != UINT64_MAX))
+    return TransferKind::kPositioned;
+  if (!needs_position) return TransferKind::kSequential;
   const std::vector<CallerDescriptor> descriptors = find_descriptors(thread, path);
   const auto is_at_position = [&](const CallerDescriptor& descriptor) {
     return descriptor.read_position().value_or(position) == position;
   };
-  return descriptors.empty() || std::ranges::any_of(descriptors, is_at_position) ? WriteKind::kSequential
-                                                                                 : WriteKind::kPositioned;
+  return descriptors.empty() || std::ranges::any_of(descriptors, is_at_position) ? TransferKind::kSequential
+                                                                                 : TransferKind::kPositioned;
 }
 
 }  // namespace
@@ -188,27 +220,20 @@ WriteKind classify_write(pid_t thread, const std::string& path, uint64_t positio
 void inspect_open(fuse_req_t request, const std::string& path, int flags,
                   std::function<void(CallerOpen)> on_done) {
   MountState& state = get_state(request);
-  run_inspection<OpenObservation>(state,
-                                  std::bind_front(observe_open, fuse_req_ctx(request)->pid, path, flags),
-                                  [&state, on_done = std::move(on_done)](const OpenObservation& observation) {
-                                    CallerOpen open{observation.has_creation_flag};
-                                    for (const auto& [descriptor, cached_version] : observation.sources) {
-                                      const Inode* inode = find_inode(state, descriptor);
-                                      const std::optional<FileVersion>& version =
-                                          inode != nullptr ? inode->status.version : cached_version;
-                                      if (version && version->size > 0) open.source_files.push_back(*version);
-                                    }
-                                    on_done(std::move(open));
-                                  });
+  run_inspection<OpenObservation>(
+      state, std::bind_front(observe_open, fuse_req_ctx(request)->pid, path, flags),
+      [&state, on_done = std::move(on_done)](const OpenObservation& observation) {
+        on_done({observation.has_creation_flag, resolve_sources(state, observation)});
+      });
 }
 
-void inspect_write(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
-                   std::function<void(WriteKind)> on_done) {
-  const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<WriteKind>& shared) {
-    const WriteKind kind = classify_write(thread, path, position, needs_position);
-    shared.update_value([&](WriteKind& value) { value = kind; });
+void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
+                      std::function<void(TransferKind)> on_done) {
+  const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<TransferKind>& shared) {
+    const TransferKind kind = classify_transfer(thread, path, position, needs_position);
+    shared.update_value([&](TransferKind& value) { value = kind; });
   };
-  run_inspection<WriteKind>(get_state(request), inspect, std::move(on_done));
+  run_inspection<TransferKind>(get_state(request), inspect, std::move(on_done));
 }
 
 // A close within execve holds a lock that /proc/PID/fd can need.

@@ -18,16 +18,16 @@ struct CallerOpen {
 void inspect_open(fuse_req_t request, const std::string& path, int flags,
                   std::function<void(CallerOpen)> on_done);
 
-enum class WriteKind : uint8_t {
+enum class TransferKind : uint8_t {
   kSequential,  // At the file position, or unknown.
   kPositioned,
   kAppend,  // With RWF_APPEND.
 };
 
-// Examines the write at `position` of the mount's `path`. Compares the file positions only with
+// Examines the read or write at `position` of the mount's `path`. Compares the file positions only with
 // `needs_position`.
-void inspect_write(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
-                   std::function<void(WriteKind)> on_done);
+void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
+                      std::function<void(TransferKind)> on_done);
 
 // Passes false if neither the caller nor the process of `opener` has a descriptor of the mount's `path`.
 void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path,

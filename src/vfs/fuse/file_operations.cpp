@@ -109,6 +109,21 @@ void create_file(fuse_req_t request, const InodePointer& parent, const char* nam
   start_open(request, path, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
+// A read that is not a pread moves the file position, at which the kernel sends the next write.
+void reply_writer_read(fuse_req_t request, uint64_t key, uint64_t offset, const ChunkedContent& content,
+                       bool is_report) {
+  MountState& state = get_state(request);
+  inspect_transfer(request, state.files.at(key).inode->path, offset, /*needs_position=*/true,
+                   [=, &state](TransferKind kind) {
+                     WritePosition& position = state.files.at(key).write_position;
+                     if (kind == TransferKind::kSequential) {
+                       is_report ? position.record_report_read(offset, content)
+                                 : position.record_write(offset + content.size(), kAmbiguousOffset);
+                     }
+                     state.read_replies.send_reply(request, content);
+                   });
+}
+
 void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
   // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
@@ -138,7 +153,8 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
     const std::optional<Error> failure = handle.file->get_read_failure();
     handle.has_reported_failure = failure && content.size() == 0;
     if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
-    if (is_report) handle.write_position.record_report_read(offset, content);
+    if (handle.file->has_group_size() && content.size() > 0)
+      return reply_writer_read(request, key, offset, content, is_report);
     state.read_replies.send_reply(request, content);
   };
   file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
@@ -182,15 +198,16 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   // A file whose attributes the layout implies ignores offsets.
   if ((start == position && !may_append) || state.file_system.predict_attributes(path))
     return send_write(request, info->fh, {data, size}, position, start);
-  inspect_write(request, path, position, /*needs_position=*/start != position,
-                [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size),
-                 position, start](WriteKind kind) {
-                  if (kind == WriteKind::kAppend) {
-                    state.files.at(key).has_call_appends = true;
-                    state.files.at(key).file->set_write_flags(flags | O_APPEND);
-                  }
-                  send_write(request, key, copy, position, kind == WriteKind::kSequential ? start : position);
-                });
+  inspect_transfer(request, path, position, /*needs_position=*/start != position,
+                   [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size),
+                    position, start](TransferKind kind) {
+                     if (kind == TransferKind::kAppend) {
+                       state.files.at(key).has_call_appends = true;
+                       state.files.at(key).file->set_write_flags(flags | O_APPEND);
+                     }
+                     send_write(request, key, copy, position,
+                                kind == TransferKind::kSequential ? start : position);
+                   });
 }
 
 Callback<void> make_status_callback(fuse_req_t request) {

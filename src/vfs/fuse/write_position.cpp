@@ -34,7 +34,8 @@ void WritePosition::record_write(uint64_t position, uint64_t write_end) {
 }
 
 void WritePosition::record_report_read(uint64_t offset, const ChunkedContent& content) {
-  if (offset != position_ && !std::ranges::binary_search(line_ends_, offset)) return;
+  // After a seek, the next write may be meant for that offset or for the end.
+  if (offset != position_ && !std::ranges::binary_search(line_ends_, offset)) write_end_ = kAmbiguousOffset;
   line_ends_.clear();
   position_ = offset;
   for (const char character : join_chunks(content.render_chunks())) {
