@@ -9,4 +9,4 @@
 **Fix.** `down` ends the processes and the stop records of both the saved and the computed tag. `up` moves the stop
 record to the new tag.
 
-**Test.** `tests/cases/recovery/down_after_move_of_directory.sh`.
+**Test.** `tests/cases/recovery/down_after_move_of_directory.sh` and `up_after_move_of_directory.sh`.

@@ -9,4 +9,4 @@ stop record.
 
 **Fix.** `up` saves the tag in `launch_record`. A copy of the directory does not use it while the original has it.
 
-**Test.** `tests/cases/recovery/down_on_other_login_host.sh`.
+**Test.** `tests/cases/recovery/down_on_other_login_host.sh` and `down_in_copy_of_directory.sh`.
