@@ -66,8 +66,8 @@ void Checker::check_open(const Operation& operation, const Result<std::string>& 
     const ModelProcess& process = model_.get_latest_process(rank);
     const bool is_expected = group.spec.selects_rank(rank) && process.start_step < operation.issue_step &&
                              process.exit_step == kNoStep && is_node_healthy(process.node, operation);
-    scheduler_.check(!is_expected || included.contains(&process), "liveness: open {} lacks healthy rank {}",
-                     operation.index, rank);
+    scheduler_.check(!is_expected || included.contains(&process) || has_unresolved_claim(process, operation),
+                     "liveness: open {} lacks healthy rank {}", operation.index, rank);
   }
 }
 
@@ -253,6 +253,18 @@ void Checker::check_healthy_members(const Operation& operation) {
     scheduler_.check(!std::ranges::all_of(operation.group->membership->candidates.at(member), is_healthy),
                      "liveness: healthy member {} is '{}' in operation {}", member, outcome, operation.index);
   }
+}
+
+// An open during which a rank moves can see it on both nodes. It stays ambiguous until the first one answers.
+bool Checker::has_unresolved_claim(const ModelProcess& process, const Operation& open) const {
+  return std::ranges::any_of(model_.get_processes(process.rank), [&](const ModelProcess* earlier) {
+    const auto spans_exit = [&](const Operation& other) {
+      return other.kind == OperationKind::kOpen && other.issue_step < earlier->exit_step &&
+             earlier->exit_step < other.return_step;
+    };
+    return earlier->node != process.node && !is_node_healthy(earlier->node, open) &&
+           std::ranges::any_of(history_.operations, spans_exit);
+  });
 }
 
 bool Checker::is_ordered(const Operation& read, const ModelProcess& process, Step read_step) const {

@@ -31,6 +31,7 @@ class Checker {
   void check_sum(const Operation& read, int64_t sum);
   void check_healthy_members(const Operation& operation);
 
+  bool has_unresolved_claim(const ModelProcess& process, const Operation& open) const;
   bool is_ordered(const Operation& read, const ModelProcess& process, Step read_step) const;
   bool has_time_to_complete(const Operation& operation) const;
   bool is_node_healthy(uint32_t node, const Operation& operation) const;
