@@ -137,11 +137,7 @@ Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
 
 // The roster has one entry for all nodes of a lost roster that have not joined again.
 uint64_t count_further_unknown_nodes(const Roster& roster) {
-  if (roster.get_unknown_nodes().empty()) return 0;
-  uint64_t counted = 1;
-  roster.get_nodes().for_each(
-      [&](uint64_t node) { counted += roster.get_entries()[node].is_from_lost_roster ? 1 : 0; });
-  return std::max(roster.get_summary().node_count, counted) - counted;
+  return std::max<uint64_t>(roster.count_unknown_nodes(), 1) - 1;
 }
 
 }  // namespace

@@ -55,6 +55,9 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
       route_(seal_route({})) {
   has_predecessor_ = roster_.get_epoch() != 0;
   roster_.set_epoch(session_.epoch);
+  // A front end that is ready and idle must not create files in a directory that its user may be deleting.
+  // Without a saved roster, a successor awaits the lost daemons again.
+  if (!roster_.is_awaiting_lost_daemons()) saver_.save_initial_state();
   // No daemon is up before the first plan, so a client that waits for its daemons gets complete results.
   const Duration delay = roster_.is_awaiting_lost_daemons() ? timing.heartbeat_interval : Duration{};
   timers_.emplace(TimerId{get_time() + delay, 0}, [this] {

@@ -167,6 +167,14 @@ RosterSummary Roster::get_summary() const {
   return summary;
 }
 
+uint64_t Roster::count_unknown_nodes() const {
+  if (unknown_nodes_.empty()) return 0;
+  if (has_names_of_lost_plan()) return std::max<uint64_t>(awaited_node_names_.size(), 1);
+  uint64_t joined_count = 0;
+  nodes_.for_each([&](uint64_t id) { joined_count += entries_[id].is_from_lost_roster ? 1 : 0; });
+  return std::max(header_.lost_plan.roster.node_count, joined_count + 1) - joined_count;
+}
+
 RosterRecord Roster::build_record() const {
   RosterRecord record{{{header_.epoch, plan_number_ + 1}, get_summary()}};
   const auto add_node = [&](const std::string& name, uint64_t generation) {

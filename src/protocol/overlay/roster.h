@@ -152,6 +152,8 @@ class Roster {
   const RangeSet& get_failed_daemons() const { return failed_daemons_; }
   // Returns the entry kUnknownNodesName, or an empty set if the roster lacks no node.
   const RangeSet& get_unknown_nodes() const { return unknown_nodes_; }
+  // Returns how many nodes that entry stands for, as far as is known, and at least 1 if it is listed.
+  uint64_t count_unknown_nodes() const;
   // A daemon on which no parent has reported yet counts as suspect.
   uint64_t count_daemons(Role role, Health health) const;
   std::string format_names(const RangeSet& daemons) const;

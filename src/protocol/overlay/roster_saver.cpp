@@ -42,6 +42,11 @@ void RosterSaver::start_save() {
       });
 }
 
+void RosterSaver::save_initial_state() {
+  if (const auto update = roster_.take_update())
+    record_result(*update, write_update_ ? write_update_(*update) : Status());
+}
+
 void RosterSaver::save_changes(std::function<void()> on_done) {
   queued_callbacks_.push_back(std::move(on_done));
   start_save();

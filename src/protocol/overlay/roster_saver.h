@@ -37,7 +37,9 @@ class RosterSaver {
   void enqueue_join(Join join, std::pair<LinkId, bool> sender) { queue_.add_join(std::move(join), sender); }
   // Saves the roster's changes and the queued joins. If a save is running, that follows its end.
   void start_save();
-  // The same. `on_done` follows the attempt to save the present changes.
+  // Saves the roster on this thread, before the event loop runs.
+  void save_initial_state();
+  // As `start_save`. `on_done` follows the attempt to save the present changes.
   void save_changes(std::function<void()> on_done);
 
  private:

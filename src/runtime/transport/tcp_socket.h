@@ -29,6 +29,7 @@ struct TcpStatus {
   bool is_sending = false;  // Data is in flight, or was lately. False if the peer's window stays closed.
   Duration round_trip_time{};
   Duration receive_idle_time{};
+  Duration acknowledgment_idle_time{};
 };
 
 TcpStatus get_tcp_status(int socket);

@@ -21,6 +21,7 @@ constexpr int kMaxPollsBeforeWakeup = 8;
 constexpr size_t kMinBacklogBytes = 4096;
 // A peer whose message pauses for longer may itself be paused.
 constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
+constexpr Duration kMaxAcknowledgmentGap = std::chrono::seconds(3);
 constexpr Duration kProbeRemovalInterval = std::chrono::seconds(1);
 
 class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
@@ -144,7 +145,11 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     const std::string& address = links_.at(id)->get_address();
     if (status.is_stalled || address.empty()) return false;
     if (!std::exchange(has_probes_, true)) probe_timer_->set_expiry(get_time() + kProbeRemovalInterval);
-    return prober_.has_answered(address, config_.listen_address, get_time());
+    if (!prober_.has_answered(address, config_.listen_address, get_time())) return false;
+    // A firewall may have lost the state of this connection. Its owner opens a new one.
+    if (status.is_established && status.acknowledgment_idle_time >= kMaxAcknowledgmentGap)
+      links_.at(id)->schedule_failure({ECONNRESET, "the connection is stalled, although its host answers"});
+    return true;
   }
 
   void remove_unused_probes() {

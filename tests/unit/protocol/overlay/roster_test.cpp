@@ -58,5 +58,16 @@ TEST(RosterTest, ReportedSuspicionOfANodeNeedsConfirmation) {
   EXPECT_TRUE(roster.get_failed_daemons().empty());
 }
 
+TEST(RosterTest, NewNodesDoNotChangeTheCountOfUnknownNodes) {
+  Roster lost(/*id=*/1);
+  for (const char* name : {"cn0", "cn1", "cn2"}) lost.expect_node(name);
+  Roster roster(/*id=*/2);
+  roster.apply_record(lost.build_record());
+  ASSERT_TRUE(roster.join_daemon({{.name = "new", .incarnation = 1}}));
+  EXPECT_EQ(roster.count_unknown_nodes(), 3U);
+  ASSERT_TRUE(roster.join_daemon({{.name = "cn0", .incarnation = 2}}));
+  EXPECT_EQ(roster.count_unknown_nodes(), 2U);
+}
+
 }  // namespace
 }  // namespace tgfs
