@@ -226,7 +226,11 @@ void PeerTable::advance_probes(Duration interval) {
     if (peer.health != Health::kUp) continue;
     if (peer.probe_age) {
       has_probe = true;
-      if (has_witness && !is_link_congested(peer)) advance_probe(peer, *peer.probe_age, interval);
+      if (is_link_congested(peer)) {
+        peer.probe_age = peer.prior_host_silence = Duration{};
+      } else if (has_witness) {
+        advance_probe(peer, *peer.probe_age, interval);
+      }
     } else if (peer.has_answered && (witness == nullptr || peer.silence < witness->silence)) {
       witness = &peer;
     }
@@ -346,8 +350,9 @@ void PeerTable::handle_link_closed(LinkId link, const Error& error) {
 void PeerTable::check_peer(Peer& peer) {
   const Duration tick = get_tick_interval();
   const Duration interval = timing_.heartbeat_interval;
-  // A heartbeat and its answer wait behind the link's other data.
-  if (peer.silence < interval || !is_link_congested(peer)) peer.silence += tick;
+  peer.silence += tick;
+  // A heartbeat and its answer wait behind the link's other data. Single samples can miss that.
+  if (peer.silence > interval && is_link_congested(peer)) peer.silence = interval;
   if (peer.refusal_age) *peer.refusal_age += tick;
   peer.time_since_heartbeat += tick;
   peer.link_age += tick;

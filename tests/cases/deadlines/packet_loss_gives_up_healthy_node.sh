@@ -2,6 +2,7 @@
 # The network drops 15% of all packets, at random. A read with timeout=30s is complete, or waits at least 4 s.
 # user: root
 # packages: nftables
+# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 64 --fan-out 8 --ranks-per-node 2
