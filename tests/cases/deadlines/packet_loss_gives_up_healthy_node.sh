@@ -1,5 +1,6 @@
 #!/bin/bash
-# The network drops 15% of all packets, at random. A read with timeout=30s is complete, or waits at least 4 s.
+# The network drops 15% of all packets, at random. A read with timeout=30s must be complete, or wait at least 4 s.
+# A node whose own retransmissions fail for 3 s still looks hung, because its host acknowledges the heartbeats.
 # user: root
 # packages: nftables
 # expected_failure: race
