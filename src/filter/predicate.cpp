@@ -70,6 +70,9 @@ Status check_operand(std::string_view subject, std::string_view operand, bool is
   static const RE2 kInteger(R"(0|-?[1-9]\d*)", RE2::Latin1);
   if (RE2::FullMatch(operand, kQuotedText))
     return make_error(EINVAL, "a value has no quotes; to match a quote, use ~ and put it in brackets");
+  if (is_equality && (subject == "node" || subject == "state") &&
+      (operand.empty() || operand.find_first_of(",[") != std::string_view::npos))
+    return make_error(EINVAL, "{} needs one value, got '{}'; match several with ~ or !~", subject, operand);
   if (is_equality && RE2::FullMatch(subject, kIntegerField) && !RE2::FullMatch(operand, kInteger))
     return make_error(EINVAL, "{} needs a number without leading zeros, got '{}'; select a set with @SET",
                       subject, operand);

@@ -32,7 +32,7 @@ class FrameVariableRead {
       if (const Status status = needs_capture ? capture_thread(queries) : Status(); !status)
         return forward_error(status);
       std::string text = symbols::format_frame_variables(
-          interpreted_, thread_->stack.frames, thread_->snapshot.vector_registers, copy_,
+          interpreted_, thread_->stack.frames, thread_->snapshot.vector_registers, copy_, address_space_,
           symbols::VariableBinder(address_space_.get_code_memory()), queries);
       // Variables of a large frame, static ones and the heap lie beyond the first copy. The next copy
       // includes them.

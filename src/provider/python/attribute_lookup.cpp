@@ -6,6 +6,7 @@ namespace tgfs::python {
 namespace {
 
 constexpr size_t kMaxClassCount = 64;
+constexpr uint64_t kLookupDistance = 24;  // From `tp_getattro` to `tp_flags`.
 // The distances from `tp_base`, which are equal in every version.
 constexpr uint64_t kDictDistance = 8;
 constexpr uint64_t kGetterDistance = 16;      // `tp_descr_get`.
@@ -16,11 +17,11 @@ uint64_t read_type_field(ObjectReader& reader, uint64_t type, uint64_t distance)
   return reader.read_word(type + reader.get_layout().type_base + distance);
 }
 
-// Searches the classes of the program, and not the built-in ones.
+// Searches the classes of the program, up to the first built-in one.
 uint64_t find_class_attribute(ObjectReader& reader, uint64_t type, std::string_view name) {
   for (const uint64_t base :
        reader.read_items(read_type_field(reader, type, kClassOrderDistance), kMaxClassCount)) {
-    if ((reader.read_word(base + reader.get_layout().type_flags) & kHeapTypeFlag) == 0) continue;
+    if ((reader.read_word(base + reader.get_layout().type_flags) & kHeapTypeFlag) == 0) break;
     const auto items = list_dict_items(reader, read_type_field(reader, base, kDictDistance), kMaxMemberCount);
     if (const uint64_t value = find_value(read_names(reader, items), name)) return value;
   }
@@ -37,6 +38,20 @@ uint64_t read_data_descriptor(ObjectReader& reader, uint64_t descriptor, uint64_
   const uint64_t index = reader.read_word(descriptor + reader.get_layout().float_value);
   const std::vector<uint64_t> items = reader.read_items(object, std::min(index + 1, kMaxMemberCount));
   return index < items.size() ? items[index] : 0;
+}
+
+// Whether `list_attributes` sees all that the instances of `type` store, and `type` has Python's usual
+// lookup.
+bool has_visible_storage(ObjectReader& reader, const TypeInfo& type) {
+  const Layout& layout = reader.get_layout();
+  const auto classes =
+      reader.read_items(read_type_field(reader, type.address, kClassOrderDistance), kMaxClassCount);
+  const auto read_lookup = [&](uint64_t base) {
+    return reader.read_word(base + layout.type_flags - kLookupDistance);
+  };
+  return !classes.empty() && read_lookup(type.address) == read_lookup(classes.back()) &&
+         (reader.read_value<int64_t>(type.address + layout.type_dict_offset) >= 0 ||
+          (reader.get_minor_version() >= 11 && type.has_flag(kManagedDictFlag)));
 }
 
 uint64_t find_unchecked_attribute(ObjectReader& reader, uint64_t object, std::string_view name) {
@@ -57,7 +72,9 @@ uint64_t find_unchecked_attribute(ObjectReader& reader, uint64_t object, std::st
   if (reader.has_omitted_objects()) return 0;
   const uint64_t inherited =
       type.has_flag(kTypeSubclassFlag) ? find_class_attribute(reader, object, name) : 0;
-  return inherited != 0 || has_type_field(kGetterDistance) ? inherited : class_attribute;
+  return inherited != 0 || has_type_field(kGetterDistance) || !has_visible_storage(reader, type)
+             ? inherited
+             : class_attribute;
 }
 
 }  // namespace

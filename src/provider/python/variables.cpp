@@ -25,7 +25,13 @@ std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& st
     // script.
     uint64_t name = find_value(
         read_names(reader, std::span(globals).first(std::min<size_t>(1, globals.size()))), "__name__");
-    if (name == 0) name = find_value(read_names(reader, globals), "__name__");
+    if (name == 0 && frame.code->name == "<module>") {
+      // Any other dictionary may be a stale copy of the script's.
+      const std::vector<Attribute> attributes = read_names(reader, globals);
+      const std::string file =
+          reader.read_string(find_value(attributes, "__file__"), frame.code->file.size());
+      if (!reader.take_failure() && file == frame.code->file) name = find_value(attributes, "__name__");
+    }
     if (is_script_name(read_value(reader, name).text)) return read_names(reader, globals);
   }
   // The script has no frame while another greenlet runs, and after its end. In a worker of `multiprocessing`,

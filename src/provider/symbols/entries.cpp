@@ -26,8 +26,8 @@ bool contains_address(Dwarf_Die scope, uint64_t address) {
 
 // Returns whether any scope below `parent` contains `address`. With `is_exhaustive`, and unlike
 // dwarf_getscopes, also finds functions nested in other functions and in types: OpenMP regions, lambdas and
-// Fortran's internal procedures.
-bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int depth,
+// Fortran's internal procedures. With `rows`, a function must agree with those.
+bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int depth, const LineRows* rows,
                     std::vector<Dwarf_Die>& scopes) {
   Dwarf_Die child;
   if (depth > kMaxEntryDepth) return false;
@@ -35,14 +35,16 @@ bool collect_scopes(Dwarf_Die parent, uint64_t address, bool is_exhaustive, int 
     const int tag = dwarf_tag(&child);
     // The blocks of a discarded function have addresses just above 0.
     const bool is_inner_scope = tag == DW_TAG_lexical_block || tag == DW_TAG_inlined_subroutine;
-    if (!(is_inner_scope && scopes.empty()) && contains_address(child, address)) {
+    if (!(is_inner_scope && scopes.empty()) && contains_address(child, address) &&
+        (rows == nullptr || tag != DW_TAG_subprogram || rows->has_entry_line(child))) {
       scopes.push_back(child);
-      collect_scopes(child, address, /*is_exhaustive=*/true, depth + 1, scopes);
+      collect_scopes(child, address, /*is_exhaustive=*/true, depth + 1, rows, scopes);
       return true;
     }
     const bool may_have_function =
         is_exhaustive ? tag != DW_TAG_inlined_subroutine : tag == DW_TAG_namespace || tag == DW_TAG_module;
-    if (may_have_function && collect_scopes(child, address, is_exhaustive, depth + 1, scopes)) return true;
+    if (may_have_function && collect_scopes(child, address, is_exhaustive, depth + 1, rows, scopes))
+      return true;
   }
   return false;
 }
@@ -175,11 +177,14 @@ Dwarf_Die get_full_unit(Dwarf_Die unit) {
 
 const std::string& get_missing_split_link() { return missing_split_link; }
 
-std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address) {
+std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, const LineRows& rows, uint64_t address) {
   unit = get_full_unit(unit);
   std::vector<Dwarf_Die> scopes;
-  if (!collect_scopes(unit, address, /*is_exhaustive=*/false, 0, scopes)) {
-    collect_scopes(unit, address, /*is_exhaustive=*/true, 0, scopes);
+  // gold gives a discarded function its offset in its section as its address.
+  if (rows.is_overlapped(address) && collect_scopes(unit, address, /*is_exhaustive=*/true, 0, &rows, scopes))
+    return scopes;
+  if (!collect_scopes(unit, address, /*is_exhaustive=*/false, 0, nullptr, scopes)) {
+    collect_scopes(unit, address, /*is_exhaustive=*/true, 0, nullptr, scopes);
   }
   return scopes;
 }

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "provider/symbols/line_rows.h"
+
 namespace tgfs::symbols {
 
 // Ends a recursion in corrupt data.
@@ -45,6 +47,6 @@ Dwarf_Die get_full_unit(Dwarf_Die unit);
 // or an empty string.
 const std::string& get_missing_split_link();
 // Returns the functions, inlined calls and blocks of `unit` that contain `address`, outermost first.
-std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, uint64_t address);
+std::vector<Dwarf_Die> find_scopes(Dwarf_Die unit, const LineRows& rows, uint64_t address);
 
 }  // namespace tgfs::symbols

@@ -1,5 +1,7 @@
 #include "provider/symbols/frame_variables.h"
 
+#include <dwarf.h>
+
 #include <algorithm>
 #include <set>
 
@@ -9,8 +11,33 @@
 #include "provider/symbols/variable_value.h"
 
 namespace tgfs::symbols {
+namespace {
 
 constexpr size_t kMaxLineCount = 8192;
+
+// Compilers ignore that the stack pointer moves for the arguments of a call, and that an epilogue removes the
+// frame.
+void correct_frame_base(unwind::CodeMap& code_map, const unwind::Frame& frame, VariableLocation& location) {
+  if (location.body_address == 0 || location.expression.operations.empty()) return;
+  const auto body = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address)->compiled;
+  const auto current = code_map.find_rules(frame.file, frame.file->load_bias + frame.address)->compiled;
+  if (!body || !current || current->base_register != unwind::kStackPointer) return;
+  if (body->base_register != unwind::kStackPointer) {
+    location.kind = VariableLocation::Kind::kUnsupported;
+    return;
+  }
+  // A function that sets up its frame on only some paths has none yet at `body_address`.
+  if (location.frame_base_register != unwind::kStackPointer ||
+      std::cmp_less_equal(body->base_offset, unwind::kCallStackBytes))
+    return;
+  if (current->base_offset < body->base_offset) location.kind = VariableLocation::Kind::kUnsupported;
+  const uint64_t pushed_size = current->base_offset - body->base_offset;
+  Dwarf_Op& base = location.expression.operations.front();
+  if (base.atom == DW_OP_bregx && base.number == unwind::kStackPointer) base.number2 += pushed_size;
+  if (base.atom == DW_OP_breg0 + unwind::kStackPointer) base.number += pushed_size;
+}
+
+}  // namespace
 
 std::string format_variable_line(std::string_view name, std::string_view value) {
   return escape_control_characters(fmt::format("{}: {}", name, value)) + '\n';
@@ -19,7 +46,7 @@ std::string format_variable_line(std::string_view name, std::string_view value) 
 std::string format_frame_variables(const InterpretedVariables& interpreted,
                                    std::span<const unwind::Frame> frames,
                                    std::span<const uint64_t> vector_registers, unwind::Memory& memory,
-                                   VariableBinder binder, QueryContext& queries) {
+                                   unwind::CodeMap& code_map, VariableBinder binder, QueryContext& queries) {
   // The registers of an inferred caller, and the frame address that leads to it, are not proven.
   const auto mark = std::ranges::find(frames, kInferredCallersFrame, &unwind::Frame::text);
   const auto first_proven = mark == frames.end() ? frames.begin() : mark + 1;
@@ -44,6 +71,7 @@ std::string format_frame_variables(const InterpretedVariables& interpreted,
          has_frame_address ? std::optional(frame->frame_address) : std::nullopt},
         frame + 1 == frames.end() ? vector_registers : std::span<const uint64_t>()};
     for (Variable& variable : variables.value_or(std::vector<Variable>())) {
+      correct_frame_base(code_map, *frame, variable.location);
       binder.bind_location(*frame->file, variable.location);
       append_line(variable.name, format_value(variable, context));
     }

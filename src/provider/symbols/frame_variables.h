@@ -3,6 +3,7 @@
 
 #include "provider/entry/file_query.h"
 #include "provider/symbols/variable_binding.h"
+#include "provider/unwind/code_map.h"
 #include "provider/unwind/stack.h"
 
 namespace tgfs::symbols {
@@ -21,6 +22,6 @@ std::string format_variable_line(std::string_view name, std::string_view value);
 std::string format_frame_variables(const InterpretedVariables& interpreted,
                                    std::span<const unwind::Frame> frames,
                                    std::span<const uint64_t> vector_registers, unwind::Memory& memory,
-                                   VariableBinder binder, QueryContext& queries);
+                                   unwind::CodeMap& code_map, VariableBinder binder, QueryContext& queries);
 
 }  // namespace tgfs::symbols

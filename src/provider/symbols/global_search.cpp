@@ -28,6 +28,19 @@ std::string_view find_symbol_name(Dwarf_Die entry) {
   return get_linkage_name(blocks.empty() ? entry : blocks.back());
 }
 
+// Returns the symbol of an external variable of C or C++ with the qualified name of `entry`.
+std::string make_external_symbol(Dwarf_Die entry) {
+  std::vector<Dwarf_Die> path = list_named_scopes(entry);
+  if (path.empty()) return std::string(find_string(entry, DW_AT_name));
+  path.push_back(entry);
+  std::string symbol = "_ZN";
+  for (const Dwarf_Die& scope : path) {
+    const std::string_view name = find_string(scope, DW_AT_name);
+    symbol += fmt::format("{}{}", name.size(), name);
+  }
+  return symbol + 'E';
+}
+
 // Whether a path may omit `scope`, as it may an anonymous or inline namespace.
 bool is_transparent_scope(Dwarf_Die scope) {
   return dwarf_tag(&scope) == DW_TAG_namespace &&
@@ -117,7 +130,9 @@ class GlobalSearch {
 
  private:
   void add_variable(Dwarf_Die entry, Names member_names) {
-    add_members({entry, read_location(entry, nullptr, 0)}, member_names, find_symbol_name(entry));
+    add_members(
+        {entry, read_location(entry, nullptr, 0)}, member_names,
+        {.symbol = std::string(find_symbol_name(entry)), .hiding_symbol = make_external_symbol(entry)});
   }
 
   void add_static_member(Dwarf_Die member, Names member_names) {
@@ -126,16 +141,21 @@ class GlobalSearch {
     names.push_back(find_string(member, DW_AT_name));
     names.insert(names.end(), member_names.begin(), member_names.end());
     if (has_constant_value(member)) return add_variable(member, member_names);
+    // A class of an anonymous namespace may have the name of another unit's.
+    for (Dwarf_Die& entry : index_.find_candidates(find_string(member, DW_AT_name))) {
+      if (find_declaration(entry).addr == member.addr && dwarf_hasattr(&entry, DW_AT_location) != 0)
+        return add_variable(entry, member_names);
+    }
     // Each unit that uses the class repeats the declaration.
     if (searched_names_.size() < kMaxEntryDepth && searched_names_.insert(names).second)
       add_definitions(names);
   }
 
-  void add_members(LocatedEntry object, Names names, std::string_view symbol) {
+  void add_members(LocatedEntry object, Names names, const GlobalVariable& symbols) {
     if (names.empty()) {
       // Each unit that uses an inline variable, a constant or a COMMON block repeats its definition.
       if (locations_.insert(encode_value(object.location)).second)
-        definitions_.push_back({describe_variable(std::move(object)), std::string(symbol)});
+        definitions_.push_back({describe_variable(std::move(object)), symbols.symbol, symbols.hiding_symbol});
       return;
     }
     std::vector<LocatedEntry> members = select_member(object, names.front());
@@ -144,7 +164,7 @@ class GlobalSearch {
       if (is_static_member(member.entry)) {
         add_static_member(member.entry, names.subspan(1));
       } else {
-        add_members(std::move(member), names.subspan(1), symbol);
+        add_members(std::move(member), names.subspan(1), symbols);
       }
     }
   }

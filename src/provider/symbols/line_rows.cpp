@@ -26,6 +26,18 @@ int64_t read_signed_leb128(ByteReader& reader) {
   return static_cast<int64_t>(value << unused_bit_count) >> unused_bit_count;
 }
 
+// One sequence may start where another ends.
+std::pair<uint64_t, bool> get_sort_key(const LineRow& row) { return {row.address, row.is_sequence_end == 0}; }
+
+// The other ranges are cold parts.
+Range find_entry_range(Dwarf_Die function) {
+  Dwarf_Addr base = 0;
+  Range range{};
+  return dwarf_ranges(&function, 0, &base, &range.begin, &range.end) > 0 && range.begin <= range.end
+             ? range
+             : Range{};
+}
+
 struct LineProgram {
   uint8_t instruction_size = 1;
   int8_t line_base = 0;
@@ -106,9 +118,7 @@ LineRows::LineRows(std::span<const char> section, Dwarf_Die unit) {
     read_program(section.subspan(offset));
     return {};
   });
-  // One sequence may start where another ends.
-  std::ranges::stable_sort(
-      rows_, {}, [](const LineRow& row) { return std::pair(row.address, row.is_sequence_end == 0); });
+  std::ranges::stable_sort(rows_, {}, get_sort_key);
 }
 
 void LineRows::read_program(std::span<const char> bytes) {
@@ -125,6 +135,7 @@ void LineRows::read_program(std::span<const char> bytes) {
     if (state.is_sequence_end == 0) continue;
     if (sequence.size() > 1 && !is_discarded_address(sequence.front().address))
       rows_.insert(rows_.end(), sequence.begin(), sequence.end());
+    if (sequence.front().address == 0) discarded_end_ = std::max(discarded_end_, state.address);
     sequence.clear();
     state = {};
   }
@@ -135,18 +146,23 @@ const LineRow* LineRows::find_row(uint64_t address) const {
   return next == rows_.begin() || std::prev(next)->is_sequence_end != 0 ? nullptr : &*std::prev(next);
 }
 
-bool LineRows::is_in_prologue(Dwarf_Die function, uint64_t address) const {
-  // The first range has the entry. The others are cold parts.
-  Dwarf_Addr base = 0;
-  Dwarf_Addr start = 0;
-  Dwarf_Addr end = 0;
-  if (dwarf_ranges(&function, 0, &base, &start, &end) <= 0 || address < start || address >= end) return false;
+bool LineRows::has_entry_line(Dwarf_Die function) const {
+  constexpr uint64_t kMaxSignatureLineCount = 8;
+  const uint64_t start = find_entry_range(function).begin;
+  const auto row = std::ranges::lower_bound(rows_, std::pair(start, true), {}, get_sort_key);
+  return row != rows_.end() && row->address == start &&
+         row->line_number - find_number(function, DW_AT_decl_line).value_or(0) < kMaxSignatureLineCount;
+}
+
+FunctionParts LineRows::find_parts(Dwarf_Die function) const {
+  const auto [start, end] = find_entry_range(function);
   const std::span rows(std::ranges::lower_bound(rows_, start, {}, &LineRow::address),
                        std::ranges::lower_bound(rows_, end, {}, &LineRow::address));
   auto body = std::ranges::find_if(rows, [](const LineRow& row) { return row.is_prologue_end != 0; });
   // GCC sets no such flag. Its prologue has one row.
   if (body == rows.end()) body = std::ranges::upper_bound(rows, start, {}, &LineRow::address);
-  return body != rows.end() && address < body->address;
+  if (body == rows.end()) return {.prologue = {start, start}};
+  return {{start, body->address}, {rows.back().address > body->address ? rows.back().address : end, end}};
 }
 
 }  // namespace tgfs::symbols

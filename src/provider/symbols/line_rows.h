@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "base/sets/range_set.h"
+
 namespace tgfs::symbols {
 
 struct LineRow {
@@ -18,6 +20,12 @@ struct LineRow {
   uint32_t is_sequence_end : 1 = 0;
 };
 
+struct FunctionParts {
+  Range prologue{};  // Sets up the frame and stores the arguments.
+  Range
+      last_row{};  // Includes the epilogue of unoptimized code. Empty if it is the first after the prologue.
+};
+
 class LineRows {
  public:
   // `section` is `.debug_line`. A malformed program has only its sequences before the fault.
@@ -25,12 +33,16 @@ class LineRows {
 
   // Returns null if no sequence contains `address`.
   const LineRow* find_row(uint64_t address) const;
-  // Whether `address` is in `function`, before the code that sets up its frame and stores its arguments ends.
-  bool is_in_prologue(Dwarf_Die function, uint64_t address) const;
+  FunctionParts find_parts(Dwarf_Die function) const;
+  // Whether the code at the entry of `function` has about the line of its declaration.
+  bool has_entry_line(Dwarf_Die function) const;
+  // Whether discarded code has the same address.
+  bool is_overlapped(uint64_t address) const { return address < discarded_end_; }
 
  private:
   void read_program(std::span<const char> bytes);
 
+  uint64_t discarded_end_ = 0;
   std::vector<LineRow> rows_;  // Sorted by address.
 };
 

@@ -104,6 +104,9 @@ class MemberSearch {
   bool add_own_member(Dwarf_Die type, const Subobject& object) {
     for (Dwarf_Die& member : list_children(type)) {
       const int tag = dwarf_tag(&member);
+      if (tag == DW_TAG_enumeration_type && dwarf_hasattr(&member, DW_AT_enum_class) == 0 &&
+          std::ranges::any_of(list_children(member), [&](Dwarf_Die value) { return has_name(value, name_); }))
+        return true;
       if (tag != DW_TAG_member && tag != DW_TAG_variable && tag != DW_TAG_subprogram) continue;
       if (has_name(member, name_)) {
         matches_.push_back(enter_member(object, member));

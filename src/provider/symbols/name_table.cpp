@@ -24,6 +24,7 @@ constexpr uint64_t kLargeTableBytes = 65536 * sizeof(Elf64_Sym);
 
 // The name of each source file costs a read.
 constexpr size_t kMaxSourceCount = 64;
+constexpr size_t kMaxStaticSourceCount = 1024;  // With the objects of the C library.
 constexpr size_t kMaxExportCount = 128;
 constexpr size_t kMaxExportNameBytes = 16 << 10;
 
@@ -134,7 +135,8 @@ class NameTable final : public FileTable {
 
   void read_sources() {
     std::set<uint32_t> sources;
-    for (const std::string& name : symbols_.list_source_names(kMaxSourceCount))
+    for (const std::string& name :
+         symbols_.list_source_names(origin_.is_static ? kMaxStaticSourceCount : kMaxSourceCount))
       sources.insert(digest_source_name(name));
     sources.erase(0);
     origin_.sources.assign(sources.begin(), sources.end());

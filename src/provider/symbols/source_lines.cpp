@@ -33,7 +33,7 @@ std::vector<std::string> format_source_frames(Dwarf_Die unit, const LineRows& ro
 
   std::string function_name;
   std::vector<std::string> frames;
-  for (Dwarf_Die& call : find_scopes(unit, address)) {
+  for (Dwarf_Die& call : find_scopes(unit, rows, address)) {
     if (dwarf_tag(&call) != DW_TAG_inlined_subroutine) continue;
     const char* file_path =
         dwarf_filesrc(files, find_number(call, DW_AT_call_file).value_or(0), nullptr, nullptr);

@@ -35,6 +35,7 @@ class ExternalVariableTable final : public FileTable {
 
 std::vector<Elf64_Sym> find_defined_symbols(ElfFile& file, std::string_view name) {
   const Section* table = file.find_section(SHT_SYMTAB);
+  if (table == nullptr) table = file.find_section(SHT_DYNSYM);
   if (table == nullptr || table->header.sh_link >= file.get_sections().size()) return {};
   const Elf64_Shdr& strings = file.get_sections()[table->header.sh_link].header;
   const std::string pattern = std::string(name) + '\0';

@@ -1,4 +1,4 @@
-// The search for a name in `.symtab` of a file itself (Topic::kExternalVariable).
+// The search for a name in the symbol table of a file itself (Topic::kExternalVariable).
 #pragma once
 
 #include "provider/symbols/file_table.h"

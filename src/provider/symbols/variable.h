@@ -20,8 +20,10 @@ struct VariableLocation {
   uint64_t number = 0;
   std::string bytes;
   std::optional<uint64_t> frame_base_register;  // If `expression` relies on one.
+  uint64_t body_address =
+      0;  // Link-time. If not 0, `expression` assumes the layout that the frame has there.
 
-  TGFS_FIELDS(kind, expression, number, bytes, frame_base_register)
+  TGFS_FIELDS(kind, expression, number, bytes, frame_base_register, body_address)
 };
 
 struct VariableType {
@@ -59,8 +61,9 @@ struct GlobalVariable {
   Variable variable;
   // Empty unless the variable is external. The dynamic loader may then bind it to another file's copy.
   std::string symbol;
+  std::string hiding_symbol;  // That of an external variable with the same name.
 
-  TGFS_FIELDS(variable, symbol)
+  TGFS_FIELDS(variable, symbol, hiding_symbol)
 };
 
 struct CallArgument {

@@ -78,6 +78,7 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
   const auto libraries = std::stable_partition(files.begin(), files.end(),
                                                [&](const auto& file) { return file->path == program_path; });
   const std::string path = absl::StrReplaceAll(name, {{"::", "."}, {"%", "."}, {"->", "."}});
+  unwind::LoadedFilePointer hiding_file;
   // The libraries, some of which have large debug files, are searched only for a name that the program lacks.
   for (const auto group : {std::span(files.begin(), libraries), std::span(libraries, files.end())}) {
     std::vector<std::pair<unwind::LoadedFilePointer, GlobalVariable>> definitions;
@@ -95,7 +96,7 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
     // An external variable without debug information hides a static one too, and the program's own hides that
     // of a library unless the loader binds them together.
     const std::string& symbol = definitions.front().second.symbol;
-    const std::string hidden_name = symbol.empty() ? path.substr(0, path.find('.')) : symbol;
+    const std::string hidden_name = symbol.empty() ? definitions.front().second.hiding_symbol : symbol;
     for (const auto& file :
          std::span(files.begin(), symbol.empty() && group.data() != files.data() ? files.end() : libraries)) {
       if (!symbol.empty() &&
@@ -103,12 +104,12 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
         continue;
       const std::optional<bool> is_hidden = has_external_variable(queries, file, hidden_name);
       has_all_answers &= is_hidden.has_value();
-      if (is_hidden == true) {
-        return make_error(ENOENT, "{} has no debug information for its global variable {}", file->get_name(),
-                          quote_json(name));
-      }
+      if (is_hidden == true) hiding_file = file;
     }
     if (!has_all_answers) return std::nullopt;
+    // The program's external variable may be the copy of one that a library describes.
+    if (hiding_file && group.data() == files.data()) continue;
+    if (hiding_file && (symbol.empty() || !unwind::find_dynamic_symbol(memory, *hiding_file, symbol))) break;
     VariableBinder binder(memory);
     const auto& [first_file, first_global] = definitions.front();
     for (auto& [file, global] : definitions) {
@@ -119,6 +120,10 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
       }
     }
     return first_global.variable;
+  }
+  if (hiding_file) {
+    return make_error(ENOENT, "{} has no debug information for its global variable {}",
+                      hiding_file->get_name(), quote_json(name));
   }
   return make_error(ENOENT, "the process has no global variable {}, or no debug information for it",
                     quote_json(name));

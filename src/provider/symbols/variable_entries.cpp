@@ -265,15 +265,37 @@ CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
   return {};
 }
 
-bool has_fixed_frame_slot(Dwarf_Die variable) {
+VariableLocation read_frame_location(Dwarf_Die variable, Dwarf_Die* function, const FunctionParts& parts,
+                                     uint64_t address) {
+  VariableLocation location = read_location(variable, function, address);
   Dwarf_Attribute attribute;
-  Dwarf_Op* operations = nullptr;
+  Dwarf_Op* first = nullptr;
   size_t count = 0;
-  return dwarf_getlocation(dwarf_attr_integrate(&variable, DW_AT_location, &attribute), &operations,
-                           &count) == 0 &&
-         count > 0 &&
-         (operations->atom == DW_OP_fbreg ||
-          (operations->atom >= DW_OP_breg0 && operations->atom <= DW_OP_breg31));
+  // This fails for a location list, which describes each instruction.
+  const bool is_fixed =
+      dwarf_getlocation(dwarf_attr_integrate(&variable, DW_AT_location, &attribute), &first, &count) == 0 &&
+      count > 0;
+  const bool is_saved_register =
+      is_fixed &&
+      std::ranges::count(arch::kCalleeSavedRegisters, find_register(*first).value_or(UINT64_MAX)) != 0;
+  const bool is_register_relative = is_fixed && first->atom >= DW_OP_breg0 && first->atom <= DW_OP_breg31;
+  const auto is_in = [address](Range range) { return range.begin <= address && address < range.end; };
+  if (((is_saved_register || is_register_relative || (is_fixed && first->atom == DW_OP_fbreg)) &&
+       is_in(parts.prologue)) ||
+      (is_saved_register && is_in(parts.last_row)))
+    return {.kind = LocationKind::kUnsupported};
+  // A compiler whose frame base is a register also uses that directly, and with the same offsets.
+  const unwind::Expression& operations = location.expression.operations;
+  if (!operations.empty() && function != nullptr &&
+      dwarf_attr(function, DW_AT_frame_base, &attribute) != nullptr) {
+    const VariableLocation base = read_expression(attribute, nullptr, address);
+    if (base.kind == LocationKind::kValue && !base.expression.operations.empty() &&
+        operations.front().atom == DW_OP_breg0 + base.expression.operations.front().number)
+      location.frame_base_register = base.expression.operations.front().number;
+  }
+  // The canonical frame address holds everywhere.
+  if (location.frame_base_register || is_register_relative) location.body_address = parts.prologue.end;
+  return location;
 }
 
 VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address) {

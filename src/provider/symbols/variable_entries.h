@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "provider/symbols/line_rows.h"
 #include "provider/symbols/variable.h"
 
 namespace tgfs::symbols {
@@ -11,9 +12,9 @@ namespace tgfs::symbols {
 // for a global.
 VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address);
 
-// Whether the location of `variable` is the same part of its frame for the whole function. That is false in
-// the prologue.
-bool has_fixed_frame_slot(Dwarf_Die variable);
+// The same for a variable of a frame, whose location may not hold in all `parts` of `function`.
+VariableLocation read_frame_location(Dwarf_Die variable, Dwarf_Die* function, const FunctionParts& parts,
+                                     uint64_t address);
 
 // A variable, or a member of one.
 struct LocatedEntry {

@@ -30,6 +30,16 @@ std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
   return variables;
 }
 
+// Returns the line of the function or inlined call that has `inner_scopes` around `address`.
+uint64_t find_current_line(std::span<Dwarf_Die> inner_scopes, const LineRows& rows, uint64_t address) {
+  for (Dwarf_Die& scope : inner_scopes) {
+    if (dwarf_tag(&scope) == DW_TAG_inlined_subroutine)
+      return find_number(scope, DW_AT_call_line).value_or(UINT64_MAX);
+  }
+  const LineRow* row = rows.find_row(address);
+  return row != nullptr && row->line_number != 0 ? row->line_number : UINT64_MAX;
+}
+
 struct FrameQuestion {
   uint64_t address = 0;
   bool is_about_call = false;
@@ -40,18 +50,20 @@ struct FrameQuestion {
 std::string describe_frame(DebugUnits& units, std::string_view question) {
   const auto [address, is_about_call] = decode_value<FrameQuestion>(question).value_or(FrameQuestion());
   const auto unit = units.find_unit(address);
-  std::vector<Dwarf_Die> scopes = unit ? find_scopes(*unit, address) : std::vector<Dwarf_Die>();
+  if (!unit) return is_about_call ? encode_value(CallSite()) : encode_value(std::vector<Variable>());
+  const LineRows& rows = units.get_line_rows(*unit);
+  std::vector<Dwarf_Die> scopes = find_scopes(*unit, rows, address);
   if (is_about_call) return encode_value(describe_call_site(scopes, address));
   std::vector<Variable> variables;
   Dwarf_Die* function = nullptr;
-  bool is_in_prologue = false;
+  FunctionParts parts;
   std::string prefix;
   size_t first_index = 0;  // Of the variables of the current function or inlined call.
   for (Dwarf_Die& scope : scopes) {
     const int tag = dwarf_tag(&scope);
     if (tag == DW_TAG_subprogram) {
       function = &scope;
-      is_in_prologue = units.get_line_rows(*unit).is_in_prologue(scope, address);
+      parts = rows.find_parts(scope);
     }
     if (tag == DW_TAG_subprogram || tag == DW_TAG_inlined_subroutine) {
       first_index = variables.size();
@@ -66,13 +78,16 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
       // Such names are the compiler's: `__func__`, `__for_range`, and the bounds of Fortran's arrays.
       if (name.empty() || name.starts_with("__") || name.find('.') != std::string_view::npos) continue;
       if (variables.size() == kMaxFrameVariableCount) continue;
-      Variable variable =
-          describe_variable({entry, is_in_prologue && has_fixed_frame_slot(entry)
-                                        ? VariableLocation{VariableLocation::Kind::kUnsupported}
-                                        : read_location(entry, function, address)});
+      Variable variable = describe_variable({entry, read_frame_location(entry, function, parts, address)});
       variable.name = prefix + std::string(name);
-      for (Variable& outer : std::span(variables).subspan(first_index, outer_count - first_index)) {
-        if (outer.name == variable.name) outer.name += " [shadowed]";
+      const std::span outer_variables = std::span(variables).subspan(first_index, outer_count - first_index);
+      if (const auto outer = std::ranges::find(outer_variables, variable.name, &Variable::name);
+          outer != outer_variables.end()) {
+        // A block starts before its declarations.
+        const bool is_declared =
+            find_number(entry, DW_AT_decl_line) <=
+            find_current_line({&scope + 1, scopes.data() + scopes.size()}, rows, address);
+        (is_declared ? outer->name : variable.name) += " [shadowed]";
       }
       variables.push_back(std::move(variable));
     }

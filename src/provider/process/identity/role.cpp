@@ -172,7 +172,9 @@ struct RoleFinder {
 
 RankEvidence classify_rank_evidence(const ProcessTree& tree, const ProcessInfo& rank) {
   if (rank.library == CommunicationLibrary::kNone) {
-    const bool has_worked = rank.stat.cpu_ticks > kMaxWrapperCpuTicks && !may_be_waiting(tree, rank);
+    // A script's imports alone can take that long.
+    const bool has_worked =
+        !is_interpreter(rank) && rank.stat.cpu_ticks > kMaxWrapperCpuTicks && !may_be_waiting(tree, rank);
     return has_worked ? RankEvidence::kWork : RankEvidence::kNone;
   }
   // See the worker of torch.multiprocessing.spawn in `find_role`.
