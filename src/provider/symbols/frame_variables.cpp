@@ -34,7 +34,7 @@ void correct_frame_base(unwind::CodeMap& code_map, const unwind::Frame& frame, V
   const uint64_t pushed_size = current->base_offset - body->base_offset;
   Dwarf_Op& base = location.expression.operations.front();
   if (base.atom == DW_OP_bregx && base.number == unwind::kStackPointer) base.number2 += pushed_size;
-  if (base.atom == DW_OP_breg0 + unwind::kStackPointer) base.number += pushed_size;
+  if (base.atom == DW_OP_breg0 + int{unwind::kStackPointer}) base.number += pushed_size;
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ name=call_count
 compile_c liblog.so -g -shared -fPIC <<< "static int $name = 7; int log_step(void) { return $name++; }"
 compile_c libsolver.so -s -shared -fPIC <<< 'int iteration = 1000; void solve_system(void) { pause(); }'
 g++ -g -shared -fPIC -o libtrace.so -xc++ - <<< "namespace ocean { static int $name = 7; int trace_step() { return $name++; } }"
-link_options=(-L. "-Wl,-rpath,$PWD" -Wl,--no-as-needed)
+link_options=(-L. "-Wl,-rpath,$PWD" "-Wl,--no-as-needed")
 compile_c stripped -g "${link_options[@]}" -llog -lsolver <<< 'int main(void) { solve_system(); }'
 g++ -o namespace -xc++ - "${link_options[@]}" -ltrace <<< 'extern "C" int pause(); namespace ocean { int iteration = 1000; } int main() { pause(); }'
 for job_name in stripped namespace; do start_job 1 ./$job_name; done
