@@ -7,9 +7,10 @@
  * not answer, the call fails with ETIMEDOUT two seconds later and the connection is closed; the outcome of
  * such a write is unknown.
  *
- * Threads may share a session, whose calls then run one at a time, in order. A call other than tgfs_close
- * that waits for the others for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its
- * `timeout` starts when its turn comes. A file is used by one thread at a time. */
+ * Threads may share a session, whose calls then run one at a time, in order. A call that waits for the others
+ * for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its `timeout` starts when its
+ * turn comes. tgfs_close, and a read of a file that was written, always wait. A file is used by one thread at
+ * a time. */
 #ifndef TGFS_TGFS_H
 #define TGFS_TGFS_H
 

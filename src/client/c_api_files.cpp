@@ -15,11 +15,14 @@ namespace {
 Result<size_t> read_range(tgfs_file& file, uint64_t offset, uint64_t size,
                           const tgfs::Connection::PayloadAllocator& allocate) {
   size_t received_size = 0;
-  const auto reply = file.connection->send_request(protocol::ReadRequest{file.id, offset, size}, file.timeout,
-                                                   [&](size_t payload_size) {
-                                                     received_size = payload_size;
-                                                     return allocate(payload_size);
-                                                   });
+  // A write that has taken effect must not lose its report.
+  const auto reply = file.connection->send_request(
+      protocol::ReadRequest{file.id, offset, size}, file.timeout,
+      [&](size_t payload_size) {
+        received_size = payload_size;
+        return allocate(payload_size);
+      },
+      /*part_count=*/1, /*must_send=*/file.has_written);
   if (!reply) return forward_error(reply);
   file.is_complete = reply->is_complete;
   return received_size;

@@ -36,14 +36,15 @@ class Connection {
 
   // `timeout` includes kReplyMargin, and applies to each of the `part_count` operations that the request
   // takes.
+  // With `must_send`, the call waits for those of other threads without a deadline.
   template <typename Request>
   Result<typename Request::Reply> send_request(const Request& request, Duration timeout,
                                                const PayloadAllocator& allocate_payload = {},
-                                               size_t part_count = 1) {
+                                               size_t part_count = 1, bool must_send = false) {
     // A close that was not sent would leave its file open.
-    constexpr bool kMustSend = std::is_same_v<Request, client_protocol::CloseRequest>;
+    must_send |= std::is_same_v<Request, client_protocol::CloseRequest>;
     const Result<Turn> turn =
-        take_turn(kMustSend ? kNever : Clock::now() + std::max(timeout - kReplyMargin, timeout / 4));
+        take_turn(must_send ? kNever : Clock::now() + std::max(timeout - kReplyMargin, timeout / 4));
     if (!turn) return forward_error(turn);
     const Result<std::string> bytes =
         exchange_frames(client_protocol::encode_frame(client_protocol::Request(request)), timeout, part_count,

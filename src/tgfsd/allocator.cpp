@@ -24,7 +24,7 @@ void configure_allocator(Role role) {
       ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < (rlim_t{2} << 30);
   const int arena_count = is_front_end ? 2 : 8;
   ::mallopt(M_ARENA_MAX, is_address_space_small ? 1 : arena_count);
-  if (pthread_attr_t attributes; is_address_space_small && ::pthread_attr_init(&attributes) == 0) {
+  if (pthread_attr_t attributes; limit.rlim_cur != RLIM_INFINITY && ::pthread_attr_init(&attributes) == 0) {
     ::pthread_attr_setstacksize(&attributes,
                                 size_t{2} << 20);  // The default of glibc with `ulimit -s unlimited`.
     ::pthread_setattr_default_np(&attributes);

@@ -91,6 +91,8 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
       resources_{FilterJobs(environment), std::move(budget), run_tasks},
+      control_budget_(std::make_shared<MemoryBudget>("the front end for `ctl`",
+                                                     resources_.budget->get_limit_bytes() / 2)),
       lookup_(coordinator, resources_.budget),
       job_history_(coordinator.get_roster()),
       shared_opens_(coordinator),
@@ -190,34 +192,38 @@ void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen
       filter && !(*filter)->may_block() &&
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
   const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode, *filter) : nullptr;
-  start_open(
-      coordinator_, job_history_, {path, mode, first_read, resources_.budget},
-      [this, path, first_read,
-       deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
-       on_done = std::move(on_done)](Result<OpenedGroup> group) {
-        if (!group) {
-          first_reads_.discard_read(first_read);
-          return on_done(forward_error(group));
-        }
-        // Keeps the group open until every caller has its handle.
-        const OperationQueues::QueueId queue = queues_.create_queue(group->id);
-        const auto membership = first_reads_.share_membership(first_read.get(), std::move(group->membership));
-        on_done(reserve_memory(resources_.budget, count_storage_bytes(*membership))
-                    .map([&](SharedReservation memory) {
-                      return SharedOpen{{.files = {.group = group->id},
-                                         .membership = membership,
-                                         .path = path,
-                                         .memory = std::move(memory),
-                                         .is_control = group->write_access == WriteAccess::kControlCommands,
-                                         .open_deadline = deadline},
-                                        first_read};
-                    }));
-        // A single file has no report, and `read_file` takes the results itself.
-        if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
-          render_first_read(path, first_read);
-        first_reads_.discard_read(first_read);
-        queues_.release_queue(queue);
-      });
+  const auto fallback_budget = choose_memory_use(path, mode) == MemoryUse::kAny ? control_budget_ : nullptr;
+  start_open(coordinator_, job_history_, {path, mode, first_read, resources_.budget, fallback_budget},
+             [this, path, first_read, fallback_budget,
+              deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
+              on_done = std::move(on_done)](Result<OpenedGroup> group) {
+               if (!group) {
+                 first_reads_.discard_read(first_read);
+                 return on_done(forward_error(group));
+               }
+               // Keeps the group open until every caller has its handle.
+               const OperationQueues::QueueId queue = queues_.create_queue(group->id);
+               const auto membership =
+                   first_reads_.share_membership(first_read.get(), std::move(group->membership));
+               const uint64_t storage_bytes = count_storage_bytes(*membership);
+               auto reservation = reserve_memory(resources_.budget, storage_bytes);
+               if (!reservation && fallback_budget)
+                 reservation = reserve_memory(fallback_budget, storage_bytes);
+               on_done(std::move(reservation).map([&](SharedReservation memory) {
+                 return SharedOpen{{.files = {.group = group->id},
+                                    .membership = membership,
+                                    .path = path,
+                                    .memory = std::move(memory),
+                                    .is_control = group->write_access == WriteAccess::kControlCommands,
+                                    .open_deadline = deadline},
+                                   first_read};
+               }));
+               // A single file has no report, and `read_file` takes the results itself.
+               if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
+                 render_first_read(path, first_read);
+               first_reads_.discard_read(first_read);
+               queues_.release_queue(queue);
+             });
 }
 
 // The result is then rendered while the client wakes up and prepares its buffer.
@@ -337,6 +343,7 @@ void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
     if (!files) return on_done(forward_error(files));
     OpenHandle& pinned = handles_.at(subgroup);
     pinned.files.file_group = files->group;
+    pinned.membership = files->membership;
     pinned.is_control |= files->write_access == WriteAccess::kControlCommands;
     on_done(files->member_error);
   };

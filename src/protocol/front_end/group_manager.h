@@ -97,6 +97,8 @@ class GroupManager final : public GroupService {
   Coordinator& coordinator_;
   FilterFactory filters_;
   ReadResources resources_;
+  // For the members of a `ctl` group that are too many for the reserve of the budget.
+  std::shared_ptr<MemoryBudget> control_budget_;
   PathLookup lookup_;
   JobHistory job_history_;
   SharedTrips<SharedOpen> shared_opens_;

@@ -14,6 +14,7 @@ struct OpenContext {
   RangeSet targets;
   std::optional<MembershipBuilder> builder;  // Empty after the open, or once `memory` has refused it.
   SharedReservation memory;
+  std::shared_ptr<MemoryBudget> fallback_budget;
   Status memory_status;
 
   Status add_records(std::string_view state) {
@@ -21,6 +22,10 @@ struct OpenContext {
     Status status = builder->add_records(state);
     // Building the membership copies the names.
     memory_status = memory->resize(2 * builder->count_storage_bytes());
+    if (!memory_status && fallback_budget) {
+      memory = std::make_shared<MemoryReservation>(std::exchange(fallback_budget, nullptr));
+      memory_status = memory->resize(2 * builder->count_storage_bytes());
+    }
     if (memory_status) return status;
     release_builder();
     return {};
@@ -121,10 +126,10 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
                 Callback<OpenedGroup> on_done) {
-  const auto& [path, mode, first_read, budget] = parameters;
-  const auto context = std::make_shared<OpenContext>(
-      OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
-                  std::make_shared<MemoryReservation>(budget, choose_memory_use(path, mode))});
+  const auto& [path, mode, first_read, budget, fallback_budget] = parameters;
+  const auto context = std::make_shared<OpenContext>(OpenContext{
+      path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
+      std::make_shared<MemoryReservation>(budget, choose_memory_use(path, mode)), fallback_budget});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
   auto report_group = [&coordinator, &history, context, number,

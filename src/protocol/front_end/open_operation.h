@@ -20,6 +20,7 @@ struct OpenParameters {
   OpenMode mode = OpenMode::kRead;
   std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
   std::shared_ptr<MemoryBudget> budget;
+  std::shared_ptr<MemoryBudget> fallback_budget;  // If set, takes what `budget` refuses.
 };
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,

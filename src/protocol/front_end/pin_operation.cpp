@@ -20,6 +20,18 @@ Status check_pinned_quorum(const Quorum& quorum, const Accounting& accounting) {
   return check_quorum(quorum, pinned);
 }
 
+// A node that runs the operation after the open has returned could find a later process or file.
+std::shared_ptr<const Membership> mark_late_nodes(std::shared_ptr<const Membership> membership,
+                                                  const RangeSet& nodes) {
+  if (nodes.empty()) return membership;
+  auto marked = std::make_shared<Membership>(*membership);
+  NodeArguments& selections = marked->selections;
+  std::erase_if(selections, [&](const auto& selection) { return nodes.contains(selection.first); });
+  nodes.for_each([&](uint64_t node) { selections.emplace_back(node, encode_value(RangeSet())); });
+  std::ranges::sort(selections);
+  return marked;
+}
+
 Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& roster,
                                const Coverage& coverage, PinnedFiles files) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
@@ -34,6 +46,7 @@ Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& ro
     return make_error(EACCES, "'{}' is not writable",
                       fmt::join(parameters.operation.files.relative_path, "/"));
   }
+  files.membership = mark_late_nodes(parameters.membership, parameters.membership->nodes - coverage.covered);
   if (errors.empty()) return files;
   const ErrorRecord& record = errors.front();
   files.member_error = {record.error.code, fmt::format("{}: {}", record.members, record.error.message)};

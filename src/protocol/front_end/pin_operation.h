@@ -17,7 +17,8 @@ struct PinParameters {
 struct PinnedFiles {
   uint64_t group = 0;  // For MemberFiles::file_group. The receiver passes it to Coordinator::remove_group.
   WriteAccess write_access = WriteAccess::kNone;
-  std::optional<Error> member_error;  // Of the first member whose file is not pinned.
+  std::shared_ptr<const Membership> membership;  // For the later operations.
+  std::optional<Error> member_error;             // Of the first member whose file is not pinned.
 };
 
 // The membership stays as it is: a member whose file is not pinned fails in each later operation.

@@ -15,8 +15,7 @@ namespace tgfs {
 // Thread-safe.
 class DeviceBudgets {
  public:
-  explicit DeviceBudgets(const MemoryBudget& budget)
-      : limit_bytes_(std::max(budget.get_limit_bytes() / 2, 4 * kMaxPartBytes)) {}
+  explicit DeviceBudgets(const MemoryBudget& budget);
 
   std::shared_ptr<MemoryBudget> get_budget(uint64_t device_id);
 

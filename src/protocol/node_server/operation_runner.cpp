@@ -288,7 +288,7 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
 Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_files(
     MemberFiles& files, std::string_view argument) const {
   if (files.file_group == 0 || !groups_.contains(files.group)) return select_members(files.group, argument);
-  if (!has_members(files.file_group))
+  if (!has_members(files.file_group) || argument == encode_value(RangeSet()))
     return make_error(ESTALE, "the node server missed or refused the open of this file; open it again");
   files.relative_path.clear();
   return groups_.at(files.file_group).members;

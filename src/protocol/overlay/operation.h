@@ -157,6 +157,7 @@ struct MemberFiles {
   uint64_t group = 0;
   std::vector<std::string> relative_path;  // From each member to its file; empty if the members are files.
   // Unless it is 0, the number of the PinOperation that found those files. They are then not looked up again.
+  // An empty RangeSet as the argument means that the node did not answer it in time, and so fails.
   uint64_t file_group = 0;
 
   TGFS_FIELDS(group, relative_path, file_group)

@@ -4,11 +4,14 @@
 #include <deque>
 
 #include "base/common/memory_budget.h"
+#include "runtime/transport/tls_stream.h"
 
 namespace tgfs {
 namespace {
 
-constexpr size_t kMinSharedBytes = size_t{16} << 10;
+// The first element stays at least this long, because TLS must be given its pending record again in one
+// piece.
+constexpr size_t kMinPrefixBytes = kMaxPlaintextBytes;
 constexpr size_t kMaxCandidateCount = 16;
 
 struct Copy {
@@ -33,11 +36,11 @@ size_t get_common_suffix_size(std::string_view left, std::string_view right) {
 void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data) {
   thread_local std::deque<std::weak_ptr<const Copy>> candidates;  // Newest first.
   Bytes suffix;
-  if (data.size() >= kMinSharedBytes) {
+  if (data.size() >= kMinPrefixBytes) {
     std::erase_if(candidates, [](const std::weak_ptr<const Copy>& copy) { return copy.expired(); });
     for (const std::weak_ptr<const Copy>& candidate : candidates) {
       const std::shared_ptr<const Copy> copy = candidate.lock();
-      const size_t size = get_common_suffix_size(copy->text, data);
+      const size_t size = get_common_suffix_size(copy->text, data.substr(kMinPrefixBytes));
       // A link that shares a small part of a copy would keep all of it.
       if (size > std::max({suffix.view.size(), data.size() / 2, copy->text.size() / 2}))
         suffix = {std::string_view(copy->text).substr(copy->text.size() - size), copy};
@@ -47,7 +50,7 @@ void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data) {
   if (!data.empty()) {
     const auto copy = std::make_shared<const Copy>(data);
     queue.push_back({copy->text, copy});
-    if (suffix.view.empty() && data.size() >= kMinSharedBytes) candidates.emplace_front(copy);
+    if (suffix.view.empty() && data.size() >= kMinPrefixBytes) candidates.emplace_front(copy);
     if (candidates.size() > kMaxCandidateCount) candidates.pop_back();
   }
   if (!suffix.view.empty()) queue.push_back(std::move(suffix));

@@ -135,11 +135,13 @@ void ClientConnection::handle_request(const protocol::WriteFileRequest& request,
 }
 
 void ClientConnection::handle_request(const protocol::CloseRequest& request, const OpenFilePointer& file) {
-  files_.erase(request.file);
-  if (!request.should_finish) return send_status({});
-  file->finish([this, self = weak_from_this()](const Status& status) {
-    if (!self.expired()) send_status(status);
-  });
+  // The file stays in `files_` meanwhile, so that the end of the connection cancels its deferred write.
+  const auto remove_file = [this, self = weak_from_this(), id = request.file](const Status& status) {
+    if (self.expired()) return;
+    files_.erase(id);
+    send_status(status);
+  };
+  request.should_finish ? file->finish(remove_file) : remove_file({});
 }
 
 void ClientConnection::handle_request(const protocol::MakeDirectoryRequest& request) {

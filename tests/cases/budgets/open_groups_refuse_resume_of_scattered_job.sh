@@ -1,0 +1,27 @@
+#!/bin/bash
+# A job's 512,000 ranks are placed without a pattern, and stopped. A client opens groups of stacks until it is refused,
+# or has eight. Another client's `resume` still works. With trigger=0 the placement is cyclic.
+# exclusive: yes
+trigger=1
+. "$CASE_COMMON"
+python3 - "$trigger" > workload.json << 'END'
+import json, random, sys
+ranks = list(range(512000))
+if sys.argv[1] == "1":
+    random.Random(1).shuffle(ranks)
+placement = [",".join(map(str, sorted(ranks[node::128]))) for node in range(128)]
+stacks = [{"ranks": "0-511999", "frames": ["main"]}]
+print(json.dumps({"node_count": 128, "jobs": [{"name": "job", "rank_count": 512000, "placement": placement, "stacks": stacks}]}))
+END
+start_session --workload workload.json
+run_tgfs write jobs/job/@all:timeout=20s/ctl stop
+expect_status 0
+run_command python3 - << 'END'
+import contextlib, subprocess, sys, tgfs
+session, groups = tgfs.Session(), []
+with contextlib.suppress(OSError):
+    while len(groups) < 8: groups.append(session.open("jobs/job/@all/stack", timeout="20s"))
+print("open groups:", len(groups), flush=True)
+sys.exit(subprocess.call(["tgfs", "write", "jobs/job/@all:timeout=20s/ctl", "resume"]))
+END
+expect_status 0
