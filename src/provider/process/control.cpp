@@ -57,9 +57,12 @@ bool may_cause_stop(const Process& process, int signal_number) {
 Status check_descriptor_reserve(size_t stop_count) {
   constexpr int64_t kMinFreeCount = 48;
   const int64_t limit = sysconf(_SC_OPEN_MAX);
-  // A new descriptor has the lowest free number, so a high one shows that the table is nearly full.
-  const FileDescriptor probe(open("/", O_PATH | O_CLOEXEC));
-  if (probe && probe.get() < limit - kMinFreeCount) return {};
+  // A new descriptor has the lowest free number, so the highest ones are taken last. A low free number proves
+  // nothing: another thread may just have closed it.
+  int64_t free_count = 0;
+  for (int64_t number = std::max<int64_t>(limit - kMinFreeCount - 16, 0); number < limit; ++number)
+    free_count += fcntl(static_cast<int>(number), F_GETFD) < 0 ? 1 : 0;
+  if (free_count >= kMinFreeCount) return {};
   return make_error(EMFILE,
                     "{} stops leave too few of {} descriptors to resume them; raise the hard `ulimit -n`",
                     stop_count, limit);
