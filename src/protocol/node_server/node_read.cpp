@@ -123,15 +123,21 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     return has_ended_ ? content : shared_contents_.try_emplace(digest, content).first->second;
   }
 
-  // Members that are read at the same time can exhaust the budget with memory that they need only briefly.
+  // Members that are read at the same time can exhaust memory or descriptors that they need only briefly.
   // The refused ones are read again as long as some succeed; after a round without success, one is tried
   // alone.
   void retry_refused_members(size_t previous_call_count) {
-    const bool has_progress = streamed_count_.exchange(0) > 0;
     std::vector<size_t> indexes;
+    size_t descriptor_failure_count = 0;
     for (size_t index = 0; index < contents_.size(); ++index) {
-      if (!contents_[index] && contents_[index].error().code == ENOMEM) indexes.push_back(index);
+      const int code = contents_[index] ? 0 : contents_[index].error().code;
+      if (code == ENOMEM || code == EMFILE) indexes.push_back(index);
+      descriptor_failure_count += code == EMFILE ? 1 : 0;
     }
+    const size_t previous_failure_count = std::exchange(descriptor_failure_count_, descriptor_failure_count);
+    const bool has_progress =
+        streamed_count_.exchange(0) > 0 ||
+        (descriptor_failure_count > 0 && descriptor_failure_count < previous_failure_count);
     if (indexes.empty() || (!has_progress && previous_call_count == 1) ||
         resources_.environment.get_time() >= context_.deadline) {
       return map_contents();
@@ -257,6 +263,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   // An element is written by its member's call, and read only after that call has returned a content.
   absl::InlinedVector<uint8_t, 64> is_transformed_;
   uint64_t event_loop_byte_count_ = 0;
+  size_t descriptor_failure_count_ = members_->size();  // After the previous round.
   std::atomic<size_t> streamed_count_ = 0;
   std::atomic<bool> has_ended_ = false;  // Stops the streams that are past the deadline.
   std::mutex mutex_;

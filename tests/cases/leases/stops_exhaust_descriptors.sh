@@ -5,6 +5,7 @@
 trigger=1
 compile_c program <<< 'int main(void) { for (;;) pause(); }'
 start_job 256 ./program
+wait_until_idle
 ulimit -n $((trigger ? 1024 : 4096))
 start_session
 run_tgfs read jobs/job/@all/stack
