@@ -54,10 +54,14 @@ Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions
   }
   // A generated key survives only in a copy of the session directory, which names the expected nodes.
   const bool has_generated_key = key_file.empty() && options.key_file.empty();
-  config.on_plan = [record = record.get(), min_node_count = has_generated_key
-                                                                ? config.expected_nodes.size() + 1
-                                                                : 0](const Roster& roster) {
-    if (roster.get_nodes().size() >= min_node_count) record->schedule_write(roster);
+  const int64_t max_unrecorded_count = has_generated_key ? std::ssize(config.expected_nodes) : -1;
+  config.on_plan = [record = record.get(), max_unrecorded_count](const Roster& roster) {
+    // Removed nodes count too, so a record that exists stays current.
+    const auto is_node = [](const RosterEntry& entry) {
+      return entry.identity.role == Role::kNode && entry.identity.name != kUnknownNodesName;
+    };
+    if (std::ranges::count_if(roster.get_entries(), is_node) > max_unrecorded_count)
+      record->schedule_write(roster);
   };
   return record;
 }

@@ -237,7 +237,11 @@ void Coordinator::schedule_plan(Duration delay_per_daemon) {
 
 void Coordinator::update_plan() {
   plan_timer_.reset();
-  if (is_exiting_ || roster_.is_awaiting_lost_daemons()) return;
+  if (is_exiting_) return;
+  if (roster_.is_awaiting_lost_daemons()) {
+    if (on_plan_) on_plan_(roster_);  // The joins so far are confirmed.
+    return;
+  }
   roster_.resolve_unknown_nodes();
   saver_.start_save();
   roster_.set_parents(plan_parents(roster_, fan_out_));

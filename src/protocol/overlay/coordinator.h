@@ -93,7 +93,7 @@ class Coordinator final : public StateMachine {
   bool has_exchange(GatherId id) const { return exchanges_.contains(id); }
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
-  // `on_plan` runs after each new plan of the tree.
+  // `on_plan` runs after each new plan of the tree, and after the joins before the first.
   void set_plan_handler(std::function<void(const Roster&)> on_plan) { on_plan_ = std::move(on_plan); }
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }

@@ -82,7 +82,10 @@ Status Roster::restore_daemons(std::string_view saved) {
   reserve_daemons(latest.entries_.size());
   for (const RosterEntry& entry : latest.entries_) {
     if (entry.identity.incarnation == 0) {
-      if (!entry.is_removed) expect_node(entry.identity.name);
+      if (entry.is_removed && entry.identity.name == kUnknownNodesName) continue;
+      expect_node(entry.identity.name);
+      // An older session record must not bring it back.
+      if (entry.is_removed) set_listed(ids_by_name_.at(entry.identity.name), false);
       continue;
     }
     const auto admission =
