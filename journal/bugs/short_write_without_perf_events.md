@@ -6,6 +6,6 @@
 
 **Cause.** PTRACE_INTERRUPT followed 3 ms of computation, or a check that the thread could outrun.
 
-**Fix.** `TransferHistory` forbids an interrupt for 1 s after a possible transfer. Cost: such a thread is read in its sleep, or fails with `ETIMEDOUT`.
+**Fix.** `TransferHistory` forbids an interrupt for 1 s and 20 ms of CPU time after a possible transfer. A first version required a sleep, but a write does not sleep while its reader keeps up. Cost: such a thread is read in its sleep, or fails with `ETIMEDOUT`.
 
-**Test.** `tests/cases/read_effects/short_write_without_perf_events.sh`, `tests/cases/read_effects/short_write_with_blocked_signals.sh`, `tests/cases/read_effects/short_write_after_sleep.sh`, `tests/cases/read_effects/short_transfer_without_sleep.sh`.
+**Test.** `tests/cases/read_effects/short_write_without_perf_events.sh`, `tests/cases/read_effects/short_write_with_blocked_signals.sh`, `tests/cases/read_effects/short_write_after_sleep.sh`, `tests/cases/read_effects/short_transfer_without_sleep.sh`, `tests/cases/read_effects/write_without_sleep_forbids_interrupt.sh`.

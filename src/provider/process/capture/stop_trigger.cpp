@@ -22,6 +22,8 @@ constexpr double kMinUserModeShare = 0.02;
 constexpr Duration kUserModeInterval = 500ms;
 // A thread that has made a transfer within this time is expected to make another.
 constexpr Duration kTransferInterval = 1s;
+// The elapsed time proves nothing for a thread that waits for a CPU.
+constexpr Duration kMinCpuTimeWithoutTransfer = 20ms;
 
 // A process that has reaped a child within this time is expected to reap those that are as young.
 constexpr Duration kChildExitInterval = 2s;
@@ -33,13 +35,16 @@ bool has_descriptor(const Process& process, absl::FunctionRef<bool(int, std::str
   });
 }
 
+bool is_blocking(const Process& process, int descriptor) {
+  const std::string info = process.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
+  return (parse_leading_number(find_field(info, "flags").value_or(""), 8) & O_NONBLOCK) == 0;
+}
+
 // /proc/PID/io counts `write`, but neither `send` nor `recv`, nor `epoll_wait`.
 bool has_uncounted_blocking_descriptor(const Process& process) {
   return has_descriptor(process, [&](int descriptor, std::string_view target) {
-    if (!arch::kCanRestartSystemCalls && target == "anon_inode:[eventpoll]") return true;
-    if (descriptor <= STDERR_FILENO || !target.starts_with("socket:")) return false;
-    const std::string info = process.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
-    return (parse_leading_number(find_field(info, "flags").value_or(""), 8) & O_NONBLOCK) == 0;
+    return (!arch::kCanRestartSystemCalls && target == "anon_inode:[eventpoll]") ||
+           (descriptor > STDERR_FILENO && target.starts_with("socket:") && is_blocking(process, descriptor));
   });
 }
 
@@ -66,30 +71,47 @@ TimePoint TransferHistory::update_interrupt_time(const Process& process, pid_t t
                                                  const ThreadStatus& status) {
   const std::lock_guard lock(mutex_);
   const TimePoint previous_time = std::exchange(observation_time_, Clock::now());
-  bool may_have_transferred = has_read_device(process, thread_id);
-  has_new_device_read_ = false;
+  bool may_have_transferred = has_transferred_without_sleep(process, thread_id);
+  has_new_transfer_ = false;
   // A signal shortens any other transfer only where that would sleep.
   if (std::exchange(sleep_count_, status.sleep_count) < status.sleep_count) {
     const uint64_t byte_count = read_io_counter(process, thread_id, "wchar");
     may_have_transferred |= byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF ||
                             has_uncounted_blocking_descriptor(process);
   }
-  if (may_have_transferred)
+  if (may_have_transferred) {
     interrupt_time_ = std::max(observation_time_ + kObservationTime, previous_time + kTransferInterval);
+    transfer_cpu_time_ = read_thread_cpu_time(process, thread_id);
+  }
+  if (interrupt_time_ > observation_time_ || status.state != 'R' || !transfer_cpu_time_)
+    return interrupt_time_;
+  if (read_thread_cpu_time(process, thread_id) - *transfer_cpu_time_ < kMinCpuTimeWithoutTransfer)
+    return observation_time_ + kMinCpuTimeWithoutTransfer;
+  transfer_cpu_time_.reset();
   return interrupt_time_;
 }
 
-bool TransferHistory::has_read_device(const Process& process, pid_t thread_id) {
+bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_t thread_id) {
   // A read of these never sleeps, but ends at a signal after each page.
   const auto is_memory_device = [](int /*descriptor*/, std::string_view target) {
     return target == "/dev/urandom" || target == "/dev/random" || target == "/dev/zero" ||
            target == "/dev/full";
   };
-  const uint64_t byte_count = read_io_counter(process, thread_id, "rchar");
-  if (byte_count - read_byte_count_.exchange(byte_count) > PIPE_BUF &&
-      has_descriptor(process, is_memory_device))
-    has_new_device_read_ = true;
-  return has_new_device_read_;
+  // A write to these does not sleep while the reader keeps up, but the next one may.
+  const auto is_blocking_channel = [&](int descriptor, std::string_view target) {
+    return descriptor > STDERR_FILENO && (target.starts_with("socket:") || target.starts_with("pipe:")) &&
+           is_blocking(process, descriptor);
+  };
+  const std::string counters = process.read_thread_file(thread_id, "io").value_or("");
+  const auto has_grown = [&](std::string_view name, std::atomic<uint64_t>& last_count) {
+    const uint64_t byte_count = parse_leading_number(find_field(counters, name).value_or(""));
+    return byte_count - last_count.exchange(byte_count) > PIPE_BUF;
+  };
+  if (has_grown("rchar", last_read_count_) && has_descriptor(process, is_memory_device))
+    has_new_transfer_ = true;
+  if (has_grown("wchar", last_written_count_) && has_descriptor(process, is_blocking_channel))
+    has_new_transfer_ = true;
+  return has_new_transfer_;
 }
 
 void TransferHistory::record_stop(bool was_sleeping) {

@@ -21,7 +21,7 @@ class TransferHistory {
   // Returns the time from which the thread may be interrupted, unless it makes another transfer.
   TimePoint update_interrupt_time(const Process& process, pid_t thread_id, const ThreadStatus& status);
   // The part of that test which applies to a thread that has not slept.
-  bool has_read_device(const Process& process, pid_t thread_id);
+  bool has_transferred_without_sleep(const Process& process, pid_t thread_id);
   // The kernel counts a stop as a sleep, and also the return to an interrupted sleep.
   void record_stop(bool was_sleeping);
 
@@ -29,8 +29,11 @@ class TransferHistory {
   std::mutex mutex_;
   uint64_t sleep_count_ = 0;
   uint64_t written_byte_count_ = 0;
-  std::atomic<uint64_t> read_byte_count_ = 0;
-  std::atomic<bool> has_new_device_read_ = false;
+  std::optional<Duration> transfer_cpu_time_;  // The thread's, when its last transfer was noticed.
+  // Of has_transferred_without_sleep.
+  std::atomic<uint64_t> last_read_count_ = 0;
+  std::atomic<uint64_t> last_written_count_ = 0;
+  std::atomic<bool> has_new_transfer_ = false;
   TimePoint observation_time_;
   TimePoint interrupt_time_;
 };

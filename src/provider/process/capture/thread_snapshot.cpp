@@ -137,7 +137,7 @@ Result<bool> SnapshotTaker::start_attempt() {
   if (record->was_sampled && request_sample()) return false;
   if (is_first_attempt && record->timer.is_refused() && !record->child_exits.was_recently_active() &&
       record->interrupts.has_only_computed(process_, thread_id_) &&
-      !record->transfers.has_read_device(process_, thread_id_))
+      !record->transfers.has_transferred_without_sleep(process_, thread_id_))
     return start_stop(0);
   const auto status = read_thread_status(process_, thread_id_);
   if (!status) return forward_error(status);
