@@ -1,7 +1,7 @@
 // Joins through relays, and joins of a front end that has lost its roster.
 #include <gmock/gmock.h>
 
-#include "simulator/cluster.h"
+#include "simulator/recorder.h"
 
 namespace tgfs::simulation {
 namespace {
@@ -233,18 +233,28 @@ TEST_F(JoinTest, FailedSaveEndsNoDaemonOfALostRoster) {
 TEST_F(JoinTest, RelaysFollowAFrontEndThatRaisesItsEpoch) {
   start_nodes();
   cluster_.wait_until_healthy(1s);
+  scheduler_.run_for(5s);
   const Cluster::SessionDirectory directory = cluster_.copy_session_directory();
   for (int count = 0; count < 3; ++count) {
     restart_front_end(/*has_directory=*/true);
-    cluster_.wait_until_healthy(1min);
+    scheduler_.run_for(5s);
   }
   cluster_.restore_session_directory(directory, /*has_summary=*/false);
+  // The relays have lost their parent by the time that their joins raise the epoch.
+  for (HostIndex host = 1; host < cluster_.get_host_count(); ++host) {
+    DaemonProcess& daemon = cluster_.get_daemon(host);
+    daemon.set_local_failure(Packet::Kind::kNoDescriptor);
+    scheduler_.schedule_after(10s, [&daemon] { daemon.set_local_failure({}); });
+  }
   restart_front_end(/*has_directory=*/true);
   scheduler_.run_for(1min);
-  // The children of a relay that ignores the plan would keep joining.
-  cluster_.get_daemon(kFrontEndHost).take_usage();
+  // A relay that ignores the plan stays orphaned, so its heartbeats do not announce the close.
+  Recorder recorder(scheduler_, cluster_);
+  const Operation& open = recorder.open_group({});
+  ASSERT_TRUE(scheduler_.run_until([&] { return open.has_returned(); }, 5s));
+  recorder.close_group(*open.group);
   scheduler_.run_for(1min);
-  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().accepted_link_count, 0);
+  EXPECT_EQ(cluster_.get_model().get_pin_count(), 0U);
 }
 
 TEST_F(JoinTest, RemovedUnknownNodesDoNotReturn) {
