@@ -14,6 +14,19 @@
 namespace tgfs {
 namespace {
 
+// Removes `,ib` from `cn1 features=gpu,ib`. After a number, or if the line repeats the attribute, as in
+// `cn1 user=a,cn2 user=b`, a host follows the comma.
+void remove_value_lists(std::string& line) {
+  static const RE2 kValueList(R"(\s([\w-]+)\s*=\s*[^\s,\d][^\s,]*(,\S*))");
+  re2::StringPiece input = line;
+  re2::StringPiece list;
+  std::string name;
+  while (RE2::FindAndConsume(&input, kValueList, &name, &list)) {
+    if (RE2::PartialMatch(line, fmt::format(R"(\s{0}\s*=.*\s{0}\s*=)", name))) continue;
+    std::fill_n(line.begin() + (list.data() - line.data()), list.size(), ' ');
+  }
+}
+
 // Returns the hosts of one line as a comma-separated set.
 Result<std::string> normalize_line(std::string line) {
   // A comma ends the value, except in a list of numbers such as `binding=user:0,1`.
@@ -25,6 +38,7 @@ Result<std::string> normalize_line(std::string line) {
       R"(([A-Za-z.\]][\w.-]*)\s+(?:0|[1-9]\d*)(\s+\S+@\S+(\s+\S+)?$)?(\s|,|$))");
   static const RE2 kSeparators(R"([\s,]+)");
   line = line.substr(0, line.find('#'));
+  remove_value_lists(line);
   absl::StripAsciiWhitespace(&line);
   // A match includes the separator with which the next one starts.
   while (RE2::GlobalReplace(&line, kAttribute, R"(\1\2)") > 0) {
