@@ -1,0 +1,12 @@
+# Down of moved directory after new session
+
+**Found by:** an independent tester (a model), on c0b88bd.
+
+**Symptom:** After a new session has started on other hosts at the old path, `down` in the moved directory of a
+crashed session resumes nothing, and says so.
+
+**Cause:** Both sessions have the same tag, so the moved directory counts as a copy.
+
+**Fix:** None. With that tag, `down` would end the new session's daemons.
+
+**Test:** `tests/cases/recovery/down_of_moved_directory_after_new_session.sh`

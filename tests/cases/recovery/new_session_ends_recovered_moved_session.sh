@@ -1,0 +1,24 @@
+#!/bin/bash
+# A crashed session is recovered in its moved directory, and stops a rank. Another session then starts and ends at the
+# old path. The rank stays stopped and the first session stays complete. With trigger=0 that session has another path.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+use_mock_ssh same_host
+start_job 1 sleep 600
+wait_until_idle
+options=(--hosts n1 --network 127.0.0.0/8)
+start_session "${options[@]}"
+kill -KILL "$(get_daemon_pid front_end)" "$(get_daemon_pid n1)"
+other_path=$TGFS_SESSION
+((trigger)) || other_path=$PWD/other
+mv "$TGFS_SESSION" moved
+export TGFS_SESSION=$PWD/moved
+start_session "${options[@]}"
+run_tgfs write jobs/job/@all/ctl stop
+expect_status 0
+start_session --session "$other_path" "${options[@]}"
+run_tgfs down --session "$other_path"
+expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
+run_tgfs read jobs/job/@all/status
+expect_status 0
