@@ -3,12 +3,22 @@
 #include "base/common/file_descriptor.h"
 
 namespace tgfs {
+namespace {
 
-FileVersion make_file_version(const struct stat& status) {
+// Of FileVersion::device_id, which is otherwise a hash.
+constexpr uint64_t kUnknownSizeBit = uint64_t{1} << 63;
+
+}  // namespace
+
+bool has_unknown_size(const FileVersion& version) { return (version.device_id & kUnknownSizeBit) != 0; }
+
+FileVersion make_file_version(const struct stat& status, bool is_size_unknown) {
   static const uint64_t host_id =
       std::hash<std::string>()(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
-  return {host_id ^ status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size),
-          status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)};
+  const uint64_t device_id =
+      ((host_id ^ status.st_dev) & ~kUnknownSizeBit) | (is_size_unknown ? kUnknownSizeBit : 0);
+  return {device_id, status.st_ino, static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec,
+          static_cast<uint32_t>(status.st_mtim.tv_nsec)};
 }
 
 bool is_same_file(const FileVersion& first, FileVersion second) {

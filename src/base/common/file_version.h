@@ -7,7 +7,10 @@
 
 namespace tgfs {
 
-FileVersion make_file_version(const struct stat& status);
+FileVersion make_file_version(const struct stat& status, bool is_size_unknown = false);
+
+// Whether the file reports size 0 whatever its content, as in procfs.
+bool has_unknown_size(const FileVersion& version);
 
 // A shared file system has another `device_id` on each host, so there the state must be equal too.
 bool is_same_file(const FileVersion& first, FileVersion second);

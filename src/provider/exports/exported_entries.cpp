@@ -107,9 +107,12 @@ class ExportedDirectory final : public Entry {
  private:
   Result<EntryPointer> look_up_child(std::string_view name, bool may_be_missing, Blocking blocking) const {
     const auto look_up_once = [&]() -> Result<EntryPointer> {
-      const Result<LocationPointer> target = location_->inode || !check_entry_name(name)
-                                                 ? resolve_child(location_, name, blocking)
-                                                 : make_missing_location(name);
+      Result<LocationPointer> target = location_->inode || !check_entry_name(name)
+                                           ? resolve_child(location_, name, blocking)
+                                           : make_missing_location(name);
+      // A link can lead into a directory that has yet to appear.
+      if (!target && target.error().code == ENOENT && settings_.is_followed() && check_entry_name(name))
+        target = make_missing_location(name);
       if (target && !(*target)->inode && !may_be_missing) return make_not_found_error(name);
       return make_child(name, target);
     };

@@ -33,6 +33,15 @@ Result<uint64_t> take_number(std::string_view& line) {
   return *number;
 }
 
+std::string format_rotated_files(const FollowedLog::Position& position) {
+  std::string text;
+  for (const FollowedLog::RotatedFile& file : position.rotated_files) {
+    text += fmt::format("{}{}:{}:{}", text.empty() ? "" : ",", file.cursor.inode->get_status().st_ino,
+                        file.cursor.offset, compute_checksum(file.cursor));
+  }
+  return text;
+}
+
 class FollowedFile final : public ExportedEntry {
  public:
   using ExportedEntry::ExportedEntry;
@@ -45,8 +54,9 @@ class FollowedFile final : public ExportedEntry {
     const Status pinned = log_.pin_successor(blocking);
     if (!pinned && pinned.error().code == EWOULDBLOCK) return forward_error(pinned);
     if (!log_.has_started()) {
-      const Status status = saved_position_ ? log_.start_at_position(*saved_position_, reader)
-                                            : log_.start_at_range(range, reader);
+      const Status status = saved_position_
+                                ? log_.start_at_position(*saved_position_, rotated_positions_, reader)
+                                : log_.start_at_range(range, reader);
       if (!status) return forward_error(status);
     }
     if (pending_) return pending_->content;
@@ -76,11 +86,13 @@ class FollowedFile final : public ExportedEntry {
     // An empty write is the poll of a reader that cannot take more lines yet.
     if (request.data.empty()) return has_data(request.mode) ? log_.pin_successor(blocking) : Status();
     std::optional<uint64_t> next_round;
-    std::optional<SavedPosition> saved_position;
+    std::vector<SavedPosition> saved_positions;
+    std::vector<SavedPosition> rotated_positions;
     bool is_acknowledged = false;
     Status status = for_each_field(request.data, '\n', [&](std::string_view line) -> Status {
       if (line.empty()) return {};
-      if (consume_prefix(line, "resume ")) return parse_position(line, saved_position);
+      if (consume_prefix(line, "resume ")) return parse_position(line, saved_positions);
+      if (consume_prefix(line, "rotated ")) return parse_position(line, rotated_positions);
       const Result<uint64_t> round = take_number(line);
       if (!round) return forward_error(round);
       if (!next_round) {
@@ -93,10 +105,13 @@ class FollowedFile final : public ExportedEntry {
     if (!status) return status;
     if (next_round <= round_)
       return make_error(EINVAL, "the next round must exceed {}, got {}", round_, next_round.value_or(0));
-    if (saved_position && log_.has_started())
+    if (!saved_positions.empty() && log_.has_started())
       return make_error(EINVAL, "'resume' must precede the first read");
     round_ = *next_round;
-    if (saved_position) saved_position_ = saved_position;
+    if (!saved_positions.empty()) {
+      saved_position_ = saved_positions.back();
+      rotated_positions_ = std::move(rotated_positions);
+    }
     if (is_acknowledged) {
       log_.set_position(std::exchange(pending_, std::nullopt)->end);
       has_sent_position_ = true;
@@ -116,8 +131,8 @@ class FollowedFile final : public ExportedEntry {
         [this](const NameSet& names) { return names.contains(get_lookup().node_name); });
   }
 
-  // Parses `INODE OFFSET CHECKSUM NODES`, and sets `result` if this node is among NODES.
-  Status parse_position(std::string_view line, std::optional<SavedPosition>& result) const {
+  // Parses `INODE OFFSET CHECKSUM NODES`, and appends it to `positions` if this node is among NODES.
+  Status parse_position(std::string_view line, std::vector<SavedPosition>& positions) const {
     SavedPosition position;
     for (uint64_t* field : {&position.inode_number, &position.offset, &position.checksum}) {
       const Result<uint64_t> number = take_number(line);
@@ -125,24 +140,29 @@ class FollowedFile final : public ExportedEntry {
       *field = *number;
     }
     return has_own_name(line).map([&](bool is_named) {
-      if (is_named) result = position;
+      if (is_named) positions.push_back(position);
     });
   }
 
   // Returns the header's fields for CursorMode::kResumable. A position is relative where it can be, so that
   // the equal batches of several nodes still merge.
   std::string format_fields(const FollowedLog::Batch& batch, bool has_lines) const {
-    const LogCursor& start = log_.get_cursor();
+    const LogCursor& start = log_.get_position().cursor;
     const LogCursor& end = batch.end.cursor;
+    const std::string rotated_files = format_rotated_files(batch.end);
+    const bool has_rotated_change = has_sent_position_
+                                        ? rotated_files != format_rotated_files(log_.get_position())
+                                        : !rotated_files.empty() || !rotated_positions_.empty();
     std::string fields;
     if (!has_sent_position_ || end.inode != start.inode || !batch.end.gaps.empty()) {
       fields = fmt::format(" inode={} offset={}", end.inode->get_status().st_ino, end.offset);
-    } else if (has_lines) {
+    } else if (has_lines || has_rotated_change) {
       fields = fmt::format(" advance={}", end.offset - start.offset);
     } else {
       return "";
     }
     fields += fmt::format(" checksum={}", compute_checksum(end));
+    if (has_rotated_change) fields += " rotated=" + rotated_files;
     for (const std::string_view gap : batch.end.gaps) fields += fmt::format(" gap={}", gap);
     return fields;
   }
@@ -150,6 +170,7 @@ class FollowedFile final : public ExportedEntry {
   FollowedLog log_{get_lookup()};
   uint64_t round_ = 0;
   std::optional<SavedPosition> saved_position_;
+  std::vector<SavedPosition> rotated_positions_;
   std::optional<PendingBatch> pending_;
   bool has_sent_position_ = false;
 };

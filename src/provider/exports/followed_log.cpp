@@ -6,7 +6,6 @@
 #include <filesystem>
 
 #include "base/common/digest.h"
-#include "base/common/parsing.h"
 #include "provider/entry/basic_entries.h"
 
 namespace tgfs {
@@ -47,6 +46,20 @@ InodePointer find_sibling(const Location& location, const std::function<bool(con
     if (inode && S_ISREG((*inode)->get_status().st_mode) && is_match(*inode)) return *inode;
   }
   return nullptr;
+}
+
+// Whether `name` is `log_name` with a separator and a number at its end, or before its extension.
+bool is_rotated_name(std::string_view name, std::string_view log_name) {
+  const auto has_number_at = [&](size_t index) {
+    return name.starts_with(log_name.substr(0, index)) && name.size() > index + 1 &&
+           std::isdigit(static_cast<unsigned char>(name[index + 1])) != 0;
+  };
+  if (has_number_at(log_name.size())) return true;
+  // Without the separator, rank10.log would be a rotated rank.log.
+  const size_t index = log_name.rfind('.');
+  return index != std::string_view::npos && has_number_at(index) &&
+         (name[index] == '.' || name[index] == '-') &&
+         name.find(log_name.substr(index), index + 1) != std::string_view::npos;
 }
 
 // Puts the new lines of the rotated files before those of `batch`. They are read last, so a writer that has
@@ -95,6 +108,10 @@ uint64_t compute_checksum(const LogCursor& cursor) {
   return static_cast<uint32_t>(compute_digest(cursor.fingerprint).low);
 }
 
+FollowedLog::FollowedLog(const FileLookup& lookup) : lookup_(lookup) {
+  clock_gettime(CLOCK_REALTIME, &start_time_);
+}
+
 Status FollowedLog::start_at_range(const ByteRange& range, LogReader& reader) {
   const InodePointer& inode = lookup_.target->inode;
   const bool is_snapshot = range.cursor_mode == CursorMode::kSnapshot;
@@ -121,28 +138,57 @@ Status FollowedLog::start_at_range(const ByteRange& range, LogReader& reader) {
   return {};
 }
 
-Status FollowedLog::start_at_position(const SavedPosition& saved, LogReader& reader) {
-  const InodePointer& named_inode = lookup_.target->inode;
+// Returns a cursor without an inode if the position no longer exists.
+Result<LogCursor> FollowedLog::restore_cursor(const SavedPosition& saved, LogReader& reader) const {
   const auto is_saved_file = [&](const InodePointer& inode) {
     return inode && inode->get_status().st_ino == saved.inode_number;
   };
-  InodePointer inode = named_inode;
-  if (saved.inode_number != 0 && !is_saved_file(inode)) {
+  // The log's directory may have appeared since the open.
+  const Result<LocationPointer> location =
+      lookup_.target->inode ? lookup_.target : resolve_path(reader.get_blocking());
+  if (!location)
+    return is_absent(location.error()) ? Result<LogCursor>(LogCursor()) : forward_error(location);
+  InodePointer inode = (*location)->inode;
+  if (!is_saved_file(inode)) {
     if (reader.get_blocking() == Blocking::kForbidden) return make_would_block_error();
     inode = find_sibling(
-        *lookup_.target, [&](const dirent& item) { return item.d_ino == saved.inode_number; }, is_saved_file);
+        **location, [&](const dirent& item) { return item.d_ino == saved.inode_number; }, is_saved_file);
   }
-  Position position{{named_inode}};
-  if (saved.inode_number != 0) {
-    const Result<LogCursor> cursor = inode ? reader.make_cursor(inode, saved.offset) : LogCursor();
-    if (!cursor && !is_unreadable(cursor.error())) return forward_error(cursor);
-    if (inode && cursor && compute_checksum(*cursor) == saved.checksum) {
-      position.cursor = *cursor;
-      if (named_inode && inode != named_inode) successors_.push_front(named_inode);
-    } else {
+  if (!inode) return LogCursor();
+  Result<LogCursor> cursor = reader.make_cursor(inode, saved.offset);
+  if (cursor ? compute_checksum(*cursor) != saved.checksum : is_unreadable(cursor.error()))
+    return LogCursor();
+  return cursor;
+}
+
+Status FollowedLog::start_at_position(const SavedPosition& saved,
+                                      std::span<const SavedPosition> rotated_positions, LogReader& reader) {
+  const InodePointer& named_inode = lookup_.target->inode;
+  Position position;
+  if (saved.inode_number == 0) {
+    start_time_ = {};  // That of the earlier reader is unknown.
+  } else {
+    const Result<LogCursor> cursor = restore_cursor(saved, reader);
+    if (!cursor) return forward_error(cursor);
+    // The position stays saved while there is no log, whose file system may have yet to be mounted.
+    if (!cursor->inode && !named_inode && successors_.empty()) return make_not_found_error(lookup_.name);
+    position.cursor = cursor->inode ? *cursor : LogCursor{named_inode};
+    if (!cursor->inode) position.gaps.insert("restart");
+  }
+  for (const SavedPosition& rotated :
+       rotated_positions.first(std::min(rotated_positions.size(), kMaxRotatedFileCount))) {
+    const Result<LogCursor> cursor = restore_cursor(rotated, reader);
+    if (!cursor) return forward_error(cursor);
+    if (!cursor->inode) {
       position.gaps.insert("restart");
+    } else if (is_same_file(cursor->inode, position.cursor.inode)) {
+      position.cursor = *cursor;
+    } else {
+      position.rotated_files.push_back({*cursor, Clock::now()});
     }
   }
+  if (named_inode && position.cursor.inode != named_inode) successors_.push_front(named_inode);
+  std::erase_if(successors_, std::bind_front(is_same_file, position.cursor.inode));
   position_ = std::move(position);
   return {};
 }
@@ -200,20 +246,21 @@ Result<InodePointer> FollowedLog::find_successor(LogReader& reader) const {
 Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
   if (blocking == Blocking::kForbidden) return make_would_block_error();
   const Result<LocationPointer> location = resolve_path(blocking);
-  const Result<struct stat> status = position_->cursor.inode->read_status(blocking);
-  if (!location || !status) return false;
+  const InodePointer& current_inode = position_->cursor.inode;
+  const Result<timespec> last_time =
+      current_inode
+          ? current_inode->read_status(blocking).map([](const struct stat& file) { return file.st_mtim; })
+          : start_time_;
+  if (!location || !last_time) return false;
   const auto has_rotated_name = [&](const dirent& item) {
-    std::string_view name = item.d_name;
-    return consume_prefix(name, (*location)->name) && name.size() > 1 &&
-           std::isdigit(static_cast<unsigned char>(name[1])) != 0;
+    return is_rotated_name(item.d_name, (*location)->name);
   };
-  const auto get_time = [](const struct stat& file) {
-    return std::pair(file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
-  };
+  const auto make_key = [](const timespec& time) { return std::pair(time.tv_sec, time.tv_nsec); };
   return nullptr != find_sibling(**location, has_rotated_name, [&](const InodePointer& inode) {
            const auto is_known = std::bind_front(is_same_file, inode);
-           return inode->get_status().st_size > 0 && get_time(inode->get_status()) > get_time(*status) &&
-                  !is_known(position_->cursor.inode) && std::ranges::none_of(successors_, is_known) &&
+           return inode->get_status().st_size > 0 &&
+                  make_key(inode->get_status().st_mtim) > make_key(*last_time) && !is_known(current_inode) &&
+                  std::ranges::none_of(successors_, is_known) &&
                   std::ranges::none_of(position_->rotated_files, is_known,
                                        [](const RotatedFile& file) { return file.cursor.inode; });
          });
@@ -222,12 +269,10 @@ Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
 Status FollowedLog::move_to_successor(Position& position, const InodePointer& successor,
                                       Blocking blocking) const {
   std::vector<RotatedFile>& files = position.rotated_files;
-  if (position.cursor.inode) {
-    const Result<bool> has_gap = has_unseen_rotation(blocking);
-    if (!has_gap) return forward_error(has_gap);
-    if (*has_gap) position.gaps.insert("rotation");
-    files.push_back({position.cursor, Clock::now()});
-  }
+  const Result<bool> has_gap = has_unseen_rotation(blocking);
+  if (!has_gap) return forward_error(has_gap);
+  if (*has_gap) position.gaps.insert("rotation");
+  if (position.cursor.inode) files.push_back({position.cursor, Clock::now()});
   for (const InodePointer& inode : successors_) {
     // A file can get the path back.
     const auto known = std::ranges::find_if(files, std::bind_front(is_same_file, inode),

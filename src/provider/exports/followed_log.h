@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <set>
+#include <span>
 
 #include "provider/exports/exported_entries.h"
 #include "provider/exports/log_cursor.h"
@@ -38,14 +39,15 @@ class FollowedLog {
     bool has_more = false;
   };
 
-  explicit FollowedLog(const FileLookup& lookup) : lookup_(lookup) {}
+  explicit FollowedLog(const FileLookup& lookup);
 
   // The calls below need a start.
   bool has_started() const { return position_.has_value(); }
   Status start_at_range(const ByteRange& range, LogReader& reader);
-  Status start_at_position(const SavedPosition& saved, LogReader& reader);
+  Status start_at_position(const SavedPosition& saved, std::span<const SavedPosition> rotated_positions,
+                           LogReader& reader);
 
-  const LogCursor& get_cursor() const { return position_->cursor; }
+  const Position& get_position() const { return *position_; }
   // Returns the lines after the current position, and keeps that position.
   Result<Batch> read_batch(uint64_t max_size, LogReader& reader) const;
   void set_position(Position position);
@@ -56,6 +58,7 @@ class FollowedLog {
 
  private:
   Result<LocationPointer> resolve_path(Blocking blocking) const;
+  Result<LogCursor> restore_cursor(const SavedPosition& saved, LogReader& reader) const;
   Result<InodePointer> find_successor(LogReader& reader) const;
   Result<Batch> read_snapshot(uint64_t max_size, LogReader& reader) const;
   Result<Batch> read_current_file(uint64_t max_size, LogReader& reader) const;
@@ -64,6 +67,7 @@ class FollowedLog {
 
   const FileLookup& lookup_;
   std::optional<Position> position_;
+  timespec start_time_{};                  // Files that were last modified before it predate the reader.
   std::optional<uint64_t> snapshot_size_;  // For CursorMode::kSnapshot.
   std::deque<InodePointer> successors_;    // The files that have had the path after the cursor's, in order.
 };

@@ -3,6 +3,7 @@
 #include <linux/magic.h>
 #include <linux/openat2.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
@@ -46,6 +47,15 @@ bool is_on_tmpfs(int descriptor) {
   return fstatfs(descriptor, &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
+std::string read_file_handle(int descriptor) {
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
+  auto* const handle = reinterpret_cast<file_handle*>(buffer.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  if (name_to_handle_at(descriptor, "", handle, &mount_id, AT_EMPTY_PATH) != 0) return "";
+  return {buffer.data(), sizeof(file_handle) + handle->handle_bytes};
+}
+
 std::string_view get_type_name(mode_t mode) {
   if (S_ISFIFO(mode)) return "FIFO";
   if (S_ISDIR(mode)) return "directory";
@@ -75,7 +85,12 @@ Result<InodePointer> Inode::pin_path(int directory_descriptor, const std::string
 }
 
 Inode::Inode(FileDescriptor descriptor, const struct stat& status, bool is_local)
-    : descriptor_(std::move(descriptor)), status_(status), is_local_(is_local) {}
+    : descriptor_(std::move(descriptor)), status_(status), is_local_(is_local) {
+  if (!is_local && S_ISREG(status.st_mode)) file_handle_ = read_file_handle(descriptor_.get());
+  // A pseudo file system has major number 0. The test spares most others a statfs.
+  has_unknown_size_ =
+      S_ISREG(status.st_mode) && status.st_size == 0 && major(status.st_dev) == 0 && is_pseudo_file();
+}
 
 Inode::~Inode() {
   if (!is_local_ || !S_ISREG(status_.st_mode) || fstat(descriptor_.get(), &status_) != 0) return;
@@ -92,7 +107,9 @@ Result<struct stat> Inode::read_status(Blocking blocking) const {
 }
 
 bool Inode::is_same_file(const Inode& other) const {
-  return status_.st_dev == other.status_.st_dev && status_.st_ino == other.status_.st_ino;
+  if (status_.st_dev != other.status_.st_dev) return false;
+  if (file_handle_.empty() || other.file_handle_.empty()) return status_.st_ino == other.status_.st_ino;
+  return file_handle_ == other.file_handle_;
 }
 
 bool Inode::is_pseudo_file() const {

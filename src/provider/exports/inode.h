@@ -37,10 +37,14 @@ class Inode {
   // The status when the file was pinned.
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
+  // Prefers file handles: a server can reuse the number of a pinned inode, and a FUSE file system that works
+  // with paths can change it.
   bool is_same_file(const Inode& other) const;
   // Whether the kernel generates the content at each read, as in procfs. Its size is then nominal. Blocks
   // only where open_file would.
   bool is_pseudo_file() const;
+  // Whether it is a pseudo file with size 0. Never blocks.
+  bool has_unknown_size() const { return has_unknown_size_; }
 
   // Pins `name` in this directory. Follows no symbolic link, and triggers an automount.
   Result<InodePointer> pin_child(const std::string& name, Blocking blocking) const;
@@ -52,6 +56,8 @@ class Inode {
   struct stat status_;
   bool is_local_;
   mutable std::atomic<int64_t> file_system_type_ = 0;  // 0 until is_pseudo_file needs it.
+  bool has_unknown_size_ = false;
+  std::string file_handle_;  // Only for a regular file that is not local, if its file system has handles.
 };
 
 // Reads a file during one operation.

@@ -76,15 +76,17 @@ class RegularFile final : public ExportedEntry {
 
   std::optional<FileVersion> get_version() const override {
     const InodePointer& inode = get_lookup().target->inode;
-    return inode ? std::optional(make_file_version(inode->get_status())) : std::nullopt;
+    return inode ? std::optional(make_file_version(inode->get_status(), inode->has_unknown_size()))
+                 : std::nullopt;
   }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
     if (range.is_version || range.is_size) {
       return file_.get_inode()->read_status(blocking).map([&](const struct stat& status) {
-        return make_bytes(range.is_size ? std::to_string(status.st_size)
-                                        : encode_value(make_file_version(status)));
+        return make_bytes(
+            range.is_size ? std::to_string(status.st_size)
+                          : encode_value(make_file_version(status, file_.get_inode()->has_unknown_size())));
       });
     }
     return use_reader(range, blocking, [&](FileReader& reader) { return read_range(reader, range); });

@@ -44,6 +44,7 @@ struct LogPosition {
   uint64_t inode_number = 0;  // 0 if the node has no file yet.
   uint64_t offset = 0;
   uint64_t checksum = 0;
+  std::vector<std::string> rotated_files;  // Each as `INODE OFFSET CHECKSUM`.
 };
 using LogPositions = std::unordered_map<std::string, LogPosition>;
 
@@ -53,6 +54,7 @@ struct BatchHeader {
   bool has_more = false;
   std::map<std::string, uint64_t, std::less<>> numbers;
   std::vector<std::string> gaps;
+  std::optional<std::vector<std::string>> rotated_files;
 
   explicit BatchHeader(const std::string& line)
       : round(parse_leading_number(line)), has_more(line.ends_with(" more")) {
@@ -63,6 +65,11 @@ struct BatchHeader {
       const std::string value = word.substr(separator + 1);
       if (word.starts_with("gap=")) {
         gaps.push_back(value);
+      } else if (word.starts_with("rotated=")) {
+        rotated_files.emplace();
+        for (const auto& file : absl::StrSplit(value, ',', absl::SkipEmpty())) {
+          std::ranges::replace(rotated_files->emplace_back(file), ':', ' ');
+        }
       } else {
         numbers[word.substr(0, separator)] = parse_leading_number(value);
       }
@@ -70,7 +77,11 @@ struct BatchHeader {
   }
 
   void update_position(LogPosition& position) const {
-    if (numbers.contains("inode")) position = {numbers.at("inode"), numbers.at("offset")};
+    if (numbers.contains("inode")) {
+      position.inode_number = numbers.at("inode");
+      position.offset = numbers.at("offset");
+    }
+    if (rotated_files) position.rotated_files = *rotated_files;
     if (numbers.contains("advance")) position.offset += numbers.at("advance");
     position.checksum = numbers.at("checksum");
   }
@@ -99,7 +110,7 @@ class Follower {
     std::erase_if(report->problems, [&](const Problem& problem) { return problem.members == omitted; });
     has_more_ = !omitted.empty();
     for (Problem& problem : report->problems) {
-      if (const Status status = remove_released_nodes(problem); !status) return forward_error(status);
+      if (const Status status = remove_finished_nodes(problem); !status) return forward_error(status);
       if (problem.error_name == "ENOENT") record_absent_files(problem.members);
     }
     std::erase_if(report->problems, [](const Problem& problem) { return problem.members.empty(); });
@@ -131,15 +142,21 @@ class Follower {
   Result<std::vector<std::string>> resume_nodes(std::span<const std::string> nodes) {
     constexpr size_t kNodesPerWrite = 1024;
     std::vector<std::string> resumed_nodes;
-    for (size_t begin = 0; begin < nodes.size(); begin += kNodesPerWrite) {
-      const auto names = nodes.subspan(begin, std::min(kNodesPerWrite, nodes.size() - begin));
+    member_count_ = nodes.size();
+    while (!nodes.empty()) {
       std::string data = fmt::format("{}\n", ++round_);
-      for (const std::string& name : names) {
+      size_t node_count = 0;
+      while (node_count < std::min(kNodesPerWrite, nodes.size()) && data.size() < TGFS_MAX_WRITE_BYTES / 2) {
+        const std::string& name = nodes[node_count++];
         if (const auto found = positions_.find(name); found != positions_.end()) {
-          const auto& [inode_number, offset, checksum] = found->second;
+          const auto& [inode_number, offset, checksum, rotated_files] = found->second;
           data += fmt::format("resume {} {} {} {}\n", inode_number, offset, checksum, fold_names({&name, 1}));
+          for (const std::string& file : rotated_files)
+            data += fmt::format("rotated {} {}\n", file, fold_names({&name, 1}));
         }
       }
+      const auto names = nodes.first(node_count);
+      nodes = nodes.subspan(node_count);
       const auto confirmed = write_and_parse_report(file_, data).and_then([](const GroupReport& report) {
         return NameSet::parse(report.get_members("ok"));
       });
@@ -151,7 +168,6 @@ class Follower {
         }
       }
     }
-    member_count_ = nodes.size();
     return resumed_nodes;
   }
 
@@ -174,11 +190,16 @@ class Follower {
     bool has_ended = false;
   };
 
-  Status remove_released_nodes(Problem& problem) const {
-    if (released_nodes_.empty()) return {};
+  // Removes the nodes from which this follower expects no more lines.
+  Status remove_finished_nodes(Problem& problem) const {
+    if (released_nodes_.empty() && (should_follow_ || progress_by_node_.empty())) return {};
     Result<std::vector<std::string>> names = client::expand_set(problem.members);
     if (!names) return forward_error(names);
-    std::erase_if(*names, [this](const std::string& name) { return released_nodes_.contains(name); });
+    std::erase_if(*names, [this](const std::string& name) {
+      const auto progress = progress_by_node_.find(name);
+      return released_nodes_.contains(name) ||
+             (progress != progress_by_node_.end() && progress->second.has_ended);
+    });
     problem.members = fold_names(*names);
     return {};
   }

@@ -237,10 +237,14 @@ void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t posi
 }
 
 // A close within execve holds a lock that /proc/PID/fd can need.
-void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path,
+void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path, int flags,
                        std::function<void(bool)> on_done) {
   const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<bool>& shared) {
-    const bool is_closed = find_descriptors(opener, path).empty() && find_descriptors(thread, path).empty();
+    const auto has_access_mode = [flags](const CallerDescriptor& descriptor) {
+      return ((descriptor.read_field("flags:\t", 8).value_or(flags) ^ flags) & O_ACCMODE) == 0;
+    };
+    const bool is_closed = std::ranges::none_of(find_descriptors(opener, path), has_access_mode) &&
+                           std::ranges::none_of(find_descriptors(thread, path), has_access_mode);
     shared.update_value([&](bool& value) { value = is_closed; });
   };
   run_inspection<bool>(get_state(request), inspect,

@@ -1,6 +1,7 @@
 // Open files. All I/O is direct: the page cache would repeat old results and merge writes.
 #include <climits>
 
+#include "base/common/file_version.h"
 #include "vfs/fuse/caller_files.h"
 #include "vfs/fuse/request.h"
 #include "vfs/namespace/generated_file.h"
@@ -80,8 +81,8 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
   const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
     const fuse_file_info opened = add_file(request, inode, flags, std::move(file));
     // A file of procfs has content although its size is 0.
-    if (state.may_splice_from_cache && inode->status.size == uint64_t{0} && !is_opened_for_writing(flags) &&
-        inode->open_count == 1) {
+    if (state.may_splice_from_cache && inode->status.version && has_unknown_size(*inode->status.version) &&
+        !is_opened_for_writing(flags) && inode->open_count == 1) {
       inode->has_nominal_size = true;
       extend_cached_size(state.session, inode->id, kGeneratedInodeSize, '\0');
     }
@@ -127,7 +128,8 @@ void reply_writer_read(fuse_req_t request, uint64_t key, uint64_t offset, const 
 void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
   MountState& state = get_state(request);
   // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
-  if (info->lock_owner == 0 && is_generated_file(state.files.at(info->fh).inode->status)) {
+  if (const Inode& inode = *state.files.at(info->fh).inode;
+      info->lock_owner == 0 && (is_generated_file(inode.status) || inode.has_nominal_size)) {
     fuse_reply_err(request, EINVAL);
     return;
   }
@@ -144,16 +146,14 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
   const auto reply = [&state, request, offset, key = info->fh, is_report,
                       cache_read](const ChunkedContent& content) {
     FileHandle& handle = state.files.at(key);
-    // The kernel would end the content at its nominal size.
-    if (cache_read && handle.inode->has_nominal_size && handle.inode->status.size == uint64_t{0} &&
-        content.size() >= kGeneratedInodeSize)
-      return reply_status(request, make_error(EINVAL, ""));
     handle.is_content_lost = false;
     // Partial content ends with its cause instead of an end of file.
     const std::optional<Error> failure = handle.file->get_read_failure();
     handle.has_reported_failure = failure && content.size() == 0;
     if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
-    if (handle.file->has_group_size() && content.size() > 0)
+    const bool uses_offsets = handle.file->has_group_size() ||
+                              (is_report && !state.file_system.predict_attributes(handle.inode->path));
+    if (uses_offsets && content.size() > 0)
       return reply_writer_read(request, key, offset, content, is_report);
     state.read_replies.send_reply(request, content);
   };
@@ -221,9 +221,10 @@ void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   const OpenFilePointer file = handle.file;
   if (!file->has_unfinished_input()) return file->flush(make_status_callback(request));
   // A child closes its duplicate, and a shell does after each redirection, while the input goes on.
-  check_descriptors(request, handle.thread, handle.inode->path, [request, file](bool may_be_open) {
-    may_be_open ? reply_status(request, {}) : file->flush(make_status_callback(request));
-  });
+  check_descriptors(request, handle.thread, handle.inode->path, handle.flags,
+                    [request, file](bool may_be_open) {
+                      may_be_open ? reply_status(request, {}) : file->flush(make_status_callback(request));
+                    });
 }
 
 void sync_file(fuse_req_t request, fuse_ino_t /*id*/, int /*is_data_only*/, fuse_file_info* info) {
@@ -268,21 +269,39 @@ Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& 
   });
 }
 
-void truncate_open_file(fuse_req_t request, const FileHandle& handle, uint64_t size) {
+void truncate_open_file(fuse_req_t request, uint64_t key, uint64_t size) {
+  MountState& state = get_state(request);
+  const FileHandle& handle = state.files.at(key);
   const OpenFilePointer file = handle.file;
-  const Callback<void> reply = make_attributes_callback(request, handle.inode, size);
+  const Callback<void> reply =
+      [weak_state = state.weak_from_this(), key, size,
+       reply_size = make_attributes_callback(request, handle.inode, size)](const Status& status) {
+        if (const auto live_state = weak_state.lock(); live_state && status)
+          live_state->files.at(key).write_position.record_size(size, /*is_uniform=*/true);
+        reply_size(status);
+      };
   const Callback<void> truncate = [file, size, reply](const Status& status) {
     status ? file->truncate(size, reply) : reply(status);
   };
+  if (state.file_system.predict_attributes(handle.inode->path)) return truncate({});
   // Many programs empty their destination this way instead of with O_TRUNC.
-  if (size == 0 && !get_state(request).file_system.predict_attributes(handle.inode->path)) {
+  if (size == 0) {
     return inspect_open(request, handle.inode->path, O_CREAT | O_TRUNC,
                         [file, truncate](const CallerOpen& caller) {
                           file->check_truncation(caller.source_files, truncate);
                         });
   }
   const std::optional<uint64_t> assumed_size = handle.write_position.find_assumed_size(size);
-  if (!assumed_size) return truncate({});
+  if (!assumed_size && handle.write_position.translate_offset(size) == size) return truncate({});
+  if (!assumed_size) {
+    // A read of a report has moved the file position, which is no offset in the members.
+    return inspect_transfer(request, handle.inode->path, size, /*needs_position=*/true,
+                            [truncate](TransferKind kind) {
+                              truncate(kind == TransferKind::kPositioned
+                                           ? Status()
+                                           : make_error(ESPIPE, "the size is a position in a report"));
+                            });
+  }
   // The caller has probably derived the size from a file position, which is right only for such members.
   file->read_group_size([assumed_size, truncate](const Result<GroupSize>& group) {
     const bool is_right = group && group->is_uniform && group->size == assumed_size;
@@ -300,7 +319,7 @@ void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* 
   }
   state.listed_lookup = {};
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    if (info != nullptr) return truncate_open_file(request, state.files.at(info->fh), attributes->st_size);
+    if (info != nullptr) return truncate_open_file(request, info->fh, attributes->st_size);
     return use_writable_file(request, inode,
                              [request, inode, size = attributes->st_size](const OpenFilePointer& file) {
                                file->truncate(size, make_attributes_callback(request, inode, size));

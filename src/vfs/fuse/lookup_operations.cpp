@@ -79,11 +79,11 @@ void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size
 }
 
 // A writer derives offsets from the size, so it gets that of the largest member: no write there overwrites
-// data.
+// data. No signal interrupts the request, because no program repeats an fstat or lseek.
 void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
   MountState& state = get_state(request);
   const auto reply = make_callback<Result<GroupSize>>(
-      request, OnInterrupt::kFail, [&state, request, key, is_seek](const Result<GroupSize>& result) {
+      request, OnInterrupt::kContinue, [&state, request, key, is_seek](const Result<GroupSize>& result) {
         // A stat through /proc/PID/fd can outlast the descriptor.
         if (!state.files.contains(key)) return reply_status(request, make_error(ESTALE, ""));
         FileHandle& handle = state.files.at(key);

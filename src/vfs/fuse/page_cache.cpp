@@ -62,7 +62,6 @@ void PageCache::invalidate_pages(uint64_t handle, const FileVersion& version, st
   cached.is_polling = cached.read_token.use_count() == 1;
   if (!cached.is_polling) return;
   cached.needs_invalidation = std::exchange(cached.version, version) != version;
-  if (last_byte) cached.inode->has_nominal_size = false;
   const auto invalidate = [shared = shared_, id = cached.inode->id, size = version.size, last_byte] {
     std::unique_lock lock(shared->mutex);
     fuse_session* const session = shared->session;

@@ -141,7 +141,7 @@ class MemberFile final : public GeneratedFile {
   }
 
   void read_group_size(Callback<GroupSize> on_done) override {
-    if (has_real_file_flag(O_TRUNC) && !report_) return on_done(GroupSize{});
+    if (is_truncation_pending_ && !report_) return on_done(GroupSize{});
     group_.get_service().read_file(group_.get_handle(), {.is_size = true},
                                    [on_done = std::move(on_done)](const Result<FileContent>& content) {
                                      on_done(content.map([](const FileContent& size) {
