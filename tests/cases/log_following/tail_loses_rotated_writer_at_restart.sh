@@ -1,6 +1,6 @@
 #!/bin/bash
 # One writer has reopened a rotated log, and another still appends to the old file. `tgfs tail -f` follows both. After a
-# restart of the node server, it still prints the second writer's lines, or says that lines may be missing.
+# restart of the node server, it still prints the second writer's lines, each once.
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -22,4 +22,5 @@ fi
 echo 'second writer 2' >&3
 echo end >> export/log
 wait_until grep -q ': end' lines
-poll_until 2 grep -Eq 'second writer 2|may be missing' lines || fail_case "a line is missing: $(cat lines)"
+wait_until grep -q 'second writer 2' lines
+expect_equal 'count of the earlier line' 1 "$(grep -c 'second writer 1' lines)"

@@ -12,4 +12,4 @@ tgfs tail -f --interval 100ms data/latest.log > lines 2>&1 &
 wait_until grep -q ready lines
 mkdir -p hosts/sim0/run
 echo first > hosts/sim0/run/log
-poll_until 3 grep -q first lines || fail_case "the log is not followed: $(cat lines)"
+wait_until grep -q first lines

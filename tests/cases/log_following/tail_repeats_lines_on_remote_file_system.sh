@@ -20,4 +20,5 @@ for index in 1 2 3; do
   echo "line $index" >> $directory/log
   sleep 1.2
 done
+wait_until grep -q 'line 3$' lines
 expect_equal 'line numbers' '1 2 3' "$(awk '/line [0-9]$/ {print $NF}' lines | xargs)"

@@ -16,4 +16,4 @@ wait_until_idle
 rm remote/log
 echo 'new file' > storage/spare
 mv storage/spare storage/log
-poll_until 5 grep -q 'new file' lines || fail_case "the new log is not followed: $(cat lines)"
+wait_until grep -q 'new file' lines
