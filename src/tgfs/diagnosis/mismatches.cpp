@@ -222,6 +222,9 @@ std::optional<Culprits> find_source_mismatch(const WaitGraph& graph) {
   }
   const RangeSet ranks = receivers - followers;
   if (ranks.empty() || ranks.size() > followers.size() || !destinations.includes(ranks)) return std::nullopt;
+  // In an exchange with several neighbors, the next receive matches the message. Followers then wait for a
+  // rank that has left the exchange, which a wrong source does not explain.
+  if (!receivers.includes(graph.find_awaited_ranks(followers).value_or(RangeSet()))) return std::nullopt;
   const RangeSet caller = RangeSet::from_value(ranks.front());
   const RangeSet sources = graph.find_awaited_ranks(caller).value_or(RangeSet());
   if (sources.empty()) return std::nullopt;
