@@ -26,22 +26,20 @@ struct WatchOptions : Options {
 };
 
 // Returns the Slurm job whose end also ends the watched job, or an empty string.
-std::string find_slurm_job(const WatchOptions& options) {
+std::string find_slurm_job(const WatchOptions& options, const std::string& default_job) {
   static const re2::LazyRE2 step_name{R"((\d+)\.\d+)"};
   const std::vector<std::string>& arguments = options.launch_arguments;
   if (const auto option = std::ranges::find(arguments, "--slurm-job"); option != arguments.end())
     return *std::next(option);
   if (std::string id; RE2::FullMatch(options.job, *step_name, &id)) return id;
-  const char* id = std::getenv("SLURM_JOB_ID");
-  return id != nullptr ? id : "";
+  return default_job;
 }
 
 // Node servers end with their Slurm job, and so cannot report its end. Returns ESHUTDOWN if it has ended, and
 // EIO if it runs again without them. No node has answered since `answer_time`.
-Status check_slurm_job(const WatchOptions& options, TimePoint answer_time) {
+Status check_slurm_job(const WatchOptions& options, const std::string& job, TimePoint answer_time) {
   static const re2::LazyRE2 final_state{
       "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"};
-  const std::string job = find_slurm_job(options);
   if (job.empty()) return {};
   const auto state = query_job_state(job);
   if (state ? RE2::FullMatch(*state, *final_state) : state.error().code == ENOENT)
@@ -85,8 +83,13 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     if (const Status status = select_group(session, options); !status) return forward_error(status);
   }
   std::string requested_job = options.job;
+  const char* variable = std::getenv("SLURM_JOB_ID");
+  const std::string allocation = variable != nullptr ? variable : "";
+  // A shell can outlive its allocation, as under tmux. A job that is seen after that end is no part of it.
+  const Status allocation_status = check_slurm_job(options, allocation, Clock::now());
+  const bool is_allocation_stale = !allocation_status && allocation_status.error().code == ESHUTDOWN;
   // A batch script can run further steps, and its end also ends this command.
-  const bool awaits_later_jobs = requested_job.empty() && std::getenv("SLURM_JOB_ID") != nullptr;
+  const bool awaits_later_jobs = requested_job.empty() && variable != nullptr && !is_allocation_stale;
   bool has_seen_job = false;
   const Duration interval = get_sample_interval(options.hang_timeout);
   std::optional<HangMonitor> monitor;
@@ -129,7 +132,9 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     const auto nodes = file.and_then(tools::read_report);
     if (!silence_start_time || (nodes && !nodes->get_members("ok").empty()))
       silence_start_time = Clock::now();
-    return check_slurm_job(options, *silence_start_time);
+    const std::string slurm_job =
+        find_slurm_job(options, is_allocation_stale && has_seen_job ? "" : allocation);
+    return check_slurm_job(options, slurm_job, *silence_start_time);
   };
   const auto log_summary = [&](const std::string& prefix, const std::string& summary) {
     if (std::exchange(last_summary, summary) != summary) print_diagnostic(prefix + ": " + summary);
