@@ -89,7 +89,10 @@ class MpichReader {
     for (uint64_t index = 0; index < kBuiltinCommunicatorCount; ++index)
       communicators.push_back(world_ + index * layout_.communicator_bytes);
     for (const uint64_t communicator : communicators) {
-      if (memory_.read_int(communicator + layout_.communicator_kind) != 0) continue;  // An intercommunicator.
+      if (memory_.read_int(communicator + layout_.communicator_kind) != 0) {
+        has_intercommunicator_ = true;
+        continue;
+      }
       communicators_[read_context(communicator)] = communicator;
       if (static_cast<uint32_t>(library_.argument_handle.value_or(0)) ==
           memory_.read_value<uint32_t>(communicator))
@@ -163,7 +166,11 @@ class MpichReader {
                  .internal_tag = request.tag.value_or(0),
                  .awaited_peer = request.kind == OperationKind::kReceive ? request.peer : std::nullopt};
     request.group = get_group(context);
-    if (!request.group) request.unknown_reason = kForeignGroupReason;
+    if (!request.group) {
+      const bool is_freed =
+          !has_intercommunicator_ && !communicators_.contains(context - context % kContextSuffixCount);
+      request.unknown_reason = is_freed ? "the communicator has been freed" : kForeignGroupReason;
+    }
     memory_.require(!request.group || request.peer < request.group->size, "a request");
     state_.requests.push_back(std::move(request));
   }
@@ -255,7 +262,8 @@ class MpichReader {
   const uint64_t load_bias_;
   const uint64_t world_;
   std::map<uint32_t, uint64_t> communicators_;  // By context.
-  std::map<uint64_t, GroupPointer> groups_;     // By communicator.
+  bool has_intercommunicator_ = false;
+  std::map<uint64_t, GroupPointer> groups_;  // By communicator.
   std::set<uint64_t> workers_;
   State state_;
 };

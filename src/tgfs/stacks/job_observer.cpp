@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/common/parsing.h"
+#include "base/evidence/calls.h"
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "tgfs/stacks/group_selection.h"
@@ -35,11 +36,30 @@ RangeSet list_unseen_members(const tools::GroupReport& report) {
   return ranks;
 }
 
-bool may_have_related_job(client::Session& session, const std::string& job) {
+// Whether a rank is in a communication call, and its library is Open MPI or unknown.
+bool may_wait_in_open_mpi(const diagnosis::Observation& observation) {
+  const bool has_call = std::ranges::any_of(observation.classes, [](const auto& rank_class) {
+    return std::ranges::any_of(rank_class.evidence.threads, [](const evidence::Thread& thread) {
+      return evidence::find_waiting_call(thread.frames, thread.program_frame_count).has_value();
+    });
+  });
+  if (!has_call) return false;
+  const auto classes = observation.read_communications();
+  return classes.empty() || std::ranges::any_of(classes, [](const diagnosis::CommunicationClass& rank_class) {
+           const std::string& library = rank_class.communication.library;
+           return library.empty() || library.starts_with("Open MPI");
+         });
+}
+
+bool may_have_related_job(client::Session& session, const std::string& job,
+                          const diagnosis::Observation& observation) {
   const auto listing = session.list_directory("jobs");
-  return !listing || std::ranges::any_of(listing->entries, [&](const DirectoryEntry& entry) {
+  if (!listing) return true;
+  const bool has_related_name = std::ranges::any_of(listing->entries, [&](const DirectoryEntry& entry) {
     return entry.name != job && get_job_family(entry.name) == get_job_family(job);
   });
+  // Other launchers than Open MPI's give consecutive numbers to unrelated jobs.
+  return has_related_name && (!parse_unsigned<uint32_t>(job) || may_wait_in_open_mpi(observation));
 }
 
 }  // namespace
@@ -133,7 +153,7 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   observation.is_whole_job &= !has_successor_;
   observation.read_communications = [&] { return read_communications(rank_names); };
   if (!options_.group)
-    observation.has_related_job = [&] { return may_have_related_job(*session_, options_.job); };
+    observation.has_related_job = [&] { return may_have_related_job(*session_, options_.job, observation); };
   const auto format_set = [&](const RangeSet& ranks) {
     return abbreviate_counted_ranks(rank_names.format_set(select_abbreviated_ranges(ranks)), ranks.size());
   };

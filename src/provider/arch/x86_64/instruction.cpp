@@ -264,6 +264,8 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
 }
 
 bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code) {
+  // `rdtsc; mov $N, %edx` keeps only 32 bits, too few for a deadline. It is the jitter of glibc's mutex.
+  if (code[0] == 0x0f && code[1] == 0x31 && code[2] == 0xba) return false;
   // rdtsc, rdpmc and rdtscp.
   return code[0] == 0x0f && (code[1] == 0x31 || code[1] == 0x33 || (code[1] == 0x01 && code[2] == 0xf9));
 }
