@@ -138,8 +138,11 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
 
 // Whether `thread` may be doing the rank's work, although the main thread waits for another rank or for I/O.
 bool may_work_independently(const Thread& thread, bool is_dispatcher) {
+  // A thread with only frames of the standard library, such as a `threading.Timer`, acts for the program.
+  const bool is_delegated_timer = thread.has_pending_timer && thread.location.empty();
   if (thread.is_library_thread && !thread.child_index &&
-      !(is_dispatcher && std::ranges::any_of(thread.frames, evidence::is_python_frame)))
+      !((is_dispatcher || is_delegated_timer) &&
+        std::ranges::any_of(thread.frames, evidence::is_python_frame)))
     return false;
   if (thread.moved_data != Volume::kNone || thread.has_pending_timer) return true;
   const bool is_heartbeat = !is_dispatcher && thread.activity == Activity::kRepeats &&

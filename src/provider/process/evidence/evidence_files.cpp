@@ -38,6 +38,50 @@ std::string format_counters(const Process& process, const ProcessStat& stat) {
   return text;
 }
 
+// Returns the commands that the rank `rank_info` has left in the background, as with `system("command &")`,
+// and their descendants. They have its variables, and one of its ancestors has adopted them.
+ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
+  const ProcessTree& tree = snapshot.tree;
+  const auto has_same_claims = [&](const ProcessInfo& info) {
+    return std::ranges::equal(info.initial_claims, rank_info.initial_claims,
+                              [](const RankClaim& left, const RankClaim& right) {
+                                return left.rank == right.rank && left.job_name == right.job_name;
+                              });
+  };
+  const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
+  ProcessTree::Processes orphans;
+  if (rank_info.initial_claims.empty() || !is_rank(&rank_info)) return orphans;
+  for (const ProcessInfo* ancestor = tree.find_parent(rank_info); ancestor != nullptr;
+       ancestor = tree.find_parent(*ancestor)) {
+    // The other children of a wrapper are not the rank's.
+    if (has_same_claims(*ancestor)) continue;
+    for (const ProcessInfo* child : tree.get_children(ancestor->pid)) {
+      if (child->get_key() <= rank_info.get_key() || child->stat.is_zombie() || !has_same_claims(*child) ||
+          child->network_namespace != rank_info.network_namespace)
+        continue;
+      ProcessTree::Processes members = tree.list_descendants(child->pid);
+      members.push_back(child);
+      // The groups of MPI_Comm_spawn can have equal variables.
+      if (std::ranges::none_of(members, is_rank))
+        orphans.insert(orphans.end(), members.begin(), members.end());
+    }
+  }
+  return orphans;
+}
+
+Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSnapshot& snapshot,
+                                                                 const Process& process) {
+  auto processes = snapshot.list_descendants(process);
+  if (!processes) return processes;
+  for (const ProcessInfo* info : list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
+    auto orphan = snapshot.open_process(info->pid);
+    if (!orphan && orphan.error().code != ESRCH && info->access != Access::kHidden)
+      return forward_error(orphan);
+    if (orphan) processes->push_back(std::move(*orphan));
+  }
+  return processes;
+}
+
 }  // namespace
 
 Result<std::string> read_waits(const Process& process, const EvidenceSources& sources) {
@@ -97,7 +141,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
   const auto descendants = sources.get_processes().and_then(
-      [&](const SnapshotPointer& snapshot) { return snapshot->list_descendants(process); });
+      [&](const SnapshotPointer& snapshot) { return list_descendants_and_orphans(*snapshot, process); });
   if (!descendants) return forward_error(descendants);
   auto previous = std::exchange(children_, {});
   for (const ProcessPointer& child : *descendants) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/common/communication_frames.h"
 #include "provider/process/evidence/clock_scan.h"
 #include "provider/process/stop_state.h"
 #include "provider/symbols/queried_rules.h"
@@ -63,7 +64,8 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, boo
           may_have_timer || (status.caught_signals & get_signal_bit(SIGALRM)) != 0,
           (status.caught_signals & user_signals) != 0,
           status.state == 'D' &&
-              process.read_thread_file(thread_id, "wchan").value_or("").starts_with("balance_dirty_pages")};
+              process.read_thread_file(thread_id, "wchan").value_or("").starts_with("balance_dirty_pages"),
+          (status.caught_signals & (get_signal_bit(SIGVTALRM) | get_signal_bit(SIGPROF))) != 0};
 }
 
 }  // namespace
@@ -276,14 +278,21 @@ evidence::Evidence ProcessObserver::describe_process() const {
   }
   std::ranges::sort(evidence.threads, {}, &evidence::Thread::index);
   awaited_indexes.insert(evidence.threads.front().index);
+  const bool awaits_condition = std::ranges::any_of(evidence.threads, [&](const evidence::Thread& thread) {
+    return awaited_indexes.contains(thread.index) && thread.wait.kind == WaitKind::kCondition;
+  });
   std::erase_if(evidence.threads, [&](const evidence::Thread& thread) {
     const bool is_working =
         (thread.is_busy && thread.activity != Activity::kRepeats) || thread.moved_data == Volume::kBulk;
     const bool was_signaled = thread.wait.kind == WaitKind::kCondition && !thread.wait.system_call.empty() &&
                               !thread.wait.timeout_ms && thread.activity > Activity::kIdle;
-    const bool may_do_work = !thread.is_library_thread || was_signaled || thread.is_busy ||
-                             thread.activity >= Activity::kChanges || thread.wait.kind == WaitKind::kSleep ||
-                             thread.wait.kind == WaitKind::kFile;
+    // The timers of a communication library are guards against a hang.
+    const bool may_signal_later = awaits_condition && thread.has_pending_timer &&
+                                  thread.wait.kind == WaitKind::kCondition &&
+                                  std::ranges::none_of(thread.frames, is_communication_frame);
+    const bool may_do_work = !thread.is_library_thread || was_signaled || may_signal_later ||
+                             thread.is_busy || thread.activity >= Activity::kChanges ||
+                             thread.wait.kind == WaitKind::kSleep || thread.wait.kind == WaitKind::kFile;
     // Such as a `threading.Timer` or the worker of a pool, which has only frames of the standard library.
     const bool runs_python = (thread.has_pending_timer || thread.activity > Activity::kIdle) &&
                              std::ranges::any_of(thread.frames, evidence::is_python_frame);

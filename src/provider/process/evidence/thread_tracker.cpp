@@ -362,7 +362,8 @@ Change ThreadTracker::get_change(const StateHistory& history) const {
 
 bool ThreadTracker::may_have_deadline() const {
   const LoopCounts& loop = counters_.loop;
-  if (counters_.can_reach_clock_read || (has_read_clock_ && is_busy())) return true;
+  if (counters_.can_reach_clock_read || counters_.may_have_cpu_timer || (has_read_clock_ && is_busy()))
+    return true;
   if (loop.is_refused) return has_read_clock_ || mostly_sleeps();
   // These waits read the clock themselves, and so does a polled library in some of its calls.
   const auto is_timed_condition = [](const std::string& frame) {
@@ -480,6 +481,9 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   thread.may_have_deadline =
       is_interruptible && (counters_.may_have_timer || last_wait_.has_unknown_timeout ||
                            last_wait_.socket_option || (has_guessed_wait_ && !has_run()));
+  // A mutex that its owner locks again can serve as a semaphore, which the handler of a timer unlocks.
+  thread.may_have_deadline |= counters_.may_have_timer && kind == WaitKind::kMutex &&
+                              thread.wait.peer == evidence::Peer{evidence::Peer::Kind::kThread, thread.index};
   if (is_interruptible && last_wait_.socket_option && thread.activity == Activity::kIdle) {
     thread.memory_change = MemoryChange::kPending;
     return thread;

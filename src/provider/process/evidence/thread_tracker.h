@@ -57,6 +57,7 @@ struct ThreadCounters {
   bool may_have_timer = false;        // A timer whose expiry is not visible may signal it.
   bool catches_user_signal = false;   // SIGUSR1, SIGUSR2, SIGTERM or a real-time signal.
   bool is_throttled = false;          // It sleeps at the limit of dirty pages, and wakes periodically.
+  bool may_have_cpu_timer = false;    // It catches SIGVTALRM or SIGPROF.
   bool can_reach_clock_read = false;  // That no breakpoint counts.
   LoopCounts loop;
 };
