@@ -14,8 +14,9 @@ struct LaunchRecord {
   std::string session_tag;
   std::string slurm_start_time;      // As SlurmJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
+  std::string agent_tag;             // As AgentRequest::session_tag.
 
-  TGFS_FIELDS(session_tag, slurm_start_time, aliases)
+  TGFS_FIELDS(session_tag, slurm_start_time, aliases, agent_tag)
 };
 
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record);
@@ -25,5 +26,11 @@ LaunchRecord load_launch_record(const SessionDirectory& session);
 // Returns the tag with which the node servers were launched. It differs from get_session_tag on another host
 // and after a move of the directory.
 std::string get_launch_tag(const SessionDirectory& session);
+// Like get_launch_tag, for the daemons that agents start.
+std::string get_agent_tag(const SessionDirectory& session);
+
+// Returns the agent tag of a new ssh session. It is that of get_session_tag, unless a running session of this
+// host has that one from before its directory was moved.
+std::string choose_agent_tag(const SessionDirectory& session);
 
 }  // namespace tgfs

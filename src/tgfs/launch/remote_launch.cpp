@@ -68,7 +68,7 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
   };
   const bool is_ssh = plan.kind == SessionKind::kSsh;
   const size_t relay_count = is_ssh ? 0 : count_inner_vertices(plan.hosts.size(), plan.fan_out);
-  const AgentRequest request{.session_tag = get_launch_tag(session),
+  const AgentRequest request{.session_tag = get_agent_tag(session),
                              .key_text = is_ssh ? format_key(*key) : "",
                              .join_address = join_address,
                              .node_arguments = format_arguments(DaemonMode::kNode),
@@ -153,7 +153,7 @@ Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, cons
                                            HostList hosts, bool should_resume, bool has_unconfirmed_node) {
   AgentRequest request{.should_stop = true,
                        .should_resume = should_resume,
-                       .session_tag = get_launch_tag(session),
+                       .session_tag = get_agent_tag(session),
                        .remote = plan.remote,
                        .fan_out = plan.fan_out,
                        .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,

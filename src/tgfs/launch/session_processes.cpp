@@ -137,6 +137,18 @@ std::string get_session_tag(const SessionDirectory& session) {
   return fmt::format("{}:{}", get_host_name(), error ? session.get_path() : path.string());
 }
 
+std::set<std::string> list_running_tags() {
+  const std::string prefix = '\0' + format_tag_variable("");
+  std::set<std::string> tags;
+  for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
+    if (!read_process_file(pid, "comm").starts_with("tgfs")) continue;
+    const std::string environment = '\0' + read_process_file(pid, "environ");
+    if (const size_t index = environment.find(prefix); index != std::string::npos)
+      tags.emplace(&environment[index + prefix.size()]);
+  }
+  return tags;
+}
+
 std::string get_tgfs_path() {
   std::error_code error;
   return std::filesystem::read_symlink("/proc/self/exe", error);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,9 @@ std::string read_process_file(pid_t pid, std::string_view name);
 
 // Returns a name of the session that is unique across hosts.
 std::string get_session_tag(const SessionDirectory& session);
+
+// Returns the readable tags of the daemons on this host.
+std::set<std::string> list_running_tags();
 
 // Returns the absolute path of the running `tgfs`.
 std::string get_tgfs_path();

@@ -67,6 +67,8 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   const LaunchPlan& plan = request.plan;
   LaunchRecord record = request.record;
   record.session_tag = get_session_tag(session);
+  // srun runs on this host with the agents' tag, and is found by the session's.
+  record.agent_tag = plan.kind == SessionKind::kSsh ? choose_agent_tag(session) : record.session_tag;
   Status saved = save_plan(session, plan).and_then([&] { return save_launch_record(session, record); });
   if (saved && request.key)
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);

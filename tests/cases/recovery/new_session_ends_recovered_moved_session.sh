@@ -1,7 +1,6 @@
 #!/bin/bash
 # A crashed session is recovered in its moved directory, and stops a rank. Another session then starts and ends at the
 # old path. The rank stays stopped and the first session stays complete. With trigger=0 that session has another path.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host
@@ -21,4 +20,10 @@ start_session --session "$other_path" "${options[@]}"
 run_tgfs down --session "$other_path"
 expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
 run_tgfs read jobs/job/@all/status
+expect_status 0
+# Nor does the first session's `down` end another session there.
+start_session --session "$other_path" "${options[@]}"
+run_tgfs down
+expect_equal 'state of the rank after its own down' S "$(get_states "${rank_pids[0]}")"
+run_tgfs status --session "$other_path"
 expect_status 0
