@@ -181,7 +181,16 @@ Status FileWriter::check_refused_files(const WriteRequest& request) const {
     return status;
   if (!file_.get_inode()) return {};
   const FileVersion version = make_file_version(file_.get_inode()->get_status());
-  if (std::ranges::none_of(request.refused_files, std::bind_front(is_same_file, version))) return {};
+  // Two hosts see different states of a shared file that is being written, for as long as they cache
+  // attributes.
+  constexpr int64_t kAttributeCacheSeconds = 120;
+  const int64_t min_recent_seconds = std::time(nullptr) - kAttributeCacheSeconds;
+  const auto is_source = [&](const FileVersion& source) {
+    return is_same_file(version, source) ||
+           (!file_.get_inode()->is_local() && source.inode_number == version.inode_number &&
+            std::max(source.modification_seconds, version.modification_seconds) > min_recent_seconds);
+  };
+  if (std::ranges::none_of(request.refused_files, is_source)) return {};
   return make_error(EBUSY, "the caller has opened the file for reading through another path");
 }
 

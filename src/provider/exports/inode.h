@@ -37,6 +37,7 @@ class Inode {
   // The status when the file was pinned.
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
+  bool is_local() const { return is_local_; }
   // Prefers file handles: a server can reuse the number of a pinned inode, and a FUSE file system that works
   // with paths can change it.
   bool is_same_file(const Inode& other) const;
