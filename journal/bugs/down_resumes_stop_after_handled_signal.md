@@ -6,6 +6,6 @@
 
 **Cause.** The signal was recorded as a stop, and nothing ended an unconfirmed one.
 
-**Fix.** An ignored signal is not recorded, and a handled one is forgotten if the process still runs after 0.7 s.
+**Fix.** An ignored signal is not recorded, and a handled one is forgotten if the process still runs 0.7 s after its handler has returned.
 
 **Test.** `tests/cases/leases/down_resumes_stop_after_handled_signal.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** A tracer's stop counted as a lasting one, so no signal was sent.
 
-**Fix.** The lease sends SIGSTOP, which the thread takes when its tracer continues it. Cost: a debugger reports that signal, or the SIGCONT at the lease's end.
+**Fix.** The lease sends SIGSTOP, which the thread takes when its tracer continues it. A first fix always sent it, and so ended another program's stop of a traced rank. A group stop, or a stop whose tracer rests for 100 ms, now gets none.
 
 **Test.** `tests/cases/leases/lease_of_traced_rank_does_not_stop.sh`.

@@ -19,6 +19,7 @@ constexpr Duration kMaxWakeupCpuTime = std::chrono::microseconds(200);
 // A debugger stays attached for longer than this.
 constexpr Duration kDebuggerPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kHandlerTimeout = std::chrono::milliseconds(700);
+constexpr Duration kTraceStopObservationTime = std::chrono::milliseconds(100);
 // After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
 constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
 
@@ -51,6 +52,21 @@ bool may_cause_stop(const Process& process, int signal_number) {
   return is_stop_signal(signal_number) && (status.ignored_signals & get_signal_bit(signal_number)) == 0 &&
          ((status.caught_signals & get_signal_bit(signal_number)) == 0 ||
           read_stop_state(process).value_or(StopState::kRunning) == StopState::kRunning);
+}
+
+// For a process in the state kDebugged. False if its tracer keeps continuing it, as strace does.
+bool is_in_lasting_trace_stop(const Process& process) {
+  if (process.read_stat().value_or(ProcessStat()).has_stop_signal()) return true;
+  const auto read_statuses = [&] {
+    const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
+    const auto tracer = Process::open_directory(thread.tracer_id).and_then([&](const auto& pinned) {
+      return read_thread_status(*pinned, thread.tracer_id);
+    });
+    return std::pair(thread, tracer.value_or(ThreadStatus()));
+  };
+  const auto statuses = read_statuses();
+  return statuses.first.state == 't' && statuses.second.state == 'S' &&
+         !wait_until(kTraceStopObservationTime, [&] { return read_statuses() != statuses; });
 }
 
 // A stop keeps descriptors, and must leave enough for its `resume`.
@@ -133,16 +149,19 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
 
 Status ProcessController::stop_process(const ProcessPointer& process, int signal_number, LeaseOwner owner,
                                        TimePoint lease_expiry) {
-  // A tracer such as strace ends its stop at any time.
-  const auto needs_signal = [](StopState state) {
-    return state == StopState::kRunning || state == StopState::kDebugged;
+  // A debugger's stop serves a snapshot, but a `stop` must outlast it.
+  const bool accepts_trace_stop = lease_expiry != kNever &&
+                                  read_stop_state(*process) == StopState::kDebugged &&
+                                  is_in_lasting_trace_stop(*process);
+  const auto needs_signal = [&](StopState state) {
+    return state == StopState::kRunning || (state == StopState::kDebugged && !accepts_trace_stop);
   };
   FileDescriptor state_lock = lock_stop_state(*process).value_or(FileDescriptor());
   // A process that another program stopped is not recorded, so it stays stopped after the session.
   Result<StopState> state = read_stop_state(*process);
   const bool is_debugged_lease = state == StopState::kDebugged && lease_expiry != kNever;
   if (state && (!needs_signal(*state) || is_debugged_lease)) {
-    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, !is_debugged_lease);
+    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, !needs_signal(*state));
     if (!is_extended) return forward_error(is_extended);
     if (*is_extended && is_debugged_lease) return {};
     if (*is_extended && *state == StopState::kStopped)
@@ -277,11 +296,11 @@ Status ProcessController::send_stop_signal(const ProcessPointer& process, int si
   const auto stop = stops_.find(process->get_key());
   // The watchdog has ended the lease if this process was paused before the signal.
   if (stop->second.lease && stop->second.hold->has_ended()) process->try_send_signal(SIGCONT);
-  const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
-  if ((thread.caught_signals & get_signal_bit(signal_number)) != 0) {
+  if (signal_number != SIGSTOP) {
+    stop->second.signal_number = signal_number;
     stop->second.handler_deadline = Clock::now() + kHandlerTimeout;
-    start_observation();
   }
+  start_observation();
   if (!status) remove_stop(stop);
   return status;
 }
@@ -383,6 +402,22 @@ void ProcessController::remove_stop(Stops::iterator stop) {
   if (stop_record_ && stops_.empty()) stop_record_->discard(/*should_resume=*/false);
 }
 
+bool ProcessController::observe_stop(Stop& stop) {
+  if (stop.confirmation) {
+    observe_main_thread(stop);
+    return !stop.confirmation->has_slept;
+  }
+  const Process& process = stop.hold->get_process();
+  const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
+  if (thread.state == 'T') confirm_stop(stop, read_confirmation(process));
+  if (stop.handler_deadline == kNever) return true;
+  // The signal is blocked while its handler runs.
+  if ((thread.blocked_signals & get_signal_bit(stop.signal_number)) != 0 || thread.tracer_id != 0 ||
+      thread.state == 'D')
+    stop.handler_deadline = Clock::now() + kHandlerTimeout;
+  return Clock::now() < stop.handler_deadline;
+}
+
 void ProcessController::expire_leases(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
@@ -395,13 +430,9 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
         const auto expired_stop = stop++;
         if (state_lock || now - hold.get_expiry() > kStateLockTimeout)
           resume_process(expired_stop, "at the end of its lease");
-      } else if (stop->second.handler_deadline <= now) {
-        stop->second.handler_deadline = kNever;
-        const auto thread = read_thread_status(hold.get_process(), hold.get_process().get_pid());
-        if (thread && thread->tracer_id == 0 && (thread->state == 'R' || thread->state == 'S'))
-          remove_stop(stop++);
+      } else if (!observe_stop(stop->second)) {
+        remove_stop(stop++);
       } else {
-        observe_main_thread(stop->second);
         stop->second.hold->observe_other_holders();
         expiry = std::min(expiry, stop++->second.hold->get_expiry());
       }

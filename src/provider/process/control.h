@@ -48,7 +48,9 @@ class ProcessController {
     StopLease lease;  // Null after a `stop`.
     bool is_permanent = false;
     std::optional<Confirmation> confirmation;
-    // After a signal with a handler, which may stop the process. A later stop is another program's.
+    // After a signal other than SIGSTOP, which may be handled or discarded. A later stop is another
+    // program's.
+    int signal_number = 0;
     TimePoint handler_deadline = kNever;
   };
   using Stops = std::map<uint64_t, Stop>;  // By process key.
@@ -74,13 +76,15 @@ class ProcessController {
   // `accepts_external_stop`, adds a lease to `external_leases_`.
   Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,
                            bool accepts_external_stop);
-  // Also calls observe_main_thread.
+  // Also calls observe_stop.
   void expire_leases(const std::stop_token& stop_token);
 
   // These require `mutex_`.
   Status add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner, TimePoint expiry);
   Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
   void confirm_stop(Stop& stop, const Confirmation& confirmation);
+  // Returns false if the process has left the stop, or will not enter it.
+  bool observe_stop(Stop& stop);
   void start_observation();              // Makes `lease_thread_` poll the stops.
   void start_lease_thread();             // Throws std::system_error.
   void schedule_wakeup(TimePoint time);  // Of that thread.

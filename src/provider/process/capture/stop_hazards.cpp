@@ -133,6 +133,15 @@ bool would_end_call(const Process& process, pid_t thread_id, const ThreadStatus&
   return process.read_link(fmt::format("fd/{}", descriptor)).starts_with("socket:");
 }
 
+bool has_blocked_write(const Process& process) {
+  static constexpr auto kCalls = std::to_array<uint64_t>(
+      {SYS_write, SYS_writev, SYS_pwritev2, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_sendfile, SYS_splice});
+  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
+    const auto context = read_blocked_context(process, thread_id);
+    return context && std::ranges::count(kCalls, context->system_call) > 0;
+  });
+}
+
 bool has_young_child(const Process& process, Duration max_age) {
   return std::ranges::any_of(list_children(process.get_pid()), [&](pid_t pid) {
     // The child's `stat` would wait for its execve, which a child in the state D may be in.

@@ -18,6 +18,9 @@ bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadSt
 // one of `signals`, a mask, would end the current call of the thread `thread_id` in that way.
 bool would_end_call(const Process& process, pid_t thread_id, const ThreadStatus& thread, uint64_t signals);
 
+// Whether a thread sleeps in a call that sends data.
+bool has_blocked_write(const Process& process);
+
 // Whether a live child of the process has started within `max_age`.
 bool has_young_child(const Process& process, Duration max_age);
 

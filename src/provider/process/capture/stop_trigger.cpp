@@ -114,13 +114,19 @@ bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_
   return has_new_transfer_;
 }
 
+bool TransferHistory::is_waiting() {
+  const std::lock_guard lock(mutex_);
+  return transfer_cpu_time_.has_value();
+}
+
 void TransferHistory::record_stop(bool was_sleeping) {
   const std::lock_guard lock(mutex_);
   sleep_count_ += was_sleeping ? 2 : 1;
   observation_time_ = Clock::now();
 }
 
-TimePoint ChildExitHistory::update_quiet_time(const Process& process, absl::FunctionRef<bool()> is_cautious) {
+TimePoint ChildExitHistory::update_quiet_time(const Process& process, absl::FunctionRef<bool()> is_cautious,
+                                              absl::FunctionRef<bool()> awaits_young_children) {
   const uint64_t count = process.read_stat().value_or(ProcessStat()).child_page_fault_count;
   const TimePoint now = Clock::now();
   std::unique_lock lock(mutex_);
@@ -132,7 +138,9 @@ TimePoint ChildExitHistory::update_quiet_time(const Process& process, absl::Func
   was_recently_active_ = now - change_time_ <= kChildExitInterval;
   if (quiet_time_ > now || !was_recently_active_) return quiet_time_;
   lock.unlock();
-  return has_young_child(process, kChildExitInterval) ? now + TransferHistory::kObservationTime : TimePoint();
+  return awaits_young_children() && has_young_child(process, kChildExitInterval)
+             ? now + TransferHistory::kObservationTime
+             : TimePoint();
 }
 
 bool InterruptPolicy::allows_interrupt(const Process& process, pid_t thread_id, const ThreadStatus& status,

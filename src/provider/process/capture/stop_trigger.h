@@ -20,6 +20,8 @@ class TransferHistory {
 
   // Returns the time from which the thread may be interrupted, unless it makes another transfer.
   TimePoint update_interrupt_time(const Process& process, pid_t thread_id, const ThreadStatus& status);
+  // Whether the last such call has refused an interrupt, or the next one may.
+  bool is_waiting();
   // The part of that test which applies to a thread that has not slept.
   bool has_transferred_without_sleep(const Process& process, pid_t thread_id);
   // The kernel counts a stop as a sleep, and also the return to an interrupted sleep.
@@ -44,7 +46,9 @@ class ChildExitHistory {
  public:
   // Returns the time from which no exit is expected, unless the process reaps another child. The first
   // observation cannot tell when it last did, and assumes that it was just now if `is_cautious`.
-  TimePoint update_quiet_time(const Process& process, absl::FunctionRef<bool()> is_cautious);
+  // A young child counts as an expected exit if `awaits_young_children`.
+  TimePoint update_quiet_time(const Process& process, absl::FunctionRef<bool()> is_cautious,
+                              absl::FunctionRef<bool()> awaits_young_children);
   // Whether the last update found a recent exit.
   bool was_recently_active() const { return was_recently_active_; }
 

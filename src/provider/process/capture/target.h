@@ -30,6 +30,10 @@ struct ThreadRecord {
   InterruptPolicy interrupts;
   TransferHistory transfers;
   ChildExitHistory child_exits;
+  // When a thread of the process was last seen in a call that SIGCHLD would end, and in a write. /proc shows
+  // no call while its thread is runnable.
+  std::atomic<TimePoint> endable_call_time = TimePoint();
+  std::atomic<TimePoint> blocked_write_time = TimePoint();
   // A thread that blocks the timer's signal could accept it through `sigwait` or a signalfd.
   std::atomic<uint64_t> ever_blocked_signals = 0;
   std::atomic<uint64_t> mask_observation_count = 0;

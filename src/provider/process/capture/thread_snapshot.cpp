@@ -33,6 +33,9 @@ constexpr Duration kMaxPause = 500ms;
 // A thread that gets the caller's CPU gives its sample within this time, unless the caller preempts it.
 constexpr Duration kSampleDelay = 150us;
 constexpr Duration kSamplePollInterval = 60us;
+constexpr Duration kMaxYoungChildDelay = 150ms;
+// A call that was seen within this time may still be in progress.
+constexpr Duration kCallMemoryTime = 2s;
 // How often a running thread's signal mask is read before the timer first sends it a signal.
 constexpr uint64_t kMinMaskObservationCount = 16;
 
@@ -137,7 +140,8 @@ Result<bool> SnapshotTaker::start_attempt() {
   if (record->was_sampled && request_sample()) return false;
   if (is_first_attempt && record->timer.is_refused() && !record->child_exits.was_recently_active() &&
       record->interrupts.has_only_computed(process_, thread_id_) &&
-      !record->transfers.has_transferred_without_sleep(process_, thread_id_))
+      !record->transfers.has_transferred_without_sleep(process_, thread_id_) &&
+      !record->transfers.is_waiting())
     return start_stop(0);
   const auto status = read_thread_status(process_, thread_id_);
   if (!status) return forward_error(status);
@@ -193,17 +197,27 @@ TimePoint SnapshotTaker::find_child_safe_time() {
     return target_.get_thread_record(thread_id)->transfers.update_interrupt_time(process_, thread_id,
                                                                                  status) > Clock::now();
   };
-  const TimePoint quiet_time =
-      record->child_exits.update_quiet_time(process_, [&] { return makes_transfers(thread_id_, thread); });
+  // A thread that runs one command after another always has a young child. The read must not fail for that,
+  // unless a write is at stake: any other call only gets EINTR.
+  const auto awaits_young_children = [&] {
+    if (has_blocked_write(process_)) record->blocked_write_time = Clock::now();
+    return Clock::now() <
+           std::max(start_time_ + kMaxYoungChildDelay, record->blocked_write_time.load() + kCallMemoryTime);
+  };
+  const TimePoint quiet_time = record->child_exits.update_quiet_time(
+      process_, [&] { return makes_transfers(thread_id_, thread); }, awaits_young_children);
   if (quiet_time <= Clock::now()) return {};
   const auto is_affected = [&](pid_t thread_id) {
     const auto status = read_thread_status(process_, thread_id);
-    return status && (status->blocked_signals & kSignal) == 0 &&
-           (would_end_call(process_, thread_id, *status, kSignal) || makes_transfers(thread_id, *status));
+    if (!status || (status->blocked_signals & kSignal) != 0) return false;
+    if (would_end_call(process_, thread_id, *status, kSignal)) record->endable_call_time = Clock::now();
+    const bool is_unobserved =
+        thread_id != thread_id_ && status->state == 'R' && Clock::now() < start_time_ + kMaxYoungChildDelay;
+    return Clock::now() < record->endable_call_time.load() + kCallMemoryTime || is_unobserved ||
+           makes_transfers(thread_id, *status);
   };
-  return std::ranges::any_of(process_.list_threads().value_or(std::vector<pid_t>()), is_affected)
-             ? quiet_time
-             : TimePoint();
+  const auto thread_ids = process_.list_threads().value_or(std::vector<pid_t>());
+  return std::ranges::any_of(thread_ids, is_affected) ? quiet_time : TimePoint();
 }
 
 bool SnapshotTaker::has_observed_signal_mask() {
