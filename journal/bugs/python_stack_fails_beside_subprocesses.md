@@ -8,4 +8,4 @@
 
 **Fix.** A young child delays a stop by 150 ms at most, unless a write is blocked. Its exit can then give another call EINTR.
 
-**Test.** `tests/cases/read_effects/python_stack_fails_beside_subprocesses.sh`, `tests/cases/read_effects/mpi_reads_fail_beside_subprocesses.sh`.
+**Test.** `tests/cases/read_effects/python_stack_fails_beside_subprocesses.sh`, `tests/cases/read_effects/mpi_reads_fail_beside_subprocesses.sh`, `tests/cases/read_effects/native_stack_fails_beside_subprocesses.sh`.
