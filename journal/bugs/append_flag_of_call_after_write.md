@@ -8,6 +8,6 @@ appended in between.
 **Cause:** FUSE does not pass the flag on, and the mount examines the caller's system call only for a write that does
 not continue the previous one.
 
-**Fix:** None. Each sequential write would need a read of /proc.
+**Fix:** The mount examines the call of each write without `O_APPEND`, which costs a read of /proc on a worker thread.
 
 **Test:** `tests/cases/file_writes/append_flag_of_call_after_write.sh`

@@ -64,9 +64,13 @@ uint64_t count_request_bytes(const Path& path) {
 
 FileContent select_largest_size(Collector& collector, bool is_complete) {
   uint64_t size = 0;
-  for (const auto& content : collector.get_contents())
-    size = std::max(size, parse_leading_number(content.bytes.view));
-  FileContent result{make_bytes(std::to_string(size))};
+  uint64_t min_size = is_complete ? UINT64_MAX : 0;
+  for (const auto& content : collector.get_contents()) {
+    const uint64_t member_size = parse_leading_number(content.bytes.view);
+    size = std::max(size, member_size);
+    min_size = std::min(min_size, member_size);
+  }
+  FileContent result{make_bytes(fmt::format("{} {}", size, std::min(size, min_size)))};
   if (!is_complete || collector.get_contents().size() != 1)
     result.failure = Error{ESPIPE, "the members have no common size"};
   return result;

@@ -132,7 +132,7 @@ class GroupService {
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
   // Returns the unfiltered bytes of a group's only member, or that member's error. With `range.is_size`,
-  // returns the largest size of any number of members, and a `failure` unless all have that size.
+  // returns "MAX MIN" of the sizes of any number of members, and a `failure` unless all have one size.
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;

@@ -236,6 +236,20 @@ void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t posi
   run_inspection<TransferKind>(get_state(request), inspect, std::move(on_done));
 }
 
+void inspect_positions(fuse_req_t request, const std::string& path,
+                       std::function<void(std::vector<uint64_t>)> on_done) {
+  using Positions = std::vector<uint64_t>;
+  const auto inspect = [path, thread = fuse_req_ctx(request)->pid](SharedValue<Positions>& shared) {
+    for (const CallerDescriptor& descriptor : find_descriptors(thread, path)) {
+      const uint64_t flags = descriptor.read_field("flags:\t", 8).value_or(O_RDONLY);
+      if ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0) continue;
+      const uint64_t position = descriptor.read_position().value_or(0);
+      shared.update_value([&](Positions& positions) { positions.push_back(position); });
+    }
+  };
+  run_inspection<Positions>(get_state(request), inspect, std::move(on_done));
+}
+
 // A close within execve holds a lock that /proc/PID/fd can need.
 void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path, int flags,
                        std::function<void(bool)> on_done) {

@@ -29,6 +29,10 @@ enum class TransferKind : uint8_t {
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
                       std::function<void(TransferKind)> on_done);
 
+// Passes the file position of each descriptor with which the caller can write to the mount's `path`.
+void inspect_positions(fuse_req_t request, const std::string& path,
+                       std::function<void(std::vector<uint64_t>)> on_done);
+
 // Passes false if neither the caller nor the process of `opener` has a descriptor of the mount's `path` with
 // the access mode of `flags`.
 void check_descriptors(fuse_req_t request, pid_t opener, const std::string& path, int flags,

@@ -192,19 +192,17 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   const uint64_t start = is_append ? position : handle.write_position.translate_offset(position);
   handle.file->set_write_flags(info->flags);
   if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
-  // RWF_APPEND arrives as a write at the kernel's cached size.
-  const bool may_append =
-      !is_append && (handle.has_call_appends || !handle.write_position.is_continuation(position));
   // A file whose attributes the layout implies ignores offsets.
-  if ((start == position && !may_append) || state.file_system.predict_attributes(path))
+  // At the limit of threads, each inspection would last its whole timeout.
+  if (is_append || state.file_system.predict_attributes(path) ||
+      (start == position && !state.jobs.reserve_thread()))
     return send_write(request, info->fh, {data, size}, position, start);
+  // RWF_APPEND arrives as a write at the kernel's cached size, as a sequential write does.
   inspect_transfer(request, path, position, /*needs_position=*/start != position,
                    [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size),
                     position, start](TransferKind kind) {
-                     if (kind == TransferKind::kAppend) {
-                       state.files.at(key).has_call_appends = true;
+                     if (kind == TransferKind::kAppend)
                        state.files.at(key).file->set_write_flags(flags | O_APPEND);
-                     }
                      send_write(request, key, copy, position,
                                 kind == TransferKind::kSequential ? start : position);
                    });
@@ -283,7 +281,8 @@ void truncate_open_file(fuse_req_t request, uint64_t key, uint64_t size) {
   const Callback<void> truncate = [file, size, reply](const Status& status) {
     status ? file->truncate(size, reply) : reply(status);
   };
-  if (state.file_system.predict_attributes(handle.inode->path)) return truncate({});
+  if (state.file_system.predict_attributes(handle.inode->path) || handle.write_position.is_extension(size))
+    return truncate({});
   // Many programs empty their destination this way instead of with O_TRUNC.
   if (size == 0) {
     return inspect_open(request, handle.inode->path, O_CREAT | O_TRUNC,

@@ -5,6 +5,7 @@
 // check that the entry exists.
 #include <unistd.h>
 
+#include "vfs/fuse/caller_files.h"
 #include "vfs/fuse/request.h"
 
 namespace tgfs::fuse {
@@ -78,6 +79,26 @@ void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size
   fuse_reply_attr(request, &attributes, 0);
 }
 
+// A sparse copy seeks over its last hole, and extends the file only if fstat gives less than its position.
+void reply_unequal_sizes(fuse_req_t request, uint64_t key, const GroupSize& size) {
+  MountState& state = get_state(request);
+  inspect_positions(request, state.files.at(key).inode->path,
+                    [&state, request, key, size](const std::vector<uint64_t>& positions) {
+                      if (!state.files.contains(key)) return reply_status(request, make_error(ESTALE, ""));
+                      FileHandle& handle = state.files.at(key);
+                      // A write at the reported size is refused, which one at offset 0 must not be.
+                      const uint64_t min_size = std::max<uint64_t>(size.min_size, 1);
+                      const auto hole_end = std::ranges::find_if(positions, [&](uint64_t position) {
+                        return position > min_size && position <= size.size &&
+                               !handle.write_position.is_continuation(position);
+                      });
+                      if (hole_end == positions.end())
+                        return reply_attributes(request, *handle.inode, size.size);
+                      handle.write_position.record_hole(min_size, *hole_end);
+                      reply_attributes(request, *handle.inode, min_size);
+                    });
+}
+
 // A writer derives offsets from the size, so it gets that of the largest member: no write there overwrites
 // data. No signal interrupts the request, because no program repeats an fstat or lseek.
 void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
@@ -92,6 +113,8 @@ void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
         if (is_seek && !size.is_uniform && (handle.flags & O_APPEND) == 0)
           return reply_status(request, make_error(ESPIPE, ""));
         handle.write_position.record_size(size.size, size.is_uniform);
+        if (!size.is_uniform && (handle.flags & O_APPEND) == 0)
+          return reply_unequal_sizes(request, key, size);
         is_seek ? reply_seek_attributes(request, *handle.inode, size.size)
                 : reply_attributes(request, *handle.inode, size.size);
       });

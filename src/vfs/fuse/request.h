@@ -19,7 +19,6 @@ struct FileHandle {
   InodePointer inode;
   pid_t thread = 0;  // That opened it.
   WritePosition write_position;
-  bool has_call_appends = false;      // A write had RWF_APPEND.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.

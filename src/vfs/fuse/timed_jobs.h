@@ -15,6 +15,8 @@ class TimedJobs {
 
   // Runs `work` on a worker thread. Calls `on_done` once, when `work` has ended or after `timeout`.
   void run_job(std::function<void()> work, Duration timeout, std::function<void()> on_done);
+  // Whether a job could start now.
+  bool reserve_thread() { return workers_.reserve_thread().has_value(); }
 
  private:
   using Key = std::pair<TimePoint, uint64_t>;  // The deadline and a serial number.

@@ -8,11 +8,17 @@ namespace tgfs::fuse {
 
 uint64_t WritePosition::translate_offset(uint64_t offset) const {
   if (offset == position_) return write_end_;
+  if (hole_ && offset == hole_->first) return kAmbiguousOffset;
   const bool is_assumed_end = assumed_ends_ && offset > 0 && offset == assumed_ends_->second;
   return is_assumed_end || std::ranges::binary_search(line_ends_, offset) ? kAmbiguousOffset : offset;
 }
 
+bool WritePosition::is_continuation(uint64_t offset) const {
+  return offset == position_ || std::ranges::binary_search(line_ends_, offset);
+}
+
 void WritePosition::record_size(uint64_t size, bool is_uniform) {
+  hole_.reset();
   assumed_ends_.reset();
   if (!is_uniform) assumed_ends_.emplace(size, size);
 }
@@ -21,7 +27,12 @@ void WritePosition::record_append(uint64_t position, uint64_t size) {
   assumed_ends_ = {assumed_ends_ ? assumed_ends_->first : position, position + size};
 }
 
+bool WritePosition::is_extension(uint64_t size) const {
+  return hole_ && assumed_ends_ && size == hole_->second && size >= assumed_ends_->second;
+}
+
 std::optional<uint64_t> WritePosition::find_assumed_size(uint64_t offset) const {
+  if (hole_ && (offset == hole_->first || offset == hole_->second)) return hole_->first;
   if (!assumed_ends_ || offset == 0 || (offset != assumed_ends_->first && offset != assumed_ends_->second))
     return std::nullopt;
   return assumed_ends_->second;

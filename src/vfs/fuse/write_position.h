@@ -12,16 +12,20 @@ class WritePosition {
  public:
   // Returns the offset in the members' files of a write at the file position `offset`, or kAmbiguousOffset.
   uint64_t translate_offset(uint64_t offset) const;
-  // Whether a write at `offset` follows the previous one.
-  bool is_continuation(uint64_t offset) const { return offset > 0 && offset == position_; }
+  // Whether the latest read or write, rather than a seek, explains the file position `offset`.
+  bool is_continuation(uint64_t offset) const;
   // Makes a sequential write at the kernel's `position` continue at `write_end`.
   void record_write(uint64_t position, uint64_t write_end);
   void record_report_read(uint64_t offset, const ChunkedContent& content);
 
   // Records what the caller was told about the size of a group's members.
   void record_size(uint64_t size, bool is_uniform);
+  // Follows record_size if the caller, whose file position is `position`, was told `min_size` instead.
+  void record_hole(uint64_t min_size, uint64_t position) { hole_ = {min_size, position}; }
   // Records an append to a group, for which the kernel assumed that the members end at `position`.
   void record_append(uint64_t position, uint64_t size);
+  // Whether `size` is the position of record_hole, and no member was larger.
+  bool is_extension(uint64_t size) const;
   // Returns the size that each member must have if the caller has derived `offset` from the end of the files.
   std::optional<uint64_t> find_assumed_size(uint64_t offset) const;
 
@@ -31,6 +35,7 @@ class WritePosition {
   std::vector<uint64_t> line_ends_;  // Of the latest report read. A shell's `read` seeks back to one.
   // The end of the files that the caller may assume, before and after its appends, unless that is verified.
   std::optional<std::pair<uint64_t, uint64_t>> assumed_ends_;
+  std::optional<std::pair<uint64_t, uint64_t>> hole_;  // The arguments of record_hole.
 };
 
 }  // namespace tgfs::fuse

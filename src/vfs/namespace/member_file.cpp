@@ -145,7 +145,10 @@ class MemberFile final : public GeneratedFile {
     group_.get_service().read_file(group_.get_handle(), {.is_size = true},
                                    [on_done = std::move(on_done)](const Result<FileContent>& content) {
                                      on_done(content.map([](const FileContent& size) {
-                                       return GroupSize{parse_leading_number(size.bytes.view), !size.failure};
+                                       const std::string_view text = size.bytes.view;
+                                       return GroupSize{
+                                           parse_leading_number(text), !size.failure,
+                                           parse_leading_number(text.substr(text.find(' ') + 1))};
                                      }));
                                    });
   }

@@ -24,6 +24,7 @@ struct OpenSettings {
 struct GroupSize {
   uint64_t size = 0;       // Of the largest member.
   bool is_uniform = true;  // Every member is known to have it.
+  uint64_t min_size = 0;   // 0 if a member did not answer.
 };
 
 // Dropping the last reference releases the file's group. A pending operation holds a reference.

@@ -2,7 +2,6 @@
 # A program writes a line on the mount, the job appends one, and the program appends another with RWF_APPEND. All three
 # lines stay. With trigger=0 the first line is an RWF_APPEND write too.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
