@@ -7,6 +7,7 @@ still appends to the first.
 
 **Cause:** An unseen file counts only if it was modified after the current one.
 
-**Fix:** None. Birth times would give a false diagnostic for each compressed older file.
+**Fix:** A later birth time counts too, except for names such as LOG.2.gz, which would give a false diagnostic at each
+rotation. A file system without birth times keeps the limit.
 
 **Test:** `tests/cases/log_following/tail_misses_rotation_beside_late_writer.sh`

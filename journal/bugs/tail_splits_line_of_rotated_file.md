@@ -6,6 +6,7 @@
 
 **Cause:** The move to the new file ends the line.
 
-**Fix:** None. Waiting for the newline would delay the last line of a crashed writer by 10 minutes.
+**Fix:** The line waits while /proc shows a descriptor that can write to the file. A crashed writer's line thus still
+appears at once. A writer of another user or host is not visible.
 
 **Test:** `tests/cases/log_following/tail_splits_line_of_rotated_file.sh`

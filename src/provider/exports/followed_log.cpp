@@ -7,6 +7,7 @@
 
 #include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
+#include "provider/exports/log_writers.h"
 
 namespace tgfs {
 namespace {
@@ -62,6 +63,29 @@ bool is_rotated_name(std::string_view name, std::string_view log_name) {
          name.find(log_name.substr(index), index + 1) != std::string_view::npos;
 }
 
+// Returns nothing if the file system has no birth times. Blocks.
+std::optional<std::pair<int64_t, uint32_t>> read_birth_time(const InodePointer& inode) {
+  struct statx status {};
+  if (!inode || statx(inode->get_descriptor(), "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0)
+    return std::nullopt;
+  return std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+// Adds a newline to the unfinished line of `lines` if the file's writers have closed it.
+Status end_abandoned_line(FollowedLog::RotatedFile& file, LogLines& lines, Blocking blocking) {
+  if (file.writer_link.empty() || lines.get_whole_size() > 0) return {};
+  if (lines.text.empty() || is_writer_link(file.writer_link, *file.cursor.inode)) return {};
+  if (blocking == Blocking::kForbidden) return make_would_block_error();
+  file.writer_link = find_writer_link(*file.cursor.inode).value_or(file.writer_link);
+  if (is_writer_link(file.writer_link, *file.cursor.inode)) return {};
+  // The writer may have flushed its buffer between the read and its close.
+  const Result<struct stat> status = file.cursor.inode->read_status(blocking);
+  if (status && std::cmp_greater(status->st_size, lines.end.offset + lines.text.size())) return {};
+  lines.end_line();
+  return {};
+}
+
 // Puts the new lines of the rotated files before those of `batch`. They are read last, so a writer that has
 // moved to the new file has all its earlier lines among them.
 Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position& start, uint64_t max_size,
@@ -70,17 +94,23 @@ Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position&
   std::vector<FollowedLog::RotatedFile> kept_files;
   std::string text;
   FollowedLog::Position rotated_end = start;  // After `text` alone.
+  size_t later_file_count = batch.end.rotated_files.size();
   for (FollowedLog::RotatedFile file : batch.end.rotated_files) {
+    --later_file_count;
     const auto earlier = std::ranges::find(rotated_end.rotated_files, file.cursor.inode,
                                            [](const auto& other) { return other.cursor.inode; });
     const bool is_new = earlier == rotated_end.rotated_files.end();
-    const Result<LogLines> lines =
-        is_new ? LogLines{.end = file.cursor} : reader.read_lines(file.cursor, max_size);
+    Result<LogLines> lines = is_new ? LogLines{.end = file.cursor} : reader.read_lines(file.cursor, max_size);
     if (!lines && !is_unreadable(lines.error())) return forward_error(lines);
     // A rotated file with other content has been reused, for example for a copy of the log.
     if (!lines || lines->is_truncated) continue;
+    if (Status ended = end_abandoned_line(file, *lines, reader.get_blocking()); !ended) return ended;
+    const Result<struct stat> status = file.cursor.inode->read_status(reader.get_blocking());
+    const Duration timeout = status && status->st_nlink == 0 ? kRemovedFileTimeout : kRotatedFileTimeout;
+    const bool is_last_read = now - file.last_use_time >= timeout || later_file_count >= kMaxRotatedFileCount;
+    if (is_last_read && !lines->text.empty() && !lines->text.ends_with('\n')) lines->end_line();
     const size_t size = lines->get_whole_size();
-    if (size > 0) file = {lines->end, now};
+    if (size > 0) file = {lines->end, now, file.writer_link};
     const bool is_full = lines->has_more || batch.text.size() + text.size() + size > max_size + 1;
     if (!is_full || text.empty()) {
       text.append(lines->text, 0, size);
@@ -90,10 +120,7 @@ Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position&
       batch = {std::move(text), std::move(rotated_end), /*has_more=*/true};
       return {};
     }
-    const Result<struct stat> status = file.cursor.inode->read_status(reader.get_blocking());
-    const bool is_removed = status && status->st_nlink == 0;
-    if (now - file.last_use_time < (is_removed ? kRemovedFileTimeout : kRotatedFileTimeout))
-      kept_files.push_back(std::move(file));
+    if (now - file.last_use_time < timeout) kept_files.push_back(std::move(file));
   }
   kept_files.erase(kept_files.begin(),
                    kept_files.end() - std::min<ssize_t>(std::ssize(kept_files), kMaxRotatedFileCount));
@@ -242,7 +269,8 @@ Result<InodePointer> FollowedLog::find_successor(LogReader& reader) const {
   return nullptr;
 }
 
-// Whether a file with a name such as LOG.1 has lines newer than the cursor's file, and was never pinned.
+// Whether a file with a name such as LOG.1 is or has lines newer than the cursor's file, and was never
+// pinned.
 Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
   if (blocking == Blocking::kForbidden) return make_would_block_error();
   const Result<LocationPointer> location = resolve_path(blocking);
@@ -255,15 +283,32 @@ Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
   const auto has_rotated_name = [&](const dirent& item) {
     return is_rotated_name(item.d_name, (*location)->name);
   };
-  const auto make_key = [](const timespec& time) { return std::pair(time.tv_sec, time.tv_nsec); };
-  return nullptr != find_sibling(**location, has_rotated_name, [&](const InodePointer& inode) {
-           const auto is_known = std::bind_front(is_same_file, inode);
-           return inode->get_status().st_size > 0 &&
-                  make_key(inode->get_status().st_mtim) > make_key(*last_time) && !is_known(current_inode) &&
-                  std::ranges::none_of(successors_, is_known) &&
-                  std::ranges::none_of(position_->rotated_files, is_known,
-                                       [](const RotatedFile& file) { return file.cursor.inode; });
-         });
+  const auto is_unseen = [&](const InodePointer& inode) {
+    const auto is_known = std::bind_front(is_same_file, inode);
+    return inode->get_status().st_size > 0 && !is_known(current_inode) &&
+           std::ranges::none_of(successors_, is_known) &&
+           std::ranges::none_of(position_->rotated_files, is_known,
+                                [](const RotatedFile& file) { return file.cursor.inode; });
+  };
+  const auto has_later_lines = [&](const InodePointer& inode) {
+    const timespec& time = inode->get_status().st_mtim;
+    return std::tie(time.tv_sec, time.tv_nsec) > std::tie(last_time->tv_sec, last_time->tv_nsec) &&
+           is_unseen(inode);
+  };
+  if (find_sibling(**location, has_rotated_name, has_later_lines)) return true;
+  // A writer may still append to the cursor's file. A later birth time proves nothing for LOG.2.gz.
+  const auto birth_time = read_birth_time(current_inode);
+  const auto has_uncompressed_name = [&](const dirent& item) {
+    const std::filesystem::path name = item.d_name;
+    return has_rotated_name(item) &&
+           (name.extension() == std::filesystem::path((*location)->name).extension() ||
+            (std::isdigit(static_cast<unsigned char>(name.native().back())) != 0 &&
+             name.extension() != ".bz2" && name.extension() != ".lz4"));
+  };
+  const auto is_later_file = [&](const InodePointer& inode) {
+    return read_birth_time(inode) > birth_time && is_unseen(inode);
+  };
+  return birth_time && find_sibling(**location, has_uncompressed_name, is_later_file);
 }
 
 Status FollowedLog::move_to_successor(Position& position, const InodePointer& successor,
@@ -272,7 +317,6 @@ Status FollowedLog::move_to_successor(Position& position, const InodePointer& su
   const Result<bool> has_gap = has_unseen_rotation(blocking);
   if (!has_gap) return forward_error(has_gap);
   if (*has_gap) position.gaps.insert("rotation");
-  if (position.cursor.inode) files.push_back({position.cursor, Clock::now()});
   for (const InodePointer& inode : successors_) {
     // A file can get the path back.
     const auto known = std::ranges::find_if(files, std::bind_front(is_same_file, inode),
@@ -308,7 +352,12 @@ Result<FollowedLog::Batch> FollowedLog::read_current_file(uint64_t max_size, Log
   if (!status) batch.end.gaps.insert("unreadable");
   batch.has_more = true;
   if (batch.text.find('\n') != std::string::npos) return batch;
+  if (reader.get_blocking() == Blocking::kForbidden) return make_would_block_error();
+  // A writer with a block buffer will finish its line in the old file.
+  const std::string writer_link = batch.text.empty() ? "" : find_writer_link(*cursor.inode).value_or("");
+  if (!writer_link.empty()) batch.text.clear();
   cursor.skip_bytes(batch.text);
+  if (cursor.inode) batch.end.rotated_files.push_back({cursor, Clock::now(), writer_link});
   if (status = move_to_successor(batch.end, *successor, reader.get_blocking()); !status)
     return forward_error(status);
   if (!batch.text.empty()) {

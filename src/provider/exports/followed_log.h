@@ -25,6 +25,7 @@ class FollowedLog {
   struct RotatedFile {
     LogCursor cursor;
     TimePoint last_use_time;
+    std::string writer_link;  // From find_writer_link, if the file had an unfinished line at its rotation.
   };
 
   struct Position {

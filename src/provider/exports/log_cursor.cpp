@@ -15,6 +15,11 @@ void LogCursor::skip_bytes(std::string_view bytes) {
   fingerprint.erase(0, fingerprint.size() - std::min(fingerprint.size(), kFingerprintBytes));
 }
 
+void LogLines::end_line() {
+  end.skip_bytes(std::string_view(text).substr(get_whole_size()));
+  text += '\n';
+}
+
 Result<FileReader*> LogReader::open_reader(const InodePointer& inode) {
   if (const auto position = readers_.find(inode); position != readers_.end()) return &position->second;
   Result<FileReader> reader = FileReader::open_inode(*inode, blocking_);
@@ -63,8 +68,7 @@ Result<LogLines> LogReader::read_lines(const LogCursor& cursor, uint64_t max_siz
   const size_t length = lines.get_whole_size();
   if (lines.has_more && length == 0) {  // A line longer than a batch is split.
     if (max_size < kMaxBatchBytes) return make_error(ENOBUFS, "a line exceeds max_size {}", max_size);
-    lines.end.skip_bytes(lines.text);
-    lines.text += '\n';
+    lines.end_line();
     return lines;
   }
   lines.end.skip_bytes(std::string_view(lines.text).substr(0, length));

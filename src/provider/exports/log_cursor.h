@@ -26,6 +26,8 @@ struct LogLines {
   bool is_truncated = false;  // The file was truncated, so `text` is from its start.
 
   size_t get_whole_size() const { return text.rfind('\n') + 1; }
+  // Makes the unterminated line a whole one.
+  void end_line();
 };
 
 // Serves one call. It opens each file once, so that it sees one version of a pseudo file.

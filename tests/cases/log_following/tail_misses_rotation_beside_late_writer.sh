@@ -1,7 +1,6 @@
 #!/bin/bash
 # A log is rotated twice while its node server is down, and one writer still appends to the first file. `tgfs tail -f`
 # prints the second file's line or reports the gap. With trigger=0 there is no such writer.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
