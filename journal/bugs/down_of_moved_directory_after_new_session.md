@@ -7,6 +7,7 @@ crashed session resumes nothing, and says so.
 
 **Cause:** Both sessions have the same tag, so the moved directory counts as a copy.
 
-**Fix:** None. With that tag, `down` would end the new session's daemons.
+**Fix:** A daemon's tag includes its host, so `down` also uses the shared tag on each host that the new session lacks.
+On the other hosts, the new session has taken over the stops.
 
 **Test:** `tests/cases/recovery/down_of_moved_directory_after_new_session.sh`

@@ -47,6 +47,10 @@ LaunchRecord load_launch_record(const SessionDirectory& session) {
       .value_or(LaunchRecord{});
 }
 
+Result<SessionDirectory> open_original_directory(const SessionDirectory& session) {
+  return SessionDirectory::open(get_tag_path(load_launch_record(session).session_tag));
+}
+
 std::string get_launch_tag(const SessionDirectory& session) {
   return resolve_saved_tag(session, &LaunchRecord::session_tag);
 }

@@ -22,6 +22,8 @@ struct LaunchRecord {
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record);
 // Returns an empty record if none is saved.
 LaunchRecord load_launch_record(const SessionDirectory& session);
+// Opens the directory that now has the path at which `session` was launched.
+Result<SessionDirectory> open_original_directory(const SessionDirectory& session);
 
 // Returns the tag with which the node servers were launched. It differs from get_session_tag on another host
 // and after a move of the directory.

@@ -116,6 +116,37 @@ Duration load_launch_timeout(const SessionDirectory& session) {
                             std::chrono::seconds(parse_unsigned<uint32_t>(text).value_or(0)));
 }
 
+Result<MessagesByName> stop_tagged_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                           const std::string& tag, HostList hosts, bool should_resume,
+                                           bool has_unconfirmed_node) {
+  AgentRequest request{.should_stop = true,
+                       .should_resume = should_resume,
+                       .session_tag = tag,
+                       .remote = plan.remote,
+                       .fan_out = plan.fan_out,
+                       .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
+                       .delegated_hosts = std::move(hosts)};
+  MessagesByName errors;
+  for (const std::string& host : request.delegated_hosts) errors[host] = "no report";
+  const ReportHandler on_report = [&](const HostReport& report) {
+    errors[report.host] = report.error;
+    if (report.was_reached && report.error.empty()) errors.erase(report.host);
+  };
+  Status status = run_agents(session, plan.kind, request, on_report);
+  // After an upgrade, the saved path has the previous release or none. This release finds its daemons too.
+  if (status && request.remote.tgfs_path != get_tgfs_path()) {
+    request.remote.tgfs_path = get_tgfs_path();
+    std::erase_if(request.delegated_hosts, [&](const std::string& host) {
+      return !errors.contains(host) || !is_remote_program_error(errors[host]);
+    });
+    status = run_agents(session, plan.kind, request, [&](HostReport report) {
+      if (!report.error.empty()) report.error = errors[report.host];
+      on_report(report);
+    });
+  }
+  return status.map([&] { return errors; });
+}
+
 }  // namespace
 
 bool is_launch_finished(const SessionDirectory& session) {
@@ -151,32 +182,24 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
 
 Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                            HostList hosts, bool should_resume, bool has_unconfirmed_node) {
-  AgentRequest request{.should_stop = true,
-                       .should_resume = should_resume,
-                       .session_tag = get_agent_tag(session),
-                       .remote = plan.remote,
-                       .fan_out = plan.fan_out,
-                       .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
-                       .delegated_hosts = std::move(hosts)};
-  MessagesByName errors;
-  for (const std::string& host : request.delegated_hosts) errors[host] = "no report";
-  const ReportHandler on_report = [&](const HostReport& report) {
-    errors[report.host] = report.error;
-    if (report.was_reached && report.error.empty()) errors.erase(report.host);
-  };
-  Status status = run_agents(session, plan.kind, request, on_report);
-  // After an upgrade, the saved path has the previous release or none. This release finds its daemons too.
-  if (status && request.remote.tgfs_path != get_tgfs_path()) {
-    request.remote.tgfs_path = get_tgfs_path();
-    std::erase_if(request.delegated_hosts, [&](const std::string& host) {
-      return !errors.contains(host) || !is_remote_program_error(errors[host]);
-    });
-    status = run_agents(session, plan.kind, request, [&](HostReport report) {
-      if (!report.error.empty()) report.error = errors[report.host];
-      on_report(report);
-    });
-  }
-  return status.map([&] { return errors; });
+  const std::string tag = get_agent_tag(session);
+  Result<MessagesByName> errors =
+      stop_tagged_daemons(session, plan, tag, hosts, should_resume, has_unconfirmed_node);
+  const std::string saved_tag = load_launch_record(session).agent_tag;
+  if (!errors || saved_tag.empty() || saved_tag == tag) return errors;
+  // The session at this directory's original path has taken over `saved_tag`, but only on its own hosts.
+  const std::optional<LaunchPlan> other_plan =
+      open_original_directory(session).map(load_plan).value_or(std::nullopt);
+  if (!other_plan) return errors;
+  const std::set<std::string> other_hosts(other_plan->hosts.begin(), other_plan->hosts.end());
+  std::erase_if(
+      hosts, [&](const std::string& host) { return other_hosts.contains(host) || errors->contains(host); });
+  if (hosts.empty()) return errors;
+  return stop_tagged_daemons(session, plan, saved_tag, std::move(hosts), should_resume, has_unconfirmed_node)
+      .map([&](MessagesByName later_errors) {
+        later_errors.merge(*errors);
+        return later_errors;
+      });
 }
 
 }  // namespace tgfs

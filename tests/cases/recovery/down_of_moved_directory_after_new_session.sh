@@ -1,7 +1,6 @@
 #!/bin/bash
 # A session crashes with a stopped rank on n1, and its directory is moved aside. A new session on n2 starts at the old
 # path. `tgfs down` in the moved directory resumes the rank. With trigger=0 the new session has another path.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host
@@ -16,3 +15,5 @@ mv "$TGFS_SESSION" moved
 start_session --hosts n2 --network 127.0.0.0/8
 run_tgfs down --session moved
 expect_equal "state of the rank after down with status $exit_status" S "$(get_states "${rank_pids[0]}")"
+run_tgfs status
+expect_status 0
