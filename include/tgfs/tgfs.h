@@ -9,8 +9,8 @@
  *
  * Threads may share a session, whose calls then run one at a time, in order. A call that waits for the others
  * for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its `timeout` starts when its
- * turn comes. tgfs_close, and a read of a file that was written, always wait. A file is used by one thread at
- * a time. */
+ * turn comes. A read of a file that was written always waits, and so may tgfs_close, unless the file is
+ * read-only. A file is used by one thread at a time. */
 #ifndef TGFS_TGFS_H
 #define TGFS_TGFS_H
 

@@ -7,6 +7,7 @@ call.
 
 **Cause:** A close takes its turn without a deadline, because its file would otherwise stay open.
 
-**Fix:** None. A close that the next call sends could not report its own failure.
+**Fix:** A close without an effect on the members, which has no failure to report, is left for the running call's
+thread to send.
 
 **Test:** `tests/cases/deadlines/close_waits_for_other_thread.sh`

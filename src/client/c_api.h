@@ -15,6 +15,7 @@ struct tgfs_file {
   tgfs::client_protocol::FileId id = 0;
   tgfs::Duration timeout{};
   bool is_select_file = false;  // Its timeout is that of the selection written to it.
+  bool is_read_only = false;
   bool is_complete = true;
   bool has_written = false;
   bool has_unsent_write = false;

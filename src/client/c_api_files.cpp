@@ -38,8 +38,9 @@ tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
     if (!id) return forward_error(id);
     auto* file = new tgfs_file{session->connection, *id, timeout,
                                text.starts_with("groups/") && text.ends_with("/select")};
-    file->has_deferred_work = !file->is_select_file && !text.ends_with("/ctl") &&
-                              (flags & O_ACCMODE) != O_RDONLY && (flags & (O_TRUNC | O_CREAT)) != 0;
+    file->is_read_only = (flags & O_ACCMODE) == O_RDONLY;
+    file->has_deferred_work = !file->is_select_file && !text.ends_with("/ctl") && !file->is_read_only &&
+                              (flags & (O_TRUNC | O_CREAT)) != 0;
     return file;
   });
 }
@@ -103,8 +104,12 @@ int tgfs_close(tgfs_file* file) {
   if (file == nullptr) return 0;
   return run_api_call(-1, {}, [&]() -> Result<int> {
     const std::unique_ptr<tgfs_file> owner(file);
-    const auto reply = file->connection->send_request(
-        protocol::CloseRequest{file->id, !file->has_unsent_write}, file->timeout);
+    const protocol::CloseRequest request{file->id, !file->has_unsent_write};
+    // Such a close has no effect on the members, and no failure to report.
+    if ((file->is_read_only || !request.should_finish) &&
+        file->connection->defer_close(request, file->timeout))
+      return 0;
+    const auto reply = file->connection->send_request(request, file->timeout);
     // The end of a connection has closed its files already, without their deferred work.
     if (!reply && (reply.error().code != ENOTCONN || (file->has_deferred_work && !file->has_unsent_write)))
       return forward_error(reply);

@@ -35,10 +35,23 @@ Result<Connection::Turn> Connection::take_turn(TimePoint deadline) {
   }
   lock.unlock();
   return Turn(this, [this](void* /*connection*/) {
-    const std::scoped_lock end_lock(mutex_);
+    std::unique_lock end_lock(mutex_);
+    for (; !deferred_closes_.empty(); deferred_closes_.pop_front()) {
+      const auto& [frame, timeout] = deferred_closes_.front();
+      end_lock.unlock();
+      std::ignore = exchange_frames(frame, timeout, /*part_count=*/1, {});
+      end_lock.lock();
+    }
     turns_.pop_front();
     if (!turns_.empty()) turns_.front().notify_one();
   });
+}
+
+bool Connection::defer_close(const client_protocol::CloseRequest& request, Duration timeout) {
+  const std::scoped_lock lock(mutex_);
+  if (turns_.empty()) return false;
+  deferred_closes_.emplace_back(client_protocol::encode_frame(client_protocol::Request(request)), timeout);
+  return true;
 }
 
 // Only a probe that the front end does not answer is evidence.

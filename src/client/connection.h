@@ -56,6 +56,10 @@ class Connection {
     return std::get<typename Request::Reply>(std::move(*body));
   }
 
+  // If another thread's call is running, leaves `request` for that thread to send next, and returns true.
+  // Nobody sees the reply.
+  bool defer_close(const client_protocol::CloseRequest& request, Duration timeout);
+
   // Waits until the front end closes the connection.
   Status wait_until_closed(Duration timeout);
   void close();
@@ -75,8 +79,9 @@ class Connection {
   Status receive_bytes(std::span<char> buffer);
   Status wait_for_event(short event);
 
-  std::mutex mutex_;                          // Guards `turns_`.
-  std::list<std::condition_variable> turns_;  // The first is that of the running call.
+  std::mutex mutex_;                                             // Guards `turns_` and `deferred_closes_`.
+  std::list<std::condition_variable> turns_;                     // The first is that of the running call.
+  std::list<std::pair<std::string, Duration>> deferred_closes_;  // Each frame and its timeout.
   FileDescriptor socket_;
   std::atomic<bool> is_closed_ = false;
   pid_t front_end_pid_;

@@ -3,7 +3,6 @@
 # with a timeout of 300 ms, which is what `Session.read` runs, ends within 2.5 s. With trigger=0 the export is healthy.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote local
