@@ -6,7 +6,7 @@
 
 **Cause.** Daemons kept idle processes with the old file.
 
-**Fix.** Each request compares the file's inode and time, at the cost of one `stat`. A rebuild during a read can
-still mix builds: hosts may have different builds on purpose, so states cannot name one.
+**Fix.** Each request compares the file's inode and time, at the cost of one `stat`. A rebuild during a read has
+[its own fix](plugin_replaced_during_read.md).
 
 **Test.** `tests/cases/filters/rebuilt_plugin_mixes_versions.sh`.

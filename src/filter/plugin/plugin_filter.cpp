@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/common/text.h"
 #include "filter/builtin/class_state.h"
@@ -12,6 +13,31 @@
 
 namespace tgfs {
 namespace {
+
+constexpr size_t kMaxBuildCount = 16;
+
+struct PluginState {
+  std::vector<PluginBuild> builds;  // Those that have produced it.
+  std::string_view bytes;
+
+  TGFS_FIELDS(builds, bytes)
+};
+
+// An empty state stays empty, because no plug-in merges it.
+std::string encode_state(const BuildReply& reply, std::set<PluginBuild> builds = {}) {
+  builds.insert(reply.build);
+  while (builds.size() > kMaxBuildCount) builds.erase(builds.begin());
+  return reply.output.empty() ? "" : encode_value(PluginState{{builds.begin(), builds.end()}, reply.output});
+}
+
+// Returns the plug-in's own bytes, and adds to `builds`.
+Result<std::string_view> decode_state(std::string_view encoded, std::set<PluginBuild>& builds) {
+  if (encoded.empty()) return encoded;
+  return decode_value<PluginState>(encoded).map([&](const PluginState& state) {
+    builds.insert(state.builds.begin(), state.builds.end());
+    return state.bytes;
+  });
+}
 
 class PluginFilter final : public Filter {
  public:
@@ -29,14 +55,39 @@ class PluginFilter final : public Filter {
     for (const auto& [index, error] : reply->member_errors) {
       if (index < members.size()) members[index] = add_plugin_name(error);
     }
-    return std::move(reply->output);
+    return encode_state(*reply);
   }
 
   Result<std::string> merge_states(std::span<const std::string_view> states) override {
     if (states.size() == 1) return std::string(states[0]);
-    auto reply = send_request(PluginMergeRequest{{states.begin(), states.end()}});
+    PluginMergeRequest request;
+    std::set<PluginBuild> builds;
+    for (const std::string_view state : states) {
+      const auto bytes = decode_state(state, builds);
+      if (!bytes) return forward_error(bytes);
+      request.states.push_back(*bytes);
+    }
+    auto reply = send_request(std::move(request));
     if (!reply) return forward_error(reply);
-    return std::move(reply->output);
+    return encode_state(*reply, std::move(builds));
+  }
+
+  // `replacement_count` is the number of this host's replaced builds at the start of the read.
+  Result<BuildReply> render_state(std::string_view state, Format format, size_t replacement_count) {
+    std::set<PluginBuild> builds;
+    auto reply = decode_state(state, builds).and_then([&](std::string_view bytes) {
+      return send_request(PluginRenderRequest{bytes, format});
+    });
+    if (!reply) return reply;
+    builds.erase(reply->build);
+    // Hosts may have different builds on purpose, so only a replacement makes them an error.
+    const std::vector<PluginBuild> replaced_builds = host_->list_replaced_builds();
+    const auto is_replaced = [&](const PluginBuild& build) {
+      return std::ranges::count(replaced_builds, build) != 0 ||
+             (replaced_builds.size() != replacement_count && build.machine == reply->build.machine);
+    };
+    if (std::ranges::any_of(builds, is_replaced)) return add_plugin_name(make_replacement_error().value());
+    return reply;
   }
 
   std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) override;
@@ -56,7 +107,7 @@ class PluginFilter final : public Filter {
     return {};
   }
 
-  Result<PluginReply> send_request(PluginRequest::Body body) {
+  Result<BuildReply> send_request(PluginRequest::Body body) {
     if (const Status status = check_options(); !status) return forward_error(status);
     auto reply = host_->send_request({spec_, std::move(body)});
     if (!reply) return add_plugin_name(reply.error());
@@ -95,8 +146,9 @@ Result<std::string> insert_member_names(const PluginReply& reply, const MemberTa
 
 class PluginCollector final : public Collector {
  public:
-  PluginCollector(PluginFilter& filter, const MemberTable& members, uint64_t max_bytes)
-      : filter_(filter), members_(members), max_bytes_(max_bytes) {}
+  PluginCollector(PluginFilter& filter, const MemberTable& members, uint64_t max_bytes,
+                  size_t replacement_count)
+      : filter_(filter), members_(members), max_bytes_(max_bytes), replacement_count_(replacement_count) {}
 
   Status add_state(std::string_view state) override {
     if (state_.empty() || state.empty()) {
@@ -108,7 +160,7 @@ class PluginCollector final : public Collector {
   }
 
   Result<Chunks> render(Format format) override {
-    const auto reply = filter_.send_request(PluginRenderRequest{state_, format});
+    const auto reply = filter_.render_state(state_, format, replacement_count_);
     if (!reply) return forward_error(reply);
     auto chunks = format_result(*reply, format);
     if (!chunks) return filter_.add_plugin_name(chunks.error());
@@ -139,11 +191,12 @@ class PluginCollector final : public Collector {
   PluginFilter& filter_;
   const MemberTable& members_;
   uint64_t max_bytes_;
+  size_t replacement_count_;
   std::string state_;
 };
 
 std::unique_ptr<Collector> PluginFilter::create_collector(const MemberTable& members, uint64_t max_bytes) {
-  return std::make_unique<PluginCollector>(*this, members, max_bytes);
+  return std::make_unique<PluginCollector>(*this, members, max_bytes, host_->list_replaced_builds().size());
 }
 
 }  // namespace
