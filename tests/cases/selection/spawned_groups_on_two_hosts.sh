@@ -4,7 +4,6 @@
 # user: root
 # conda: mpich=5
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DSPAWNS_MONITOR=$trigger -I"$CASE_CONDA_PREFIX/include" -L"$CASE_CONDA_PREFIX/lib" \

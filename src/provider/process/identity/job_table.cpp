@@ -7,9 +7,8 @@ namespace {
 
 // MPICH gives a group of MPI_Comm_spawn no variable of its own, and one proxy may start several. It starts a
 // group's ranks in ascending order, so a rank that is not above its predecessor begins the next group.
-// Hosts that run different groups may number them differently. The jobs are then partial, never mixed
-// unnoticed: all ranks of the oldest group get one number, so any other rank with it is a duplicate.
-void name_spawned_groups(std::vector<Task>& tasks, const JobTable& previous) {
+// Hosts that run different groups count differently, so the launcher's own number has precedence.
+void name_spawned_groups(const ProcessTree& tree, std::vector<Task>& tasks, const JobTable& previous) {
   struct LastGroup {
     uint32_t number = 0;
     const Task* last_task = nullptr;
@@ -31,6 +30,9 @@ void name_spawned_groups(std::vector<Task>& tasks, const JobTable& previous) {
     for (const auto& [name, job] : previous) {
       if (name.starts_with(prefix) && job.root_keys.contains(task.root->get_key()))
         group.number = static_cast<uint32_t>(parse_leading_number(name.substr(prefix.size())));
+    }
+    for (const pid_t pid : task.member_pids) {
+      if (const uint32_t number = tree.find_process(pid)->spawned_group_number) group.number = number;
     }
     group.last_task = &task;
     task.claim.job_name = task.claim.short_name = prefix + std::to_string(group.number);
@@ -91,7 +93,7 @@ void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
 JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
   std::vector<Task> tasks = find_tasks(tree);
   std::erase_if(tasks, [](const Task& task) { return task.is_superseded || task.root->stat.is_zombie(); });
-  name_spawned_groups(tasks, previous);
+  name_spawned_groups(tree, tasks, previous);
   separate_network_namespaces(tasks);
   std::map<std::string_view, std::vector<const Task*>> tasks_by_job;
   for (const Task& task : tasks) tasks_by_job[task.claim.job_name].push_back(&task);

@@ -7,6 +7,7 @@
 #include "provider/process/capture/remote_memory.h"
 #include "provider/process/identity/child_wait.h"
 #include "provider/process/identity/loader_state.h"
+#include "provider/process/identity/spawned_group.h"
 #include "provider/process/polling.h"
 
 namespace tgfs::process {
@@ -179,10 +180,14 @@ class ProcessProbe {
     if (file) memory_.emplace(std::move(*file));
     if (Status status = memory_ ? read_added_claims(*memory_) : Status(); !status || !info_.has_claims())
       return status;
-    // Loading a library changes the size of the address space.
-    if (info_.library == CommunicationLibrary::kNone &&
-        std::exchange(info_.searched_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes)
-      find_communication_library();
+    // Loading a library changes the size of the address space, and so does MPI_Init.
+    if (std::exchange(info_.searched_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes) {
+      if (info_.library == CommunicationLibrary::kNone) find_communication_library();
+      if (memory_ && info_.library != CommunicationLibrary::kNone && info_.lacks_spawned_group_number()) {
+        info_.spawned_group_number =
+            read_spawned_group_number(*memory_, get_loader_state(*memory_), read_file("maps").value_or(""));
+      }
+    }
     info_.child_wait = read_child_wait(process_, thread_id_, info_, memory_ ? &*memory_ : nullptr);
     return {};
   }

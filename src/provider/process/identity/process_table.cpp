@@ -190,7 +190,7 @@ void ProcessTable::set_ranks(const ProcessTree& tree, const std::map<pid_t, Proc
     const bool is_leaf = tree.get_children(pid).empty();
     if (is_leaf || rank.library != CommunicationLibrary::kNone) entry.polling = Polling::kBackoff;
     // The child of a vfork has its parent's address space, which its exec does not release.
-    if (is_leaf && rank.added_claims.empty() && !rank.stat.is_forked &&
+    if (is_leaf && rank.added_claims.empty() && !rank.stat.is_forked && !rank.lacks_spawned_group_number() &&
         (parent == nullptr || !parent->has_claims()))
       entry.polling = Polling::kOnDemand;
   }

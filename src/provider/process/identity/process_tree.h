@@ -61,9 +61,13 @@ struct ProcessInfo {
   uint64_t environ_address = 0;              // Of libc's `environ`; 0 if unknown.
   std::vector<uint64_t> variable_addresses;  // The array that `environ` pointed to.
   uint64_t searched_virtual_bytes = 0;       // `stat.virtual_bytes` at the last search for `library`.
+  uint32_t spawned_group_number = 0;         // 0 if unknown.
 
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
+  bool lacks_spawned_group_number() const {
+    return spawned_group_number == 0 && !initial_claims.empty() && initial_claims.front().is_spawned;
+  }
   bool is_not_dumpable() const { return access == Access::kNotDumpable || access == Access::kHidden; }
   // Whether an exec or an exit has released `address_space`. Takes no lock of the process.
   bool is_address_space_released() const;

@@ -1,0 +1,65 @@
+#include "provider/process/identity/spawned_group.h"
+
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <set>
+
+#include "provider/process/capture/memory_map.h"
+#include "provider/process/procfs.h"
+
+namespace tgfs::process {
+namespace {
+
+constexpr uint64_t kMaxDataBytes = 16 << 20;
+const re2::LazyRE2 kLibraryName{R"(libmpi(ch)?\.so.*)"};
+// The key-value space of a group is named after the PID of mpiexec and the group's number.
+const re2::LazyRE2 kSpaceName{R"(^kvs_\d+_(\d+)_\d+_)"};
+
+// Returns the words of the library's static data that point to the heap.
+std::set<uint64_t> list_heap_pointers(unwind::Memory& memory, uint64_t load_bias, std::string_view maps) {
+  const auto image = unwind::read_elf_image(memory, load_bias);
+  if (!image) return {};
+  std::vector<Mapping> heaps = parse_mappings(maps);
+  std::erase_if(heaps,
+                [](const Mapping& mapping) { return !mapping.path.empty() && mapping.path != "[heap]"; });
+  std::set<uint64_t> pointers;
+  std::vector<uint64_t> words(8192);
+  for (const Elf64_Phdr& segment : image->segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+    const uint64_t start = (load_bias + segment.p_vaddr) & -sizeof(uint64_t);
+    const uint64_t size = std::min(segment.p_memsz, kMaxDataBytes);
+    const auto buffer = std::as_writable_bytes(std::span(words));
+    for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+      const size_t read_size =
+          memory.read_bytes(start + offset, buffer.first(std::min(buffer.size(), size - offset)));
+      for (const uint64_t word : std::span(words).first(read_size / sizeof(uint64_t))) {
+        const auto heap = word == 0 ? heaps.end() : std::ranges::upper_bound(heaps, word, {}, &Mapping::end);
+        if (heap != heaps.end() && heap->start <= word &&
+            image->find_loaded_segment(word - load_bias) == nullptr)
+          pointers.insert(word);
+      }
+    }
+  }
+  return pointers;
+}
+
+}  // namespace
+
+// A stripped library has no symbol for its pointer to the name. Other groups' names are in its static data
+// itself.
+uint32_t read_spawned_group_number(unwind::Memory& memory, const LoaderState& loader_state,
+                                   std::string_view maps) {
+  const auto load_bias = loader_state.find_library(
+      [](std::string_view path) { return RE2::FullMatch(get_file_name(path), *kLibraryName); });
+  if (!load_bias) return 0;
+  std::set<uint32_t> numbers;
+  for (const uint64_t pointer : list_heap_pointers(memory, *load_bias, maps)) {
+    std::string text(40, '\0');
+    memory.read_bytes(pointer, std::as_writable_bytes(std::span(text)));
+    if (uint32_t number = 0; RE2::PartialMatch(text, *kSpaceName, &number)) numbers.insert(number);
+  }
+  return numbers.size() == 1 ? *numbers.begin() : 0;
+}
+
+}  // namespace tgfs::process
