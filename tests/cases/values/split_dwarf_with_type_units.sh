@@ -2,7 +2,6 @@
 # A program is built with `g++ -g -gsplit-dwarf -fdebug-types-section`. Its globals can be read, at the latest
 # by a second read. With trigger=0 the build has no type units.
 # packages: g++
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 options=(-g -gsplit-dwarf)
