@@ -2,10 +2,12 @@
 
 **Found by** an independent tester (a model), on 1bb13fe.
 
-**Symptom.** A global that gold's `--gc-sections` removed shows bytes of the ELF header.
+**Symptom.** A global that gold's `--gc-sections` removed showed bytes of the ELF header or of another variable.
 
 **Cause.** gold keeps its offset in the discarded section as its address.
 
-**Fix.** None. Not attempted yet: the address would have to be checked against the symbol table.
+**Fix.** In a file of gold, the address is checked against the symbol table. The global is optimized out if no symbol
+contains it, or if only another name's does and its unit has a discarded section. Cost: one pass over `.symtab` for each
+name. A file linked with `-x`, and a function's static variables, are not checked completely.
 
-**Test.** `tests/cases/values/global_removed_by_gold.sh`, an expected failure.
+**Test.** `tests/cases/values/global_removed_by_gold.sh` and `gold_offset_equals_other_global.sh`.

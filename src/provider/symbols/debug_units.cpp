@@ -1,5 +1,6 @@
 #include "provider/symbols/debug_units.h"
 
+#include "provider/symbols/discarded_variables.h"
 #include "provider/symbols/entries.h"
 #include "provider/symbols/reader_process.h"
 
@@ -57,7 +58,8 @@ class DebugUnits::Table final : public FileTable {
   void add_file(const ElfFilePointer& file, std::vector<std::unique_ptr<SectionReader>>& readers) {
     files_.push_back({file});
     for (const Section& section : file->get_sections()) {
-      auto reader = section.name.starts_with(".debug_") ? open_section(file, section) : nullptr;
+      const bool is_needed = section.name.starts_with(".debug_") || is_gold_symbol_section(*file, section);
+      auto reader = is_needed ? open_section(file, section) : nullptr;
       if (!reader) continue;
       readers.push_back(std::move(reader));
       files_.back().section_names.push_back(section.name);

@@ -12,7 +12,8 @@ class DebugUnits {
   // `files` are none, or the debug file, which its supplementary file may follow.
   DebugUnits(std::vector<std::unique_ptr<DwarfFile>> files, uint64_t entry_address);
 
-  // Null if there is no debug information.
+  // Each is null if there is no debug information.
+  const DwarfFile* get_file() const { return files_.empty() ? nullptr : files_.front().get(); }
   Dwarf* get_handle() const { return files_.empty() ? nullptr : files_.front()->get_handle(); }
   // Returns the unit that contains the link-time `address`.
   std::optional<Dwarf_Die> find_unit(uint64_t address);

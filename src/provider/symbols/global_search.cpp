@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/common/lines.h"
+#include "provider/symbols/discarded_variables.h"
 #include "provider/symbols/member_lookup.h"
 #include "provider/symbols/variable_entries.h"
 
@@ -131,7 +132,7 @@ class GlobalSearch {
  private:
   void add_variable(Dwarf_Die entry, Names member_names) {
     add_members(
-        {entry, read_location(entry, nullptr, 0)}, member_names,
+        {entry, index_.locate_variable(entry)}, member_names,
         {.symbol = std::string(find_symbol_name(entry)), .hiding_symbol = make_external_symbol(entry)});
   }
 
@@ -177,7 +178,8 @@ class GlobalSearch {
 
 }  // namespace
 
-GlobalIndex::GlobalIndex(Dwarf* dwarf) {
+GlobalIndex::GlobalIndex(const DwarfFile* file) : file_(file) {
+  Dwarf* dwarf = file != nullptr ? file->get_handle() : nullptr;
   Dwarf_Die unit;
   for (Dwarf_CU* current = nullptr;
        dwarf_get_units(dwarf, current, &current, nullptr, nullptr, &unit, nullptr) == 0;) {
@@ -190,6 +192,10 @@ GlobalIndex::GlobalIndex(Dwarf* dwarf) {
         dwarf_tag(&unit) == DW_TAG_partial_unit)
       cpp_units_.push_back(unit);
   }
+}
+
+VariableLocation GlobalIndex::locate_variable(Dwarf_Die entry) const {
+  return is_discarded_variable(*file_, entry) ? VariableLocation() : read_location(entry, nullptr, 0);
 }
 
 std::vector<Dwarf_Die> GlobalIndex::find_candidates(std::string_view name) const {

@@ -1,6 +1,7 @@
 // The search for a global variable in the debug information of one file.
 #pragma once
 
+#include "provider/symbols/dwarf_file.h"
 #include "provider/symbols/variable.h"
 
 namespace tgfs::symbols {
@@ -9,8 +10,10 @@ namespace tgfs::symbols {
 // common in files, so building this one visits the outer entries of every unit.
 class GlobalIndex {
  public:
-  explicit GlobalIndex(Dwarf* dwarf);
+  // `file` may be null.
+  explicit GlobalIndex(const DwarfFile* file);
 
+  VariableLocation locate_variable(Dwarf_Die entry) const;
   std::vector<Dwarf_Die> find_candidates(std::string_view name) const;
   // A constant member of a class may have only its declaration, which is not indexed.
   const std::vector<Dwarf_Die>& get_cpp_units() const { return cpp_units_; }
@@ -18,6 +21,7 @@ class GlobalIndex {
  private:
   void add_scope(Dwarf_Die scope, bool has_common_blocks, int depth);
 
+  const DwarfFile* file_;
   std::vector<std::pair<uint64_t, Dwarf_Die>> entries_;
   std::vector<Dwarf_Die> cpp_units_;
 };

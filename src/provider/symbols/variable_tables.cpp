@@ -112,7 +112,7 @@ LoadedTable load_frame_variable_table(DebugFileSearch& search) {
 LoadedTable load_global_variable_table(DebugFileSearch& search) {
   return DebugUnits::load_table(
       search, [index = std::optional<GlobalIndex>()](DebugUnits& units, std::string_view path) mutable {
-        if (!index) index.emplace(units.get_handle());
+        if (!index) index.emplace(units.get_file());
         return encode_value(find_definitions(*index, path));
       });
 }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # gold's --gc-sections has removed the unused globals of one source file. Each reads as its initial value, as a mark or
 # as an error, and never as bytes of the ELF header. With trigger=0 the linker is the default one.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 linker=bfd

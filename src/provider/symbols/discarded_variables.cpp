@@ -1,0 +1,64 @@
+#include "provider/symbols/discarded_variables.h"
+
+#include <dwarf.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "provider/symbols/entries.h"
+#include "provider/symbols/variable_entries.h"
+
+namespace tgfs::symbols {
+namespace {
+
+// Whether a variable below `scope` is the first of a discarded section, and therefore has the address 0.
+bool has_discarded_section(Dwarf_Die scope, int depth = 0) {
+  return depth < kMaxEntryDepth && std::ranges::any_of(list_children(scope), [depth](Dwarf_Die child) {
+           if (dwarf_tag(&child) != DW_TAG_variable) return has_discarded_section(child, depth + 1);
+           Dwarf_Attribute attribute;
+           Dwarf_Op* first = nullptr;
+           size_t count = 0;
+           return dwarf_getlocation(dwarf_attr(&child, DW_AT_location, &attribute), &first, &count) == 0 &&
+                  count > 0 && read_location(child, nullptr, 0).kind == VariableLocation::Kind::kOptimizedOut;
+         });
+}
+
+}  // namespace
+
+bool is_gold_symbol_section(const ElfFile& file, const Section& section) {
+  return (section.name == ".symtab" || section.name == ".strtab") &&
+         std::ranges::count(file.get_sections(), ".note.gnu.gold-version", &Section::name) != 0;
+}
+
+bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry) {
+  const std::span<const char> symbols = file.find_section(".symtab");
+  const std::span<const char> strings = file.find_section(".strtab");
+  const VariableLocation location = read_location(entry, nullptr, 0);
+  const unwind::Expression& operations = location.expression.operations;
+  if (symbols.empty() || location.kind != VariableLocation::Kind::kAddress || operations.empty() ||
+      operations.front().atom != DW_OP_addr)
+    return false;
+  const auto blocks = list_named_scopes(entry, [](int tag) { return tag == DW_TAG_common_block; });
+  const Dwarf_Die storage = blocks.empty() ? entry : blocks.back();
+  bool has_local_symbols = false;
+  bool has_other_symbol = false;
+  Elf64_Sym symbol{};
+  for (size_t offset = 0; symbols.size() - offset >= sizeof symbol; offset += sizeof symbol) {
+    std::memcpy(&symbol, &symbols[offset], sizeof symbol);
+    has_local_symbols |= ELF64_ST_TYPE(symbol.st_info) == STT_FILE;
+    if (ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT || symbol.st_name >= strings.size() ||
+        operations.front().number - symbol.st_value >= std::max<uint64_t>(symbol.st_size, 1))
+      continue;
+    const auto rest = strings.subspan(symbol.st_name);
+    const std::string_view name(rest.begin(), std::ranges::find(rest, '\0'));
+    for (const std::string_view part : {find_string(storage, DW_AT_name), get_linkage_name(storage)}) {
+      if (name.find(part) != std::string_view::npos) return false;
+    }
+    has_other_symbol = true;
+  }
+  Dwarf_Die unit;
+  if (!has_other_symbol) return has_local_symbols;
+  return dwarf_diecu(&entry, &unit, nullptr, nullptr) != nullptr && has_discarded_section(unit);
+}
+
+}  // namespace tgfs::symbols

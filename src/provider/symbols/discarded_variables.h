@@ -1,0 +1,13 @@
+// gold gives a variable of a discarded section its offset in that section as its address.
+#pragma once
+
+#include "provider/symbols/dwarf_file.h"
+
+namespace tgfs::symbols {
+
+// Whether `is_discarded_variable` needs `section` of `file` in its DwarfFile.
+bool is_gold_symbol_section(const ElfFile& file, const Section& section);
+// Whether the symbol table of `file` contradicts the address of the global variable `entry`.
+bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry);
+
+}  // namespace tgfs::symbols
