@@ -7,7 +7,7 @@
 **Cause.** Clang's frame base is the stack pointer, and its offsets ignore the pushes.
 
 **Fix.** The call frame information at the address is compared with that at the end of the prologue. Pushed arguments
-are subtracted, and a removed frame gives `<unavailable>`. A function that sets up its frame on only some paths is not
-corrected.
+are subtracted, and a removed frame gives `<unavailable>`. A function that sets up its frame on only some paths has
+[its own fix](local_of_shrink_wrapped_function.md).
 
 **Test.** `tests/cases/values/local_beside_stack_arguments.sh`.

@@ -15,22 +15,46 @@ namespace {
 
 constexpr size_t kMaxLineCount = 8192;
 
+// Returns the rules at the end of the prologue of a function that sets up its frame on only some paths, and
+// has none yet at `address`. Clang describes the saved registers there, and pushes arguments only on an
+// aligned stack.
+std::optional<unwind::CompiledRules> find_body_rules(unwind::CodeMap& code_map,
+                                                     const unwind::LoadedFilePointer& file,
+                                                     uint64_t address) {
+  constexpr int kStackAlignment = 16;
+  std::optional<unwind::CompiledRules> body;
+  while (true) {
+    const auto rules = code_map.find_rules(file, file->load_bias + address);
+    const auto& row = rules->compiled;
+    if (!row || rules->row_end <= address) return std::nullopt;
+    if (row->saved_count > 1) return row;  // The return address counts too.
+    if (!body || (body->base_offset % kStackAlignment != 0 && row->base_offset > body->base_offset))
+      body = row;
+    address = rules->row_end;
+    if (address >= rules->function_end) return body;
+  }
+}
+
 // Compilers ignore that the stack pointer moves for the arguments of a call, and that an epilogue removes the
 // frame.
 void correct_frame_base(unwind::CodeMap& code_map, const unwind::Frame& frame, VariableLocation& location) {
   if (location.body_address == 0 || location.expression.operations.empty()) return;
-  const auto body = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address)->compiled;
+  auto body = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address)->compiled;
   const auto current = code_map.find_rules(frame.file, frame.file->load_bias + frame.address)->compiled;
   if (!body || !current || current->base_register != unwind::kStackPointer) return;
   if (body->base_register != unwind::kStackPointer) {
     location.kind = VariableLocation::Kind::kUnsupported;
     return;
   }
-  // A function that sets up its frame on only some paths has none yet at `body_address`.
-  if (location.frame_base_register != unwind::kStackPointer ||
-      std::cmp_less_equal(body->base_offset, unwind::kCallStackBytes))
+  if (location.frame_base_register != unwind::kStackPointer) return;
+  if (std::cmp_less_equal(body->base_offset, unwind::kCallStackBytes)) {
+    if (unwind::kHasLinkRegister) return;  // Such a frame includes the arguments of its calls.
+    body = find_body_rules(code_map, frame.file, location.body_address);
+  }
+  if (!body || current->base_offset < body->base_offset) {
+    location.kind = VariableLocation::Kind::kUnsupported;
     return;
-  if (current->base_offset < body->base_offset) location.kind = VariableLocation::Kind::kUnsupported;
+  }
   const uint64_t pushed_size = current->base_offset - body->base_offset;
   Dwarf_Op& base = location.expression.operations.front();
   if (base.atom == DW_OP_bregx && base.number == unwind::kStackPointer) base.number2 += pushed_size;

@@ -37,6 +37,7 @@ struct Row {
     EncodedExpression expression;
     reader.read(start, end, rules.function_start, rules.function_end, rules.is_outermost,
                 rules.is_signal_frame, expression);
+    rules.row_end = end;
     rules.frame_address = expression.operations;
     rules.saved_registers.resize(reader.read_count());
     for (auto& [number, location] : rules.saved_registers) {
@@ -128,11 +129,10 @@ class RuleTable final : public FileTable {
     for (uint64_t address = std::max(start, function.start); address < std::min(end, function.end);
          address = rows.back().end) {
       auto rules = unwind::find_frame_rules(function.frame_information, address);
-      const auto row_end = unwind::find_row_end(function.frame_information, address);
-      if (!rules || !row_end) return;
+      if (!rules || rules->row_end <= address) return;
       rules->function_start = function.start;
       rules->function_end = function.end;
-      rows.push_back({address, *row_end, std::move(*rules)});
+      rows.push_back({address, rules->row_end, std::move(*rules)});
     }
   }
 

@@ -92,7 +92,7 @@ std::optional<FrameRules> find_frame_rules(Dwarf_CFI* frame_information, uint64_
   FrameRules rules;
   Dwarf_Op* operations = nullptr;
   size_t operation_count = 0;
-  if (dwarf_frame_info(frame, nullptr, nullptr, &rules.is_signal_frame) != kReturnAddressColumn ||
+  if (dwarf_frame_info(frame, nullptr, &rules.row_end, &rules.is_signal_frame) != kReturnAddressColumn ||
       dwarf_frame_cfa(frame, &operations, &operation_count) != 0) {
     return std::nullopt;
   }

@@ -27,6 +27,7 @@ struct FrameRules {
   std::vector<std::pair<uint8_t, Expression>> saved_registers;  // Register numbers and their locations.
   std::optional<uint64_t> function_start;                       // Link-time, from the FDE.
   std::optional<uint64_t> function_end;
+  uint64_t row_end = 0;       // Link-time: the next address that has other rules.
   bool is_outermost = false;  // The return address is undefined.
   bool is_signal_frame = false;
   std::optional<CompiledRules> compiled;
