@@ -50,6 +50,8 @@ class Environment {
   virtual void run_blocking(std::function<void()> work, std::function<void()> on_done) = 0;
   // Ensures that a thread is free for the next `run_blocking`. Returns EAGAIN if none can start.
   virtual Status reserve_thread() { return {}; }
+  // `ulimit -v`, in bytes.
+  virtual uint64_t get_address_space_limit() { return UINT64_MAX; }
   // For use inside `run_blocking`.
   virtual StepSystemCalls get_step_system_calls() { return {}; }
 

@@ -1,7 +1,5 @@
 #include "protocol/node_server/node_read.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <map>
 #include <mutex>
@@ -272,11 +270,11 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 
 }  // namespace
 
-DeviceBudgets::DeviceBudgets(const MemoryBudget& budget) : limit_bytes_(budget.get_limit_bytes() / 2) {
+DeviceBudgets::DeviceBudgets(const MemoryBudget& budget, uint64_t address_space_bytes)
+    : limit_bytes_(budget.get_limit_bytes() / 2) {
   // Each buffer has a thread, whose stack is 16 times as large. Together they take at most a quarter of
   // `ulimit -v`.
-  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0)
-    limit_bytes_ = std::min<uint64_t>(limit_bytes_, limit.rlim_cur / 64);
+  limit_bytes_ = std::min(limit_bytes_, address_space_bytes / 64);
   limit_bytes_ = std::max(limit_bytes_, 4 * kMaxPartBytes);
 }
 

@@ -15,7 +15,7 @@ namespace tgfs {
 // Thread-safe.
 class DeviceBudgets {
  public:
-  explicit DeviceBudgets(const MemoryBudget& budget);
+  DeviceBudgets(const MemoryBudget& budget, uint64_t address_space_bytes);
 
   std::shared_ptr<MemoryBudget> get_budget(uint64_t device_id);
 
@@ -32,7 +32,8 @@ struct NodeResources {
   QueryClient& queries;
   std::shared_ptr<MemoryBudget> budget;
   FilterJobs filter_jobs;
-  std::shared_ptr<DeviceBudgets> device_budgets = std::make_shared<DeviceBudgets>(*budget);
+  std::shared_ptr<DeviceBudgets> device_budgets =
+      std::make_shared<DeviceBudgets>(*budget, environment.get_address_space_limit());
 };
 
 void start_node_read(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <map>
@@ -107,6 +108,11 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
 
   StepSystemCalls get_step_system_calls() override {
     return {sched_getcpu, [](const auto& run_round) { run_and_wait(run_round); }};
+  }
+
+  uint64_t get_address_space_limit() override {
+    rlimit limit{};
+    return getrlimit(RLIMIT_AS, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
   }
 
   Status reserve_thread() override {
