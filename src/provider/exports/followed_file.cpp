@@ -155,7 +155,7 @@ class FollowedFile final : public ExportedEntry {
                                         : !rotated_files.empty() || !rotated_positions_.empty();
     std::string fields;
     if (!has_sent_position_ || end.inode != start.inode || !batch.end.gaps.empty()) {
-      fields = fmt::format(" inode={} offset={}", end.inode->get_status().st_ino, end.offset);
+      fields = fmt::format(" inode={} offset={}", end.inode ? end.inode->get_status().st_ino : 0, end.offset);
     } else if (has_lines || has_rotated_change) {
       fields = fmt::format(" advance={}", end.offset - start.offset);
     } else {

@@ -155,7 +155,9 @@ Status FollowedLog::start_at_range(const ByteRange& range, LogReader& reader) {
     if (end > *size) {
       position.gaps.insert("truncation");
     } else if (range.is_tail) {
-      Result<LogCursor> cursor = reader.find_last_lines(inode, range.length, end);
+      Result<LogCursor> cursor = is_snapshot && range.length == 0
+                                     ? reader.make_cursor(inode, end)
+                                     : reader.find_last_lines(inode, range.length, end);
       if (!cursor) return forward_error(cursor);
       position.cursor = std::move(*cursor);
     }
@@ -178,8 +180,14 @@ Result<LogCursor> FollowedLog::restore_cursor(const SavedPosition& saved, LogRea
   InodePointer inode = (*location)->inode;
   if (!is_saved_file(inode)) {
     if (reader.get_blocking() == Blocking::kForbidden) return make_would_block_error();
-    inode = find_sibling(
-        **location, [&](const dirent& item) { return item.d_ino == saved.inode_number; }, is_saved_file);
+    // At offset 0, no checksum reveals an unrelated file that has reused the number.
+    const std::string& log_name = (*location)->name;
+    const auto is_candidate = [&](const dirent& item) {
+      const std::string_view name = item.d_name;
+      return item.d_ino == saved.inode_number &&
+             (saved.offset > 0 || name.starts_with(log_name) || is_rotated_name(name, log_name));
+    };
+    inode = find_sibling(**location, is_candidate, is_saved_file);
   }
   if (!inode) return LogCursor();
   Result<LogCursor> cursor = reader.make_cursor(inode, saved.offset);
@@ -236,9 +244,13 @@ Status FollowedLog::pin_successor(Blocking blocking) {
   const InodePointer& inode = (*location)->inode;
   if (!inode || successors_.size() == kMaxSuccessorCount) return {};
   const auto is_known = std::bind_front(is_same_file, inode);
-  if (!is_known(position_ ? position_->cursor.inode : lookup_.target->inode) &&
-      std::ranges::none_of(successors_, is_known))
-    successors_.push_back(inode);
+  const InodePointer& current_inode = position_ ? position_->cursor.inode : lookup_.target->inode;
+  if (!is_known(current_inode)) {
+    if (std::ranges::none_of(successors_, is_known)) successors_.push_back(inode);
+  } else if (inode->get_status().st_dev != current_inode->get_status().st_dev ||
+             inode->get_status().st_ino != current_inode->get_status().st_ino) {
+    renumbered_inode_ = inode;
+  }
   return {};
 }
 
@@ -246,6 +258,7 @@ void FollowedLog::set_position(Position position) {
   const auto successor =
       std::ranges::find_if(successors_, std::bind_front(is_same_file, position.cursor.inode));
   if (successor != successors_.end()) successors_.erase(successors_.begin(), successor + 1);
+  renumbered_inode_.reset();
   position.gaps.clear();
   position_ = std::move(position);
 }
@@ -337,6 +350,7 @@ Result<FollowedLog::Batch> FollowedLog::read_current_file(uint64_t max_size, Log
   if (!successor) return forward_error(successor);
   Batch batch{.end = *position_};
   LogCursor& cursor = batch.end.cursor;
+  if (is_same_file(cursor.inode, renumbered_inode_)) cursor.inode = renumbered_inode_;
   if (!cursor.inode && !*successor) return make_not_found_error(lookup_.name);
   const auto read_lines = [&] {
     return reader.read_lines(cursor, max_size).map([&](LogLines lines) {

@@ -71,6 +71,8 @@ class FollowedLog {
   timespec start_time_{};                  // Files that were last modified before it predate the reader.
   std::optional<uint64_t> snapshot_size_;  // For CursorMode::kSnapshot.
   std::deque<InodePointer> successors_;    // The files that have had the path after the cursor's, in order.
+  // Replaces the cursor's inode, after a remount or a rotation by another host has changed its numbers.
+  InodePointer renumbered_inode_;
 };
 
 }  // namespace tgfs
