@@ -86,6 +86,9 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
       inode->has_nominal_size = true;
       extend_cached_size(state.session, inode->id, kGeneratedInodeSize, '\0');
     }
+    if (const std::optional<FileVersion>& version = inode->status.version;
+        version && version->size == 0 && !has_unknown_size(*version) && !is_opened_for_writing(flags))
+      state.page_cache->add_empty_file(state.session, opened.fh, inode, state.files.at(opened.fh).file);
     // The kernel has cached the size of the lookup, which a write since then has changed.
     if (inode->status.size) fuse_lowlevel_notify_inval_inode(state.session, inode->id, -1, 0);
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
@@ -140,6 +143,7 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
     if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
     handle.is_content_lost = offset == 0;
   }
+  if (info->lock_owner != 0) state.page_cache->record_direct_read(info->fh);
   std::shared_ptr<const void> cache_read;
   if (info->lock_owner == 0)
     cache_read = state.page_cache->begin_read(state.session, info->fh, state.files.at(info->fh).inode, file);
@@ -161,21 +165,22 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
 }
 
 // Writes `data`, which the kernel has at `position`, at the offset `start` of the members.
-void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position, uint64_t start) {
+void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position, uint64_t start,
+                bool moves_position = true) {
   MountState& state = get_state(request);
   const OpenFilePointer file = state.files.at(key).file;
   file->write(start, data,
               [weak_state = state.weak_from_this(), request, size = data.size(), position, start,
-               key](const Status& status) {
+               moves_position, key](const Status& status) {
                 if (weak_state.expired()) return;
                 FileHandle& written = get_state(request).files.at(key);
                 if (status) {
-                  written.write_position.record_write(position + size, start + size);
+                  if (moves_position) written.write_position.record_write(position + size, start + size);
                   fuse_reply_write(request, size);
                   return;
                 }
                 // Some members may have the data, and the next write may repeat it or follow it.
-                if (written.file->has_pending_report() && !written.file->is_complete())
+                if (moves_position && written.file->has_pending_report() && !written.file->is_complete())
                   written.write_position.record_write(position, kAmbiguousOffset);
                 reply_status(request, status);
               });
@@ -192,19 +197,23 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   const uint64_t start = is_append ? position : handle.write_position.translate_offset(position);
   handle.file->set_write_flags(info->flags);
   if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
+  if (is_append && (handle.file->has_group_size() || handle.inode->status.size))
+    handle.write_position.record_append_end(position + size);
   // A file whose attributes the layout implies ignores offsets.
   // At the limit of threads, each inspection would last its whole timeout.
   if (is_append || state.file_system.predict_attributes(path) ||
       (start == position && !state.jobs.reserve_thread()))
     return send_write(request, info->fh, {data, size}, position, start);
   // RWF_APPEND arrives as a write at the kernel's cached size, as a sequential write does.
-  inspect_transfer(request, path, position, /*needs_position=*/start != position,
+  inspect_transfer(request, path, position,
+                   /*needs_position=*/start != position || handle.write_position.has_translation(),
                    [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size),
                     position, start](TransferKind kind) {
                      if (kind == TransferKind::kAppend)
                        state.files.at(key).file->set_write_flags(flags | O_APPEND);
                      send_write(request, key, copy, position,
-                                kind == TransferKind::kSequential ? start : position);
+                                kind == TransferKind::kSequential ? start : position,
+                                kind != TransferKind::kPositioned);
                    });
 }
 
@@ -275,7 +284,7 @@ void truncate_open_file(fuse_req_t request, uint64_t key, uint64_t size) {
       [weak_state = state.weak_from_this(), key, size,
        reply_size = make_attributes_callback(request, handle.inode, size)](const Status& status) {
         if (const auto live_state = weak_state.lock(); live_state && status)
-          live_state->files.at(key).write_position.record_size(size, /*is_uniform=*/true);
+          live_state->files.at(key).write_position.record_truncation(size);
         reply_size(status);
       };
   const Callback<void> truncate = [file, size, reply](const Status& status) {

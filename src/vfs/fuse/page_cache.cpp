@@ -13,12 +13,30 @@ void extend_cached_size(fuse_session* session, fuse_ino_t id, uint64_t size, cha
   fuse_lowlevel_notify_store(session, id, static_cast<off_t>(size - 1), &data, FUSE_BUF_NO_SPLICE);
 }
 
-std::shared_ptr<const void> PageCache::begin_read(fuse_session* session, uint64_t handle,
-                                                  const InodePointer& inode, const OpenFilePointer& file) {
+PageCache::CachedFile& PageCache::add_file(fuse_session* session, uint64_t handle, const InodePointer& inode,
+                                           const OpenFilePointer& file) {
   if (files_.empty()) timer_->set_expiry(Clock::now() + kPollInterval);
   const std::scoped_lock lock(shared_->mutex);
   shared_->session = session;
-  return files_.try_emplace(handle, CachedFile{inode, file, inode->status.version}).first->second.read_token;
+  return files_.try_emplace(handle, CachedFile{inode, file, inode->status.version}).first->second;
+}
+
+std::shared_ptr<const void> PageCache::begin_read(fuse_session* session, uint64_t handle,
+                                                  const InodePointer& inode, const OpenFilePointer& file) {
+  CachedFile& cached = add_file(session, handle, inode, file);
+  cached.has_pages = true;
+  return cached.read_token;
+}
+
+void PageCache::add_empty_file(fuse_session* session, uint64_t handle, const InodePointer& inode,
+                               const OpenFilePointer& file) {
+  constexpr size_t kMaxFileCount = 64;  // Bounds the polls for descriptors that may never use the cache.
+  if (files_.size() < kMaxFileCount) add_file(session, handle, inode, file).needs_invalidation = false;
+}
+
+void PageCache::record_direct_read(uint64_t handle) {
+  if (const auto found = files_.find(handle); found != files_.end() && !found->second.has_pages)
+    files_.erase(found);
 }
 
 bool PageCache::release_session() {

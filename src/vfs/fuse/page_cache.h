@@ -24,6 +24,11 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   // Call this for each read into the cache, and keep the result until it is answered.
   std::shared_ptr<const void> begin_read(fuse_session* session, uint64_t handle, const InodePointer& inode,
                                          const OpenFilePointer& file);
+  // Call this at the open of an empty file, of which the kernel reads no page until its size has grown.
+  void add_empty_file(fuse_session* session, uint64_t handle, const InodePointer& inode,
+                      const OpenFilePointer& file);
+  // Undoes add_empty_file for a caller that uses `read`.
+  void record_direct_read(uint64_t handle);
   void remove_file(uint64_t handle) { files_.erase(handle); }
   // Sends no further invalidation. Returns false if one still uses the session.
   bool release_session();
@@ -43,9 +48,12 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
     // once.
     bool needs_invalidation = true;
     bool is_polling = false;
+    bool has_pages = false;
     std::shared_ptr<const void> read_token = std::make_shared<char>();  // Each pending read has a copy.
   };
 
+  CachedFile& add_file(fuse_session* session, uint64_t handle, const InodePointer& inode,
+                       const OpenFilePointer& file);
   void poll_files();
   void apply_version(uint64_t handle, const Result<FileVersion>& version);
   void invalidate_pages(uint64_t handle, const FileVersion& version, std::optional<char> last_byte);

@@ -27,11 +27,17 @@ void WritePosition::record_append(uint64_t position, uint64_t size) {
   assumed_ends_ = {assumed_ends_ ? assumed_ends_->first : position, position + size};
 }
 
+void WritePosition::record_truncation(uint64_t size) {
+  record_size(size, /*is_uniform=*/true);
+  append_end_.reset();
+}
+
 bool WritePosition::is_extension(uint64_t size) const {
   return hole_ && assumed_ends_ && size == hole_->second && size >= assumed_ends_->second;
 }
 
 std::optional<uint64_t> WritePosition::find_assumed_size(uint64_t offset) const {
+  if (offset == append_end_) return offset;
   if (hole_ && (offset == hole_->first || offset == hole_->second)) return hole_->first;
   if (!assumed_ends_ || offset == 0 || (offset != assumed_ends_->first && offset != assumed_ends_->second))
     return std::nullopt;

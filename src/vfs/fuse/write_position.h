@@ -14,6 +14,7 @@ class WritePosition {
   uint64_t translate_offset(uint64_t offset) const;
   // Whether the latest read or write, rather than a seek, explains the file position `offset`.
   bool is_continuation(uint64_t offset) const;
+  bool has_translation() const { return position_ != write_end_; }
   // Makes a sequential write at the kernel's `position` continue at `write_end`.
   void record_write(uint64_t position, uint64_t write_end);
   void record_report_read(uint64_t offset, const ChunkedContent& content);
@@ -24,6 +25,10 @@ class WritePosition {
   void record_hole(uint64_t min_size, uint64_t position) { hole_ = {min_size, position}; }
   // Records an append to a group, for which the kernel assumed that the members end at `position`.
   void record_append(uint64_t position, uint64_t size);
+  // Records the file position after any append. The kernel derives it from its cached size, which may be
+  // stale.
+  void record_append_end(uint64_t position) { append_end_ = position; }
+  void record_truncation(uint64_t size);
   // Whether `size` is the position of record_hole, and no member was larger.
   bool is_extension(uint64_t size) const;
   // Returns the size that each member must have if the caller has derived `offset` from the end of the files.
@@ -36,6 +41,7 @@ class WritePosition {
   // The end of the files that the caller may assume, before and after its appends, unless that is verified.
   std::optional<std::pair<uint64_t, uint64_t>> assumed_ends_;
   std::optional<std::pair<uint64_t, uint64_t>> hole_;  // The arguments of record_hole.
+  std::optional<uint64_t> append_end_;
 };
 
 }  // namespace tgfs::fuse
