@@ -7,22 +7,26 @@ namespace {
 
 // Of FileVersion::device_id, which is otherwise a hash.
 constexpr uint64_t kUnknownSizeBit = uint64_t{1} << 63;
+constexpr uint64_t kSharedBit = uint64_t{1} << 62;
 
 }  // namespace
 
 bool has_unknown_size(const FileVersion& version) { return (version.device_id & kUnknownSizeBit) != 0; }
 
-FileVersion make_file_version(const struct stat& status, bool is_size_unknown) {
+bool is_shared_file(const FileVersion& version) { return (version.device_id & kSharedBit) != 0; }
+
+FileVersion make_file_version(const struct stat& status, bool is_size_unknown, bool is_shared) {
   static const uint64_t host_id =
       std::hash<std::string>()(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
-  const uint64_t device_id =
-      ((host_id ^ status.st_dev) & ~kUnknownSizeBit) | (is_size_unknown ? kUnknownSizeBit : 0);
+  const uint64_t device_id = ((host_id ^ status.st_dev) & ~(kUnknownSizeBit | kSharedBit)) |
+                             (is_shared ? kSharedBit : 0) | (is_size_unknown ? kUnknownSizeBit : 0);
   return {device_id, status.st_ino, static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec,
           static_cast<uint32_t>(status.st_mtim.tv_nsec)};
 }
 
 bool is_same_file(const FileVersion& first, FileVersion second) {
-  if (first.device_id == second.device_id) return first.inode_number == second.inode_number;
+  if ((first.device_id | kSharedBit) == (second.device_id | kSharedBit))
+    return first.inode_number == second.inode_number;
   second.device_id = first.device_id;
   return first == second;
 }

@@ -97,6 +97,7 @@ Status FileWriter::collect_part(const WriteRequest& request) {
 Status FileWriter::write_in_place(const WriteRequest& request, std::string_view data, uint64_t offset) {
   if (Status status = file_.get_inode() ? Status() : create_file(request.creation_permissions); !status)
     return status;
+  if (Status status = file_.get_inode()->check_identity(); !status) return status;
   // The front end repeats `should_truncate` until every member has confirmed it.
   const bool should_truncate = request.should_truncate && !is_truncated_ && !is_replaced_;
   const bool is_append = request.mode == WriteMode::kAppend;
@@ -180,15 +181,19 @@ Status FileWriter::check_refused_files(const WriteRequest& request) const {
   if (Status status = request.needs_write_access ? check_write_access(request) : Status(); !status)
     return status;
   if (!file_.get_inode()) return {};
-  const FileVersion version = make_file_version(file_.get_inode()->get_status());
+  const FileVersion version = file_.get_inode()->make_version(file_.get_inode()->get_status());
   // Two hosts see different states of a shared file that is being written, for as long as they cache
   // attributes.
   constexpr int64_t kAttributeCacheSeconds = 120;
   const int64_t min_recent_seconds = std::time(nullptr) - kAttributeCacheSeconds;
   const auto is_source = [&](const FileVersion& source) {
-    return is_same_file(version, source) ||
-           (!file_.get_inode()->is_local() && source.inode_number == version.inode_number &&
-            std::max(source.modification_seconds, version.modification_seconds) > min_recent_seconds);
+    if (is_same_file(version, source)) return true;
+    // A host that mounts this node's own disk sees no later state than the node does.
+    const bool may_be_source =
+        is_shared_file(version) ||
+        (is_shared_file(source) && source.modification_seconds <= version.modification_seconds);
+    return may_be_source && source.inode_number == version.inode_number &&
+           std::max(source.modification_seconds, version.modification_seconds) > min_recent_seconds;
   };
   if (std::ranges::none_of(request.refused_files, is_source)) return {};
   return make_error(EBUSY, "the caller has opened the file for reading through another path");

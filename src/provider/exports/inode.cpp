@@ -12,8 +12,8 @@
 #include <system_error>
 #include <thread>
 
+#include "base/common/file_version.h"
 #include "provider/entry/basic_entries.h"
-#include "provider/exports/local_mounts.h"
 
 namespace tgfs {
 namespace {
@@ -56,6 +56,14 @@ std::string read_file_handle(int descriptor) {
   return {buffer.data(), sizeof(file_handle) + handle->handle_bytes};
 }
 
+// Also refreshes the kernel's cached status.
+std::optional<uint64_t> fetch_inode_number(int descriptor) {
+  struct statx status {};
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_INO, &status) != 0)
+    return std::nullopt;
+  return status.stx_ino;
+}
+
 std::string_view get_type_name(mode_t mode) {
   if (S_ISFIFO(mode)) return "FIFO";
   if (S_ISDIR(mode)) return "directory";
@@ -77,37 +85,54 @@ Result<InodePointer> Inode::pin_path(int directory_descriptor, const std::string
                       "raise `ulimit -Hn`",
                       path, limit);
   }
-  const bool is_local = is_on_local_mount(descriptor->get());
-  if (!is_local && blocking == Blocking::kForbidden) return make_would_block_error();
+  const MountKind mount_kind = get_mount_kind(descriptor->get());
+  if (mount_kind != MountKind::kLocal && blocking == Blocking::kForbidden) return make_would_block_error();
   struct stat status {};
   if (fstat(descriptor->get(), &status) != 0) return make_system_error(path);
-  return std::make_shared<const Inode>(std::move(*descriptor), status, is_local);
+  if (mount_kind == MountKind::kFuse && S_ISREG(status.st_mode) &&
+      fetch_inode_number(descriptor->get()).value_or(status.st_ino) != status.st_ino &&
+      fstat(descriptor->get(), &status) != 0)
+    return make_system_error(path);
+  return std::make_shared<const Inode>(std::move(*descriptor), status, mount_kind);
 }
 
-Inode::Inode(FileDescriptor descriptor, const struct stat& status, bool is_local)
-    : descriptor_(std::move(descriptor)), status_(status), is_local_(is_local) {
-  if (!is_local && S_ISREG(status.st_mode)) file_handle_ = read_file_handle(descriptor_.get());
+Inode::Inode(FileDescriptor descriptor, const struct stat& status, MountKind mount_kind)
+    : descriptor_(std::move(descriptor)), status_(status), mount_kind_(mount_kind) {
+  if (!is_local() && S_ISREG(status.st_mode)) file_handle_ = read_file_handle(descriptor_.get());
   // A pseudo file system has major number 0. The test spares most others a statfs.
   has_unknown_size_ =
       S_ISREG(status.st_mode) && status.st_size == 0 && major(status.st_dev) == 0 && is_pseudo_file();
 }
 
 Inode::~Inode() {
-  if (!is_local_ || !S_ISREG(status_.st_mode) || fstat(descriptor_.get(), &status_) != 0) return;
+  if (!is_local() || !S_ISREG(status_.st_mode) || fstat(descriptor_.get(), &status_) != 0) return;
   if (status_.st_nlink == 0 && status_.st_size > kMaxInlineReleaseBytes) {
     run_detached([descriptor = descriptor_.release()] { close(descriptor); });
   }
 }
 
 Result<struct stat> Inode::read_status(Blocking blocking) const {
-  if (!is_local_ && blocking == Blocking::kForbidden) return make_would_block_error();
+  if (!is_local() && blocking == Blocking::kForbidden) return make_would_block_error();
   struct stat status {};
   if (fstat(descriptor_.get(), &status) != 0) return make_system_error("fstat");
   return status;
 }
 
+FileVersion Inode::make_version(const struct stat& status) const {
+  return make_file_version(status, has_unknown_size_, may_be_shared(mount_kind_));
+}
+
+Status Inode::check_identity() const {
+  if (mount_kind_ != MountKind::kFuse) return {};
+  const std::optional<uint64_t> number = fetch_inode_number(descriptor_.get());
+  if (!number || *number == expected_number_) return {};
+  return make_error(ESTALE, "another host has replaced the file since the open");
+}
+
 bool Inode::is_same_file(const Inode& other) const {
-  if (status_.st_dev != other.status_.st_dev) return false;
+  if (status_.st_dev != other.status_.st_dev)
+    return may_be_shared(mount_kind_) && mount_kind_ == other.mount_kind_ &&
+           status_.st_ino == other.status_.st_ino;
   if (file_handle_.empty() || other.file_handle_.empty()) return status_.st_ino == other.status_.st_ino;
   return file_handle_ == other.file_handle_;
 }
@@ -116,7 +141,7 @@ bool Inode::is_pseudo_file() const {
   constexpr std::array<int64_t, 7> kTypes{PROC_SUPER_MAGIC,    SYSFS_MAGIC,   CGROUP_SUPER_MAGIC,
                                           CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC, TRACEFS_MAGIC,
                                           SECURITYFS_MAGIC};
-  if (is_local_ || status_.st_blocks != 0) return false;
+  if (is_local() || status_.st_blocks != 0) return false;
   if (struct statfs status{}; file_system_type_ == 0 && fstatfs(descriptor_.get(), &status) == 0)
     file_system_type_ = status.f_type;
   return std::ranges::find(kTypes, file_system_type_.load()) != kTypes.end();
@@ -124,7 +149,7 @@ bool Inode::is_pseudo_file() const {
 
 Result<InodePointer> Inode::pin_child(const std::string& name, Blocking blocking) const {
   Result<InodePointer> child = pin_path(descriptor_.get(), name, O_NOFOLLOW, blocking);
-  if (!child || (*child)->is_local_ || !S_ISDIR((*child)->status_.st_mode)) return child;
+  if (!child || (*child)->is_local() || !S_ISDIR((*child)->status_.st_mode)) return child;
   // Without O_DIRECTORY, O_PATH pins the empty directory under an automount point.
   return pin_path(descriptor_.get(), name, O_NOFOLLOW | O_DIRECTORY, blocking);
 }
@@ -133,12 +158,16 @@ Result<FileDescriptor> Inode::open_file(int flags, Blocking blocking) const {
   if (!S_ISREG(status_.st_mode))
     return make_error(EINVAL, "is a {}, not a regular file", get_type_name(status_.st_mode));
   if (blocking == Blocking::kForbidden) {
-    if (!is_local_) return make_would_block_error();
+    if (!is_local()) return make_would_block_error();
     flags |= O_NONBLOCK;  // Another process's lease gives EWOULDBLOCK.
   }
   const std::string path = get_descriptor_path(descriptor_);
+  // At the first open for writing, a union file system makes a copy, which may have another number.
+  const bool may_copy = mount_kind_ == MountKind::kFuse && (flags & O_ACCMODE) != O_RDONLY &&
+                        !was_opened_for_writing_.exchange(true) && check_identity();
   FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC)));
   if (!file) return make_system_error("open");
+  if (may_copy) expected_number_ = fetch_inode_number(file.get()).value_or(status_.st_ino);
   return file;
 }
 

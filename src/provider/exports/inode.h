@@ -11,6 +11,7 @@
 
 #include "base/common/file_descriptor.h"
 #include "provider/entry/entry.h"
+#include "provider/exports/local_mounts.h"
 
 namespace tgfs {
 
@@ -28,7 +29,7 @@ class Inode {
   static Result<InodePointer> pin_path(int directory_descriptor, const std::string& path, int flags,
                                        Blocking blocking);
 
-  Inode(FileDescriptor descriptor, const struct stat& status, bool is_local);
+  Inode(FileDescriptor descriptor, const struct stat& status, MountKind mount_kind);
   Inode(const Inode&) = delete;
   Inode& operator=(const Inode&) = delete;
   ~Inode();
@@ -37,15 +38,17 @@ class Inode {
   // The status when the file was pinned.
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
-  bool is_local() const { return is_local_; }
+  bool is_local() const { return mount_kind_ == MountKind::kLocal; }
+  FileVersion make_version(const struct stat& status) const;
+  // Returns ESTALE if open_file would open another file, as it does on a FUSE file system that works with
+  // paths after another host has replaced the file. Blocks unless the file is local.
+  Status check_identity() const;
   // Prefers file handles: a server can reuse the number of a pinned inode, and a FUSE file system that works
-  // with paths can change it.
+  // with paths can change it. A shared file system that was mounted again has another device number.
   bool is_same_file(const Inode& other) const;
   // Whether the kernel generates the content at each read, as in procfs. Its size is then nominal. Blocks
   // only where open_file would.
   bool is_pseudo_file() const;
-  // Whether it is a pseudo file with size 0. Never blocks.
-  bool has_unknown_size() const { return has_unknown_size_; }
 
   // Pins `name` in this directory. Follows no symbolic link, and triggers an automount.
   Result<InodePointer> pin_child(const std::string& name, Blocking blocking) const;
@@ -55,9 +58,11 @@ class Inode {
  private:
   FileDescriptor descriptor_;
   struct stat status_;
-  bool is_local_;
+  MountKind mount_kind_;
+  mutable std::atomic<uint64_t> expected_number_ = status_.st_ino;
+  mutable std::atomic<bool> was_opened_for_writing_ = false;
   mutable std::atomic<int64_t> file_system_type_ = 0;  // 0 until is_pseudo_file needs it.
-  bool has_unknown_size_ = false;
+  bool has_unknown_size_ = false;                      // A pseudo file with size 0.
   std::string file_handle_;  // Only for a regular file that is not local, if its file system has handles.
 };
 

@@ -1,10 +1,20 @@
 // Tells local file systems from those whose calls can wait for a server.
 #pragma once
 
+#include <cstdint>
+
 namespace tgfs {
 
-// Returns true if `descriptor` is known to be on a file system where open, fstat and close of a cached inode
-// do no I/O. Does not block, even on a hung mount. Thread-safe.
-bool is_on_local_mount(int descriptor);
+enum class MountKind : uint8_t {
+  kLocal,    // open, fstat and close of a cached inode do no I/O.
+  kPrivate,  // They may, but only this host mounts the file system.
+  kFuse,
+  kOther,
+};
+
+constexpr bool may_be_shared(MountKind kind) { return kind >= MountKind::kFuse; }
+
+// Does not block, even on a hung mount. Thread-safe.
+MountKind get_mount_kind(int descriptor);
 
 }  // namespace tgfs

@@ -1,7 +1,6 @@
 // A file of `files/`.
 #include <algorithm>
 
-#include "base/common/file_version.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/exported_entries.h"
 #include "provider/exports/file_writer.h"
@@ -76,17 +75,15 @@ class RegularFile final : public ExportedEntry {
 
   std::optional<FileVersion> get_version() const override {
     const InodePointer& inode = get_lookup().target->inode;
-    return inode ? std::optional(make_file_version(inode->get_status(), inode->has_unknown_size()))
-                 : std::nullopt;
+    return inode ? std::optional(inode->make_version(inode->get_status())) : std::nullopt;
   }
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
     if (range.is_version || range.is_size) {
       return file_.get_inode()->read_status(blocking).map([&](const struct stat& status) {
-        return make_bytes(
-            range.is_size ? std::to_string(status.st_size)
-                          : encode_value(make_file_version(status, file_.get_inode()->has_unknown_size())));
+        return make_bytes(range.is_size ? std::to_string(status.st_size)
+                                        : encode_value(file_.get_inode()->make_version(status)));
       });
     }
     return use_reader(range, blocking, [&](FileReader& reader) { return read_range(reader, range); });
@@ -117,6 +114,9 @@ class RegularFile final : public ExportedEntry {
     if (pseudo_file_reader_ && range.offset > 0) return read_content(*pseudo_file_reader_);
     Result<FileReader> reader = FileReader::open_inode(*file_.get_inode(), blocking);
     if (!reader) return forward_error(reader);
+    // A read from the start mixes no two files.
+    if (Status status = range.offset > 0 ? file_.get_inode()->check_identity() : Status(); !status)
+      return forward_error(status);
     return read_content(file_.get_inode()->is_pseudo_file() ? pseudo_file_reader_.emplace(std::move(*reader))
                                                             : *reader);
   }

@@ -13,6 +13,7 @@
 #include "base/common/file_descriptor.h"
 #include "base/common/file_version.h"
 #include "base/common/parsing.h"
+#include "provider/exports/local_mounts.h"
 
 namespace tgfs::fuse {
 namespace {
@@ -77,7 +78,8 @@ std::optional<FileVersion> read_cached_version(const CallerDescriptor& descripto
   status.st_ino = cached.stx_ino;
   status.st_size = static_cast<off_t>(cached.stx_size);
   status.st_mtim = {cached.stx_mtime.tv_sec, cached.stx_mtime.tv_nsec};
-  return make_file_version(status);
+  const FileDescriptor file(open(descriptor.link_path.c_str(), O_PATH | O_CLOEXEC));
+  return make_file_version(status, /*is_size_unknown=*/false, may_be_shared(get_mount_kind(file.get())));
 }
 
 bool is_unread_source(const CallerDescriptor& descriptor) {
