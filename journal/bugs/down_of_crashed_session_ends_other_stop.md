@@ -6,6 +6,8 @@
 
 **Cause.** Only live holds count there, and a change during a pause is attributed to a debugger.
 
-**Fix.** None yet. Counting the records of crashed sessions would let a stale record keep a job stopped.
+**Fix.** The records of other sessions count as holders. So that a stale one keeps no job stopped, a `stop` of a running process removes it from them. Under a tracer, a stop is confirmed once its signal is no longer pending.
 
-**Test.** `tests/cases/leases/down_of_crashed_session_ends_later_stop.sh`, `tests/cases/leases/down_of_crashed_session_ends_other_stop.sh`, `tests/cases/leases/lease_of_traced_rank_ends_suspension.sh`, `tests/cases/leases/down_resumes_external_stop_after_pause.sh`.
+The paused node server is not fixed: afterwards, /proc looks the same as after a debugger's `continue` and detach, and `down` must resume that rank.
+
+**Test.** `tests/cases/leases/stale_record_keeps_rank_stopped.sh`, `tests/cases/leases/down_of_crashed_session_ends_later_stop.sh`, `tests/cases/leases/down_of_crashed_session_ends_other_stop.sh`, `tests/cases/leases/lease_of_traced_rank_ends_suspension.sh`, `tests/cases/leases/down_resumes_external_stop_after_pause.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** Such a command has no owner, and `LeaseSet` guesses.
 
-**Fix.** None yet. The front end could report which owners are closed, and the node prefer their leases.
+**Fix.** The front end sends the owners that are still open with such a command, and the node prefers the other leases. Two leases that were both taken through closed descriptors remain indistinguishable.
 
 **Test.** `tests/cases/leases/release_leaves_own_lease.sh`, `tests/cases/leases/renewal_lost_after_own_expiry.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each lease keeps three descriptors.
 
-**Fix.** None yet. Cached descriptors could be evicted.
+**Fix.** The descriptors of the stops come out of the quarter that `PolledFile` may cache, and the wake-up marks of all processes share one descriptor.
 
 **Test.** `tests/cases/leases/stacks_stop_exhausts_descriptors.sh`.

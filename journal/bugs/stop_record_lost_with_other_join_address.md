@@ -6,6 +6,6 @@
 
 **Cause.** The address names the stop record.
 
-**Fix.** None yet. The successor knows the replaced incarnation, which could name the record too.
+**Fix.** The record holds its writer's incarnation, by which the successor and `down` find it.
 
 **Test.** `tests/cases/leases/stop_record_lost_with_other_join_address.sh`.

@@ -61,6 +61,21 @@ void acquire_daemon_locks(const DaemonSettings& settings, const DaemonIdentity& 
   if (!status) log_event("{}", status.error().message);
 }
 
+process::StopRecord open_stop_record(const DaemonConfig& config, uint64_t incarnation,
+                                     uint64_t replaced_incarnation) {
+  // A launched server's record outlives the front end's address, and `tgfs down` finds it.
+  const char* session_tag = std::getenv(process::kSessionTagVariable);
+  process::StopRecord record =
+      session_tag != nullptr
+          ? process::StopRecord(session_tag)
+          : process::StopRecord(format_server_id(config.join_address, config.identity.name), incarnation);
+  // The predecessor may have joined another address of the front end.
+  const auto previous = process::StopRecord::find_record(replaced_incarnation);
+  Status status = previous ? record.adopt_record(*previous) : Status();
+  if (!status) log_event("{}", status.error().message);
+  return record;
+}
+
 Status run_daemon(const DaemonOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond `ulimit -f` then fails with EFBIG.
@@ -75,7 +90,12 @@ Status run_daemon(const DaemonOptions& options) {
   if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
 
   // The admission follows authentication, so a wrong key ends no server, and it precedes the first request.
-  settings->on_admission = std::bind_front(acquire_daemon_locks, std::cref(*settings));
+  std::optional<process::StopRecord> stop_record;
+  settings->on_admission = [&](const DaemonIdentity& identity, uint64_t replaced_incarnation) {
+    acquire_daemon_locks(*settings, identity, replaced_incarnation);
+    if (identity.role == Role::kNode && !stop_record)
+      stop_record = open_stop_record(settings->config, identity.incarnation, replaced_incarnation);
+  };
   const auto report_readiness = [&startup](const Result<std::string>& address) {
     address ? startup.report_ready(*address) : print_error(address.error().message);
   };
@@ -88,12 +108,7 @@ Status run_daemon(const DaemonOptions& options) {
   const DaemonConfig& config = settings->config;
   const auto provider = create_real_process_provider(config.identity.name, options.slurm_job);
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
-    if (address) {
-      const std::string server_id = format_server_id(config.join_address, config.identity.name);
-      // A launched server's record outlives the front end's address, and `tgfs down` finds it.
-      const char* session_tag = std::getenv(process::kSessionTagVariable);
-      provider->attach_stop_record(session_tag != nullptr ? session_tag : server_id);
-    }
+    if (address && stop_record) provider->attach_stop_record(*stop_record);
     report_readiness(address);
   });
 }

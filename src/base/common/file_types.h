@@ -115,13 +115,15 @@ struct WriteRequest {
   bool needs_write_access = false;  // For kRefuse.
   uint64_t range_size = 0;
   int64_t modification_seconds = 0;
-  int64_t modification_nanoseconds = 0;  // May be UTIME_NOW.
-  uint64_t lease_owner = 0;              // For `ctl`; see LeaseOwner.
-  TimePoint arrival_time = kNever;       // At the node server. Not sent.
+  int64_t modification_nanoseconds = 0;     // May be UTIME_NOW.
+  uint64_t lease_owner = 0;                 // For `ctl`; see LeaseOwner.
+  std::vector<uint64_t> open_lease_owners;  // Only for a `renew` or `release` without a `lease_owner`.
+  TimePoint arrival_time = kNever;          // At the node server. Not sent.
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, remaining_size, creation_token, refused_files,
-              needs_write_access, range_size, modification_seconds, modification_nanoseconds, lease_owner)
+              needs_write_access, range_size, modification_seconds, modification_nanoseconds, lease_owner,
+              open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

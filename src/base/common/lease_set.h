@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/common/time.h"
@@ -13,14 +14,15 @@ namespace tgfs {
 using LeaseOwner = uint64_t;
 inline constexpr LeaseOwner kNoLeaseOwner = 0;
 
-// An owner changes only its own unexpired leases, and kNoLeaseOwner changes anyone's. Of several, that is the
-// one which expires first, so that no other client's stop gets shorter. kNoLeaseOwner renews the last one.
+// An owner changes only its own unexpired leases. kNoLeaseOwner changes those of owners that are not in
+// `open_owners`, or anyone's if there are none. Of several, that is the one which expires first, so that no
+// other client's stop gets shorter. kNoLeaseOwner renews the last one.
 class LeaseSet {
  public:
   void add_lease(LeaseOwner owner, TimePoint expiry);
   // Returns false if `owner` has no lease.
-  bool renew_lease(LeaseOwner owner, TimePoint expiry);
-  void release_lease(LeaseOwner owner);
+  bool renew_lease(LeaseOwner owner, std::span<const LeaseOwner> open_owners, TimePoint expiry);
+  void release_lease(LeaseOwner owner, std::span<const LeaseOwner> open_owners);
   // Of the last lease. In the past if there is none.
   TimePoint get_expiry() const;
 
@@ -33,7 +35,8 @@ class LeaseSet {
   };
 
   void remove_expired_leases();
-  std::vector<Lease>::iterator find_lease(LeaseOwner owner);
+  // Moves the leases that `owner` may change to the front, in the order of their expiry, and returns them.
+  std::span<Lease> select_leases(LeaseOwner owner, std::span<const LeaseOwner> open_owners);
 
   std::vector<Lease> leases_;
 };

@@ -504,7 +504,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   // Only the nodes know whether a file of a view is `ctl`.
   if (classify_path(open_handle->path) != PathKind::kExported) {
     if (const auto command = parse_control_command(request.data))
-      request.lease_owner = queues_.update_lease_owner(open_handle->queue, command->kind);
+      queues_.set_lease_owners(open_handle->queue, command->kind, request);
   }
   // The encoded request, and a copy for each link.
   uint64_t transit_bytes =

@@ -16,14 +16,21 @@ void OperationQueues::release_queue(QueueId id) {
   coordinator_.remove_group(group);
 }
 
-LeaseOwner OperationQueues::update_lease_owner(QueueId id, ControlCommand::Kind command) {
+void OperationQueues::set_lease_owners(QueueId id, ControlCommand::Kind command, WriteRequest& request) {
   LeaseOwner& owner = queues_.at(id).lease_owner;
   // Leases outlive a front end, so the numbers come from the clock.
   if (owner == kNoLeaseOwner && command == ControlCommand::Kind::kStopFor) {
     owner = last_lease_owner_ =
         std::max<LeaseOwner>(last_lease_owner_ + 1, coordinator_.get_time().time_since_epoch().count());
   }
-  return owner;
+  request.lease_owner = owner;
+  request.open_lease_owners.clear();
+  if (owner != kNoLeaseOwner ||
+      (command != ControlCommand::Kind::kRenew && command != ControlCommand::Kind::kRelease))
+    return;
+  for (const auto& [other_id, other] : queues_) {
+    if (other.lease_owner != kNoLeaseOwner) request.open_lease_owners.push_back(other.lease_owner);
+  }
 }
 
 void OperationQueues::enqueue_operation(QueueId id, TimePoint deadline, Starter start, GroupHandle reader,

@@ -27,9 +27,9 @@ class OperationQueues {
   QueueId create_queue(uint64_t group);
   void retain_queue(QueueId id) { ++queues_.at(id).reference_count; }
   void release_queue(QueueId id);
-  // Returns the owner for a command to `ctl`. A queue has one from its first `stop_for` on, even if that
-  // fails.
-  LeaseOwner update_lease_owner(QueueId id, ControlCommand::Kind command);
+  // Sets the lease owners of `request`, a command to `ctl`. A queue has an owner from its first `stop_for`
+  // on, even if that fails.
+  void set_lease_owners(QueueId id, ControlCommand::Kind command, WriteRequest& request);
 
   // An operation that still waits at `deadline` starts then, out of order; past its deadline, it sends
   // nothing. Consecutive operations whose `shared_call` values can share a trip start together.

@@ -22,6 +22,8 @@ constexpr Duration kHandlerTimeout = std::chrono::milliseconds(700);
 constexpr Duration kTraceStopObservationTime = std::chrono::milliseconds(100);
 // After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
 constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
+// A lock, and the pipe of a lease.
+constexpr size_t kDescriptorsPerStop = 3;
 
 Result<int> get_signal_number(const ControlCommand& command) {
   switch (command.kind) {
@@ -96,7 +98,7 @@ Status send_and_log_signal(const Process& process, int signal_number, std::strin
 }  // namespace
 
 Status ProcessController::apply_command(const ProcessPointer& process, std::string_view text,
-                                        LeaseOwner owner) {
+                                        LeaseOwner owner, std::span<const LeaseOwner> open_owners) {
   const auto command = parse_control_command(text);
   const auto signal_number = command.and_then(get_signal_number);
   if (!signal_number) return forward_error(signal_number);
@@ -109,13 +111,16 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
   if (!may_cause_stop(*process, *signal_number)) return send_other_signal(*process, *signal_number);
 
   const TimePoint expiry = Clock::now() + command->lease_duration;
-  if (command->kind == ControlCommand::Kind::kRenew) return change_lease(*process, owner, expiry);
-  if (command->kind == ControlCommand::Kind::kRelease) return change_lease(*process, owner, std::nullopt);
+  if (command->kind == ControlCommand::Kind::kRenew)
+    return change_lease(*process, owner, open_owners, expiry);
+  if (command->kind == ControlCommand::Kind::kRelease)
+    return change_lease(*process, owner, open_owners, std::nullopt);
   return stop_process(process, *signal_number, owner,
                       command->kind == ControlCommand::Kind::kStopFor ? expiry : kNever);
 }
 
 Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
+                                       std::span<const LeaseOwner> open_owners,
                                        std::optional<TimePoint> expiry) {
   const auto check_stopped = [&] {
     return read_stop_state(process).and_then(
@@ -129,16 +134,16 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
   const auto stop = find_stop(process);
   if (stop == stops_.end()) {
     LeaseSet& leases = external_leases_[process.get_key()];
-    if (!expiry) leases.release_lease(owner);
-    const bool has_expired = expiry && !leases.renew_lease(owner, *expiry);
+    if (!expiry) leases.release_lease(owner, open_owners);
+    const bool has_expired = expiry && !leases.renew_lease(owner, open_owners, *expiry);
     lock.unlock();
     status = status.and_then(check_stopped);  // Detects a lease that expired after the first check.
     return status && has_expired ? make_expired_lease_error() : status;
   }
   if (stop->second.is_permanent) return {};
   LeaseSet& leases = stop->second.leases;
-  if (expiry && !leases.renew_lease(owner, *expiry)) return make_expired_lease_error();
-  if (!expiry) leases.release_lease(owner);
+  if (expiry && !leases.renew_lease(owner, open_owners, *expiry)) return make_expired_lease_error();
+  if (!expiry) leases.release_lease(owner, open_owners);
   if (leases.get_expiry() > Clock::now()) {
     update_expiry(stop->second);
   } else {
@@ -311,16 +316,21 @@ Status ProcessController::add_stop(const ProcessPointer& process, StopHold::Orig
   if (Status status = check_descriptor_reserve(stops_.size()); !status) return status;
   const auto hold = StopHold::create(process, origin, expiry);
   if (!hold) return forward_error(hold);
-  Stop stop{*hold};
-  return add_holder(stop, owner, expiry).map([&] { stops_.emplace(process->get_key(), std::move(stop)); });
+  Stop stop{.hold = *hold, .was_running = origin == StopHold::Origin::kNewStop};
+  return add_holder(stop, owner, expiry).map([&] {
+    stops_.emplace(process->get_key(), std::move(stop));
+    PolledFile::set_reserved_count(kDescriptorsPerStop * stops_.size());
+  });
 }
 
 Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry) {
   if (stop.is_permanent) return {};
   if (expiry == kNever) {
-    const Status saved = stop_record_
-                             ? stop_record_->save_key(stop.hold->get_process().get_key(), /*is_stopped=*/true)
-                             : Status();
+    const uint64_t key = stop.hold->get_process().get_key();
+    stop.hold->observe_other_holders();
+    if (stop_record_ && stop.was_running && !stop.hold->has_seen_permanent_holder())
+      stop_record_->remove_from_other_records(key);
+    const Status saved = stop_record_ ? stop_record_->save_key(key, /*is_stopped=*/true) : Status();
     return saved.map([&] {
       stop.is_permanent = true;
       stop.hold->set_expiry(kNever);
@@ -368,7 +378,9 @@ Result<bool> ProcessController::extend_stop(const ProcessPointer& process, Lease
                                             bool accepts_external_stop) {
   const std::lock_guard lock(mutex_);
   const auto stop = find_stop(*process);
-  if (stop == stops_.end() && !StopHold::has_holder(*process)) {
+  const bool is_recorded = stop == stops_.end() && stop_record_ &&
+                           stop_record_->is_in_other_record(process->get_key(), StopRecord::kMaxListingAge);
+  if (stop == stops_.end() && !is_recorded && !StopHold::has_holder(*process)) {
     if (accepts_external_stop && expiry != kNever)
       external_leases_[process->get_key()].add_lease(owner, expiry);
     return false;
@@ -376,6 +388,7 @@ Result<bool> ProcessController::extend_stop(const ProcessPointer& process, Lease
   const Status status = stop == stops_.end()
                             ? add_stop(process, StopHold::Origin::kExistingStop, owner, expiry)
                             : add_holder(stop->second, owner, expiry);
+  if (status && is_recorded) stops_.at(process->get_key()).hold->record_permanent_holder();
   return status.map([] { return true; });
 }
 
@@ -399,6 +412,7 @@ void ProcessController::remove_stop(Stops::iterator stop) {
   if (stop_record_ && stop->second.is_permanent)
     std::ignore = stop_record_->save_key(stop->first, /*is_stopped=*/false);
   stops_.erase(stop);
+  PolledFile::set_reserved_count(kDescriptorsPerStop * stops_.size());
   if (stop_record_ && stops_.empty()) stop_record_->discard(/*should_resume=*/false);
 }
 
@@ -410,6 +424,9 @@ bool ProcessController::observe_stop(Stop& stop) {
   const Process& process = stop.hold->get_process();
   const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
   if (thread.state == 'T') confirm_stop(stop, read_confirmation(process));
+  // Under a tracer such as strace, the state is `t` instead.
+  if (stop.signal_number == 0 && thread.state == 't' && !has_pending_stop(process))
+    stop.hold->confirm_delivery();
   if (stop.handler_deadline == kNever) return true;
   // The signal is blocked while its handler runs.
   if ((thread.blocked_signals & get_signal_bit(stop.signal_number)) != 0 || thread.tracer_id != 0 ||

@@ -18,8 +18,8 @@ class ProcessController {
  public:
   // Returns EINPROGRESS if SIGSTOP was sent but the process has not stopped yet. Any other error means that
   // the command had no effect.
-  Status apply_command(const ProcessPointer& process, std::string_view text,
-                       LeaseOwner owner = kNoLeaseOwner);
+  Status apply_command(const ProcessPointer& process, std::string_view text, LeaseOwner owner,
+                       std::span<const LeaseOwner> open_owners);
   // Releases the descriptors of the processes that were killed while stopped.
   void remove_exited_processes();
   // Later stops fail: a worker thread may still be applying one, and nothing would resume it.
@@ -45,7 +45,8 @@ class ProcessController {
   struct Stop {
     std::shared_ptr<StopHold> hold;
     LeaseSet leases;
-    StopLease lease;  // Null after a `stop`.
+    StopLease lease;           // Null after a `stop`.
+    bool was_running = false;  // This node server has stopped the process.
     bool is_permanent = false;
     std::optional<Confirmation> confirmation;
     // After a signal other than SIGSTOP, which may be handled or discarded. A later stop is another
@@ -71,7 +72,8 @@ class ProcessController {
   // Releases `state_lock`, of lock_stop_state, after the wait.
   Status wait_until_stopped(const Process& process, FileDescriptor state_lock);
   // `renew` if `expiry` is set, else `release`.
-  Status change_lease(const Process& process, LeaseOwner owner, std::optional<TimePoint> expiry);
+  Status change_lease(const Process& process, LeaseOwner owner, std::span<const LeaseOwner> open_owners,
+                      std::optional<TimePoint> expiry);
   // Adds a holder to the stop of any session. Returns whether there is such a stop. If not, and with
   // `accepts_external_stop`, adds a lease to `external_leases_`.
   Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,

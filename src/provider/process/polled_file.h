@@ -18,11 +18,14 @@ class PolledFile {
   // Reads the file at `path`, which must be the same in each call, relative to `directory_descriptor`. All
   // objects together keep a quarter of RLIMIT_NOFILE at most; the others open their file for each read.
   Result<std::string> read_content(const char* path, int directory_descriptor);
+  // Takes `count` descriptors from that quarter. The files beyond the remainder are closed at their next
+  // read.
+  static void set_reserved_count(size_t count);
 
  private:
   void keep_file(FileDescriptor file);
 
-  std::atomic<int> descriptor_ = -1;
+  std::atomic<int> descriptor_ = -1;  // Also -1 during a read.
 };
 
 }  // namespace tgfs::process

@@ -20,6 +20,15 @@ Error translate_error(const Error& error) {
 // Unlike /proc/PID, this is the same inode in every mount of /proc.
 FileDescriptor open_mark_file() { return FileDescriptor(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC)); }
 
+// Returns the descriptor that holds the marks of all processes, or -1.
+int get_shared_mark_file() {
+  static std::atomic<int> descriptor = -1;
+  if (descriptor >= 0) return descriptor;
+  FileDescriptor file = open_mark_file();
+  if (int previous = -1; descriptor.compare_exchange_strong(previous, file.get())) file.release();
+  return descriptor;
+}
+
 // A wake-up mark is a lock on the PID namespace, which needs no file and ends with a crash. Each pair of a
 // thread and a node server has one byte.
 struct flock make_mark_range(int type, pid_t thread_id, pid_t first_server_pid, pid_t end_server_pid) {
@@ -96,6 +105,10 @@ Result<ProcessPointer> Process::reopen(uint64_t key, uint64_t inode) {
   }
   (*process)->key_ = key;
   return shared->add_process(*process);
+}
+
+Process::~Process() {
+  while (!marked_thread_ids_.empty()) set_wakeup_mark(*marked_thread_ids_.begin(), /*is_marked=*/false);
 }
 
 std::string Process::get_pinned_path(std::string_view name) const {
@@ -184,8 +197,10 @@ bool Process::is_in_other_pid_namespace() const {
 
 void Process::set_wakeup_mark(pid_t thread_id, bool is_marked) const {
   auto mark = make_mark_range(is_marked ? F_RDLCK : F_UNLCK, thread_id, server_pid_, server_pid_ + 1);
-  std::call_once(mark_file_flag_, [this] { mark_file_ = open_mark_file(); });
-  fcntl(mark_file_.get(), F_OFD_SETLK, &mark);
+  const std::lock_guard lock(mark_mutex_);
+  fcntl(get_shared_mark_file(), F_OFD_SETLK, &mark);
+  marked_thread_ids_.erase(thread_id);
+  if (is_marked) marked_thread_ids_.insert(thread_id);
 }
 
 bool Process::has_wakeup_mark(pid_t thread_id) const {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "provider/entry/basic_entries.h"
 #include "provider/process/polled_file.h"
@@ -31,6 +32,8 @@ class Process : public std::enable_shared_from_this<Process> {
   static Result<ProcessPointer> reopen(uint64_t key, uint64_t inode = 0);
   // Cannot block. The result has no key.
   static Result<std::shared_ptr<Process>> open_directory(pid_t pid);
+
+  ~Process();
 
   pid_t get_pid() const { return pid_; }
   uint64_t get_key() const { return key_; }
@@ -73,8 +76,8 @@ class Process : public std::enable_shared_from_this<Process> {
   pid_t pid_ = 0;
   uint64_t key_ = 0;
   FileDescriptor directory_;
-  mutable std::once_flag mark_file_flag_;
-  mutable FileDescriptor mark_file_;  // Holds the wake-up marks.
+  mutable std::mutex mark_mutex_;
+  mutable std::set<pid_t> marked_thread_ids_;
   mutable PolledFile stat_file_;
   mutable std::array<PolledFile, 3> main_thread_files_;        // By ThreadFile.
   mutable std::atomic<bool> is_in_own_pid_namespace_ = false;  // Once it is known; it never changes.

@@ -138,7 +138,8 @@ class ProcessFile : public ProcessEntry {
     if (!continues_stop(request.data)) {
       if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
     }
-    return state_->controller.apply_command(process_, request.data, request.lease_owner);
+    return state_->controller.apply_command(process_, request.data, request.lease_owner,
+                                            request.open_lease_owners);
   }
 
  private:

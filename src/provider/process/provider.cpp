@@ -159,8 +159,8 @@ class ProcfsProvider : public RealProcessProvider {
 
   void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }
   void leave_processes_stopped() override { state_->controller.leave_processes_stopped(); }
-  void attach_stop_record(std::string_view server_id) override {
-    state_->controller.attach_stop_record(StopRecord(server_id));
+  void attach_stop_record(StopRecord record) override {
+    state_->controller.attach_stop_record(std::move(record));
   }
 
  private:

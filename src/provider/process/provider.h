@@ -5,14 +5,15 @@
 #include <string>
 
 #include "provider/entry/entry.h"
+#include "provider/process/stop_record.h"
 
 namespace tgfs {
 
 class RealProcessProvider : public ProcessProvider {
  public:
-  // Adopts the processes that a killed provider with the same `server_id` left stopped, and records later
-  // stops for the next provider.
-  virtual void attach_stop_record(std::string_view server_id) = 0;
+  // Adopts the processes that a killed provider has left in `record`, and records later stops for the next
+  // one.
+  virtual void attach_stop_record(process::StopRecord record) = 0;
 };
 
 // Presents the current user's processes as `proc/PID/` and `jobs/JOB/RANK/`. `node_name` appears in `status`.

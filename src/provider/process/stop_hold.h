@@ -31,6 +31,11 @@ class StopHold {
   const Process& get_process() const { return *process_; }
   // Every thread has stopped, so a pending stop signal is another program's.
   void confirm_stop() { is_confirmed_ = true; }
+  // The same for a stop whose signal is no longer pending, even if it is a kRepeatedStop.
+  void confirm_delivery() {
+    confirm_stop();
+    has_own_pending_signal_ = false;
+  }
   bool has_ended() const { return has_ended_; }
   // Whether the hold has ended, or another session has found the process running.
   bool is_obsolete() const;
@@ -44,6 +49,7 @@ class StopHold {
   bool observe_other_holders();
   // Whether such a call has found another session's `stop`.
   bool has_seen_permanent_holder() const { return has_seen_permanent_holder_; }
+  void record_permanent_holder() { has_seen_permanent_holder_ = true; }
   // Resumes the process, unless another session or program holds it. Returns whether it did. The caller has
   // called lock_stop_state.
   bool end_hold();
@@ -52,7 +58,7 @@ class StopHold {
   ProcessPointer process_;
   FileDescriptor lock_file_;
   off_t start_offset_ = 0;
-  bool has_own_pending_signal_ = false;
+  std::atomic<bool> has_own_pending_signal_ = false;
   std::atomic<TimePoint> expiry_ = kNever;
   std::atomic<bool> is_confirmed_ = false;
   std::atomic<bool> has_seen_permanent_holder_ = false;

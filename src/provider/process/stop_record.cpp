@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/common/digest.h"
@@ -16,7 +17,7 @@ std::string get_path_prefix() { return fmt::format("/tmp/tgfs-stopped-{}-", gete
 
 }  // namespace
 
-StopRecord::StopRecord(std::string_view server_id) {
+StopRecord::StopRecord(std::string_view server_id, uint64_t incarnation) : incarnation_(incarnation) {
   // A process key is unique only within one boot. TMPDIR is ignored, because a restart may change it.
   const std::string boot_id = read_file("/proc/sys/kernel/random/boot_id").value_or("");
   path_ = fmt::format("{}{:x}", get_path_prefix(), compute_digest(boot_id + std::string(server_id)).low);
@@ -32,43 +33,98 @@ FileDescriptor StopRecord::open_file(int flags) const {
   return is_private ? std::move(file) : FileDescriptor();
 }
 
-std::set<uint64_t> StopRecord::load_keys() const {
+std::vector<uint64_t> StopRecord::load_entries() const {
   const FileDescriptor file = open_file(O_RDONLY);
+  std::vector<uint64_t> entries;
+  std::array<uint64_t, 512> buffer;
+  for (ssize_t size = 0; (size = ::read(file.get(), buffer.data(), sizeof buffer)) > 0;)
+    entries.insert(entries.end(), buffer.begin(), buffer.begin() + size / sizeof(uint64_t));
+  return entries;
+}
+
+std::set<uint64_t> StopRecord::load_keys() const {
   std::set<uint64_t> keys;
-  for (uint64_t entry = 0; ::read(file.get(), &entry, sizeof entry) == sizeof entry;) {
+  for (const uint64_t entry : load_entries()) {
     keys.erase(entry & ~kResumedFlag);
     if ((entry & kResumedFlag) == 0) keys.insert(entry);
   }
   return keys;
 }
 
-bool StopRecord::is_in_other_record(uint64_t key) const {
+std::vector<StopRecord> StopRecord::list_records(Duration max_age) {
+  struct Cache {
+    std::mutex mutex;
+    std::vector<StopRecord> records;
+    TimePoint update_time;
+  };
+  static auto* const cache = new Cache();  // Blocked threads may outlive static destructors.
+  const std::lock_guard lock(cache->mutex);
+  if (Clock::now() - cache->update_time < max_age) return cache->records;
+  cache->records.clear();
   const std::string prefix = get_path_prefix();
-  StopRecord other = *this;
+  StopRecord record;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/tmp", error), end; entry != end; entry.increment(error)) {
-    other.path_ = entry->path();
-    if (other.path_ != path_ && other.path_.starts_with(prefix) && other.load_keys().contains(key))
-      return true;
+    record.path_ = entry->path();
+    if (record.path_.starts_with(prefix)) cache->records.push_back(record);
   }
-  return false;
+  cache->update_time = Clock::now();
+  return cache->records;
+}
+
+std::optional<StopRecord> StopRecord::find_record(uint64_t incarnation) {
+  if (incarnation == 0) return std::nullopt;
+  for (const StopRecord& record : list_records()) {
+    if (std::ranges::count(record.load_entries(), incarnation | kResumedFlag) > 0) return record;
+  }
+  return std::nullopt;
+}
+
+std::vector<StopRecord> StopRecord::find_other_records(uint64_t key, Duration max_age) const {
+  std::vector<StopRecord> records = list_records(max_age);
+  std::erase_if(records, [&](const StopRecord& other) {
+    return other.path_ == path_ || !other.load_keys().contains(key);
+  });
+  return records;
+}
+
+bool StopRecord::is_in_other_record(uint64_t key, Duration max_age) const {
+  return !find_other_records(key, max_age).empty();
+}
+
+void StopRecord::remove_from_other_records(uint64_t key) const {
+  for (const StopRecord& other : find_other_records(key, kMaxListingAge))
+    std::ignore = other.save_key(key, /*is_stopped=*/false);
+}
+
+Status StopRecord::adopt_record(const StopRecord& previous) const {
+  for (const uint64_t key : previous.load_keys()) {
+    if (Status saved = save_key(key, /*is_stopped=*/true); !saved) return saved;
+  }
+  if (previous.path_ != path_) previous.discard(/*should_resume=*/false);
+  return {};
 }
 
 Status StopRecord::save_key(uint64_t key, bool is_stopped) const {
-  const uint64_t entry = is_stopped ? key : key | kResumedFlag;
-  const FileDescriptor file = open_file(O_WRONLY | O_CREAT | O_APPEND);
-  if (file && ::write(file.get(), &entry, sizeof entry) == sizeof entry) return {};
+  // To load_keys, the incarnation is the removal of a key that no process has.
+  const std::array entries = {is_stopped ? key : key | kResumedFlag, incarnation_ | kResumedFlag};
+  const ssize_t size = is_stopped && incarnation_ != 0 ? sizeof entries : sizeof entries[0];
+  const FileDescriptor file = open_file(O_WRONLY | O_APPEND | (is_stopped ? O_CREAT : 0));
+  if (file && ::write(file.get(), entries.data(), size) == size) return {};
   return make_system_error("'stop' needs a record, unlike 'stop_for': cannot write " + path_);
 }
 
 void StopRecord::discard(bool should_resume) const {
   for (const uint64_t key : should_resume ? load_keys() : std::set<uint64_t>()) {
-    const auto hold = Process::reopen(key).and_then([](const ProcessPointer& process) {
+    auto hold = Process::reopen(key).and_then([](const ProcessPointer& process) {
       return StopHold::create(process, StopHold::Origin::kExistingStop, kNever);
     });
     if (!hold) continue;
     const auto state_lock = lock_stop_state((*hold)->get_process());
-    (*hold)->end_hold();
+    if (!is_in_other_record(key, kMaxListingAge)) (*hold)->end_hold();
+    // Under the lock, so that the next session to let go finds no trace of this one.
+    std::ignore = save_key(key, /*is_stopped=*/false);
+    hold->reset();
   }
   if (open_file(O_RDONLY)) unlink(path_.c_str());
 }

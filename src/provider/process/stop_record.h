@@ -16,21 +16,36 @@ inline constexpr const char* kSessionTagVariable = "TGFS_SESSION_TAG";
 // written is neither read nor changed.
 class StopRecord {
  public:
-  // Records with the same `server_id`, user and boot share a file.
-  explicit StopRecord(std::string_view server_id);
+  // With this `max_age`, a command to all ranks lists /tmp about once.
+  static constexpr Duration kMaxListingAge = std::chrono::milliseconds(20);
+
+  // Records with the same `server_id`, user and boot share a file. It also gets a nonzero `incarnation`.
+  explicit StopRecord(std::string_view server_id, uint64_t incarnation = 0);
+  // Returns the record that a node server with `incarnation` has written, whatever its `server_id`.
+  static std::optional<StopRecord> find_record(uint64_t incarnation);
 
   const std::string& get_path() const { return path_; }
   std::set<uint64_t> load_keys() const;
-  // Whether the record of another node server has `key`.
-  bool is_in_other_record(uint64_t key) const;
+  // Whether the record of another node server has `key`. May miss one that was created within `max_age`.
+  bool is_in_other_record(uint64_t key, Duration max_age = {}) const;
+  // For a process that was running: the stops that those records have of it are over.
+  void remove_from_other_records(uint64_t key) const;
   Status save_key(uint64_t key, bool is_stopped) const;
+  // Moves the keys of `previous`, which may have the same file, to this record.
+  Status adopt_record(const StopRecord& previous) const;
   // Removes the file, after resuming its processes that no one else holds if `should_resume`.
   void discard(bool should_resume) const;
 
  private:
+  StopRecord() = default;
+  // May omit those that were created within `max_age`.
+  static std::vector<StopRecord> list_records(Duration max_age = {});
+  std::vector<StopRecord> find_other_records(uint64_t key, Duration max_age) const;
   FileDescriptor open_file(int flags) const;
+  std::vector<uint64_t> load_entries() const;
 
   std::string path_;
+  uint64_t incarnation_ = 0;
 };
 
 }  // namespace tgfs::process

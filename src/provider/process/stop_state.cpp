@@ -80,11 +80,6 @@ ThreadRecords& get_records() {
   return *records;
 }
 
-bool has_pending_stop(const Process& process) {
-  const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
-  return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & (1U << (SIGSTOP - 1))) != 0;
-}
-
 // Observes a thread until its state is certain.
 class StateObserver {
  public:
@@ -199,6 +194,11 @@ class StateObserver {
 };
 
 }  // namespace
+
+bool has_pending_stop(const Process& process) {
+  const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
+  return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & (1U << (SIGSTOP - 1))) != 0;
+}
 
 bool is_debugger(pid_t tracer_id) {
   // A tracer that has just exited has no name.

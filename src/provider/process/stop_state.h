@@ -9,6 +9,9 @@
 
 namespace tgfs::process {
 
+// Whether the process has a SIGSTOP that no thread has taken yet.
+bool has_pending_stop(const Process& process);
+
 // Whether the thread `tracer_id` exists and is not the tracer of any session.
 bool is_debugger(pid_t tracer_id);
 

@@ -33,7 +33,8 @@ SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uin
       pid_(pid),
       delay_ms_(context.table->get_delay_ms(*context.job, rank)) {}
 
-Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner owner) {
+Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner owner,
+                                       std::span<const LeaseOwner> open_owners) {
   switch (command.kind) {
     case ControlCommand::Kind::kStep:
       ++step_count_;
@@ -42,7 +43,7 @@ Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner
     case ControlCommand::Kind::kRenew:
       if (!is_stopped()) return make_no_lease_error();
       if (history_->stop_expiry != kNever &&
-          !history_->leases.renew_lease(owner, Clock::now() + command.lease_duration))
+          !history_->leases.renew_lease(owner, open_owners, Clock::now() + command.lease_duration))
         return make_expired_lease_error();
       extend_stop(Clock::now() + command.lease_duration);
       break;
@@ -52,7 +53,7 @@ Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner
       break;
     case ControlCommand::Kind::kRelease:
       if (!is_stopped()) return make_no_lease_error();
-      history_->leases.release_lease(owner);
+      history_->leases.release_lease(owner, open_owners);
       if (history_->stop_expiry != kNever) history_->stop_expiry = history_->leases.get_expiry();
       break;
     case ControlCommand::Kind::kStop:

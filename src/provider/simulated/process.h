@@ -44,7 +44,8 @@ class SimulatedProcess {
   Duration get_delay() const { return std::chrono::milliseconds(delay_ms_); }
   bool has_exited() const { return state_ == State::kExited; }
 
-  Status apply_command(const ControlCommand& command, LeaseOwner owner);
+  Status apply_command(const ControlCommand& command, LeaseOwner owner,
+                       std::span<const LeaseOwner> open_owners);
   void resume_if_stopped();
 
   Bytes read_stack() const;

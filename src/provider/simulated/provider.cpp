@@ -61,7 +61,7 @@ class ProcessFile final : public Entry {
     if (process_->has_exited()) return make_exited_error();
     if (definition_->read != nullptr) return Entry::write(request, blocking);
     return parse_control_command(request.data).and_then([&](const ControlCommand& command) {
-      return process_->apply_command(command, request.lease_owner);
+      return process_->apply_command(command, request.lease_owner, request.open_lease_owners);
     });
   }
 

@@ -174,7 +174,9 @@ class SessionShutdown {
       const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
       if (daemon.role == Role::kNode) {
         end_lock_holders(lock_id, {SIGKILL});
-        process::StopRecord(format_server_id(address, daemon.name)).discard(should_resume_);
+        process::StopRecord::find_record(daemon.incarnation)
+            .value_or(process::StopRecord(format_server_id(address, daemon.name)))
+            .discard(should_resume_);
       } else {
         // It ends its subtree when it gets the exit message.
         for (const auto& relay : find_lock_holders(lock_id)) relay->try_send_signal(SIGCONT);
@@ -343,9 +345,7 @@ Status hand_over_stop_record(const SessionDirectory& session) {
   const process::StopRecord previous(get_launch_tag(session));
   const process::StopRecord next(get_session_tag(session));
   if (previous.get_path() == next.get_path()) return {};
-  return save_stopped_processes(next, previous.load_keys()).map([&] {
-    previous.discard(/*should_resume=*/false);
-  });
+  return next.adopt_record(previous);
 }
 
 std::string explain_pending_nodes(const std::string& pending_nodes) {

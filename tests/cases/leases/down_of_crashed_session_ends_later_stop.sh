@@ -1,7 +1,6 @@
 #!/bin/bash
 # A session stops a rank, and its node server is killed. A second session confirms a `stop` of its own. The rank stays
 # stopped after the first session's `down`. With trigger=0 the node server is not killed.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two sessions have each stopped a rank, and the host's node servers are killed. The rank stays stopped after the first
 # session's `down`, since the second still holds it. With trigger=0 the second node server is not killed.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -2,7 +2,6 @@
 # A rank under strace has a lease. Another program sends SIGSTOP meanwhile, as `scontrol suspend` does. The rank stays
 # stopped after `release`. With trigger=0 the rank has no tracer.
 # packages: strace
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program <<< 'int main(void) { for (;;) { write(1, "step\n", 5); usleep(20000); } }'

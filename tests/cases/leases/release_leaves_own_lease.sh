@@ -1,7 +1,6 @@
 #!/bin/bash
 # A shell takes a lease of an hour and releases it, each with `tgfs write`. Another client has a lease of 2 s, which it lets
 # expire. The rank then runs. With trigger=0 there is no other lease.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A shell takes a lease of 2 s and renews it for an hour, each with `tgfs write`. Another client holds a lease of 10 s at
 # that moment, and releases it 3 s later. The rank stays stopped. With trigger=0 the other client releases at once.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

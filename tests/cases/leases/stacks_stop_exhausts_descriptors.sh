@@ -1,7 +1,6 @@
 #!/bin/bash
 # A node has 128 ranks, and its node server a hard limit of 1,024 descriptors. `stacks --stop` is complete, also the second
 # time. With trigger=0 the limit is 4,096.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program <<< 'int main(void) { for (;;) pause(); }'

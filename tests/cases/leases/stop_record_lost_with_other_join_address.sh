@@ -2,7 +2,6 @@
 # A node server that has stopped a rank crashes, and is restarted with another address of the same front end.
 # `tgfs down` resumes the rank, or names the node.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
