@@ -6,6 +6,6 @@
 
 **Cause.** Each wait for the GIL counts as a possible transfer on that socket.
 
-**Fix.** None yet. The byte counters of the socket could show that it is idle.
+**Fix.** `SocketMonitor` registers the blocking sockets with an epoll instance, which gets their wake-ups without keeping them open. A sleep counts only if one was woken or is full. Unix sockets have no byte counters that could show this.
 
 **Test.** `tests/cases/read_effects/diagnosis_has_no_evidence_without_perf_events.sh`.

@@ -6,6 +6,6 @@
 
 **Cause.** The kernel writes it at each stop.
 
-**Fix.** None yet. glibc's `sleep` passes one address for both, so refusing the stop would cost the variables of every sleeping rank.
+**Fix.** None. glibc's `sleep` and `std::this_thread::sleep_for` pass one address for both, so refusing the stop would cost the variables of most sleeping ranks. Writing the old value back would break the promise that tgfs does not write the job's memory, and a signal just after it would repeat the whole sleep. Neither was built.
 
 **Test.** `tests/cases/read_effects/read_overwrites_sleep_interval.sh`.

@@ -6,6 +6,8 @@
 
 **Cause.** The stops that would give them could shorten a transfer or divert a signal, and are refused.
 
-**Fix.** None. The result does not mark the bias.
+**Fix.** `FileWriteCounter` discounts the bytes that the offsets of regular files explain, and beside a pipe or socket only those whose pages the thread has dirtied. The bias remains for writes to pipes, sockets, FUSE and Lustre, and to files that are closed at once.
 
-**Test.** `tests/cases/read_effects/samples_show_only_sleep_without_perf_events.sh`, `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`.
+During the stop of a main thread, the tracer also seizes the other threads, without stopping them, and passes their signals on. Timer signals still prevent the stop, because their `siginfo_t` does not show whether they were sent to one thread.
+
+**Test.** `tests/cases/read_effects/read_diverts_handled_signal.sh`, `tests/cases/read_effects/samples_show_only_sleep_without_perf_events.sh`, `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`.

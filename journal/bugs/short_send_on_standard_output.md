@@ -6,6 +6,8 @@
 
 **Cause.** `TransferHistory` skips them, because launchers make them sockets.
 
-**Fix.** None yet.
+**Fix.** A standard stream counts once the thread was seen in a `send` or `recv` on one, and for a `write` above the capacity of a pipe. Such a write need not sleep if its reader preempts it. Counting the streams always would cost the stacks of every rank that prints.
 
-**Test.** `tests/cases/read_effects/short_send_on_standard_output.sh`.
+On x86-64, the tracer also restarts a shortened `getrandom` or read of `/dev/urandom` or `/dev/zero`, whose bytes can be read again.
+
+**Test.** `tests/cases/read_effects/short_write_with_concurrent_reads.sh`, `tests/cases/read_effects/short_read_of_reopened_device.sh`, `tests/cases/read_effects/short_send_on_standard_output.sh`.

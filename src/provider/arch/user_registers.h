@@ -39,6 +39,16 @@ std::vector<uint64_t> read_vector_registers(pid_t thread_id);
 // Makes the kernel restart a call that the stop alone has failed with EINTR, if the architecture allows it.
 void restart_system_call(pid_t thread_id, const UserRegisters& registers);
 
+struct FinishedCall {
+  uint64_t number = 0;
+  int64_t result = 0;
+};
+
+// Returns the call from which the stopped thread is returning, if its arguments are still in the registers.
+std::optional<FinishedCall> find_finished_call(const UserRegisters& registers);
+// Makes the kernel discard the result of that call, and start it again.
+void repeat_system_call(pid_t thread_id);
+
 // For a signal handler. If its return would start or restart `system_call`, the call fails with EINTR
 // instead.
 void cancel_system_call(ucontext_t& context, int system_call);

@@ -2,7 +2,6 @@
 # perf_event_open is refused. A Python rank computes, a heartbeat thread wakes every 0.1 s, and a blocking socket is open
 # but never used. The diagnosis has evidence of the rank. With trigger=0 there is no socket.
 # timeout: 180
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # perf_event_open is refused. A rank computes for 300 ms, appends 8 KB to its log and sleeps for 2 ms. Most of the stacks
 # that tgfs reports as complete are in the computation. With trigger=0 the rank appends 80 bytes.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'

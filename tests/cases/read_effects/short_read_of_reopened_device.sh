@@ -1,7 +1,6 @@
 #!/bin/bash
 # perf_event_open is refused. A rank alternates 20 ms of computation with opening /dev/urandom, reading 1 MiB and closing
 # it. No read of `stack` makes the rank's read return a short count. With trigger=0 the reads are of `status`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'

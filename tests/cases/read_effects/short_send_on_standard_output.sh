@@ -2,7 +2,6 @@
 # A seccomp filter refuses perf_event_open for the daemons. A rank alternates 5 ms of computation with a blocking `send` of
 # 1 MiB to its standard output, which is a socket. No read of `stack` makes it return a short count.
 # With trigger=0 the socket is another descriptor.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # perf_event_open is refused. A rank alternates 20 ms of computation with a blocking write of 1 MiB to a
 # pipe. Three clients read at once. No read of `stack` makes the rank's write return a short count. With trigger=0 the reads are of `status`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'

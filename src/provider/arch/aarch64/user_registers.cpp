@@ -85,6 +85,8 @@ std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
 // Before the stop, the kernel overwrites the call's first argument with its result, and ptrace does not show
 // the kernel's copy.
 void restart_system_call(pid_t /*thread_id*/, const UserRegisters& /*registers*/) {}
+std::optional<FinishedCall> find_finished_call(const UserRegisters& /*registers*/) { return std::nullopt; }
+void repeat_system_call(pid_t /*thread_id*/) {}
 
 void cancel_system_call(ucontext_t& context, int system_call) {
   mcontext_t& machine = context.uc_mcontext;

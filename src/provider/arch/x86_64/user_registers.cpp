@@ -103,6 +103,18 @@ void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
   }
 }
 
+std::optional<FinishedCall> find_finished_call(const UserRegisters& registers) {
+  constexpr uint64_t kLongModeCodeSegment = 0x33;
+  if (registers.general.cs != kLongModeCodeSegment || static_cast<int64_t>(registers.general.orig_rax) < 0)
+    return std::nullopt;
+  return FinishedCall{registers.general.orig_rax, static_cast<int64_t>(registers.general.rax)};
+}
+
+void repeat_system_call(pid_t thread_id) {
+  constexpr int64_t kAlwaysRestart = -513;  // -ERESTARTNOINTR
+  ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kAlwaysRestart);
+}
+
 void cancel_system_call(ucontext_t& context, int system_call) {
   greg_t* registers = context.uc_mcontext.gregs;
   const auto* code = std::bit_cast<const uint8_t*>(registers[REG_RIP]);

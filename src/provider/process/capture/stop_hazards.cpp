@@ -87,7 +87,7 @@ bool may_divert_signal(const Process& process, pid_t thread_id, const ThreadStat
 }
 
 bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadStatus& thread,
-                         const BlockedContext& context) {
+                         const BlockedContext& context, uint64_t redirected_signals) {
   std::array<uint64_t, 6> arguments{};
   std::ranges::transform(arch::kArgumentRegisters, arguments.begin(),
                          [&](size_t number) { return context.registers[number].value_or(0); });
@@ -121,7 +121,28 @@ bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadSt
         return would_end_call(process, other_id, other, ignored_signals);
       }))
     return false;
-  return !may_divert_signal(process, thread_id, thread, has_timeout ? ~kRuntimeSignals : UINT64_MAX);
+  return !may_divert_signal(process, thread_id, thread,
+                            ~(redirected_signals | (has_timeout ? kRuntimeSignals : 0)));
+}
+
+std::vector<pid_t> list_redirecting_threads(const Process& process, const ThreadStatus& main_thread) {
+  // A timer's signal does not show its target. The wake-up for a signal shortens a write.
+  if (!process.read_file("timers").value_or("").empty() || has_blocked_write(process)) return {};
+  const uint64_t signals = kRedirectableSignals & main_thread.caught_signals & ~main_thread.blocked_signals;
+  std::vector<pid_t> thread_ids;
+  const auto add_thread = [&](pid_t thread_id, const ThreadStatus& thread) {
+    if (thread.has_exited() || (signals & ~thread.blocked_signals) == 0) return false;
+    thread_ids.push_back(thread_id);
+    // This call takes a signal without a stop.
+    return read_blocked_context(process, thread_id).value_or(BlockedContext()).system_call ==
+           SYS_rt_sigtimedwait;
+  };
+  if (has_other_thread(process, process.get_pid(), add_thread)) thread_ids.clear();
+  return thread_ids;
+}
+
+bool is_memory_device(std::string_view link) {
+  return link == "/dev/urandom" || link == "/dev/random" || link == "/dev/zero" || link == "/dev/full";
 }
 
 bool would_end_call(const Process& process, pid_t thread_id, const ThreadStatus& thread, uint64_t signals) {

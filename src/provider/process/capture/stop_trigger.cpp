@@ -1,5 +1,7 @@
 #include "provider/process/capture/stop_trigger.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <bit>
 #include <climits>
@@ -24,6 +26,9 @@ constexpr Duration kUserModeInterval = 500ms;
 constexpr Duration kTransferInterval = 1s;
 // The elapsed time proves nothing for a thread that waits for a CPU.
 constexpr Duration kMinCpuTimeWithoutTransfer = 20ms;
+// Of a pipe, and of the buffers of stdio and Python.
+constexpr int64_t kPipeCapacity = 64 << 10;
+constexpr int64_t kStreamBufferCapacity = 8 << 10;
 
 // A process that has reaped a child within this time is expected to reap those that are as young.
 constexpr Duration kChildExitInterval = 2s;
@@ -40,17 +45,16 @@ bool is_blocking(const Process& process, int descriptor) {
   return (parse_leading_number(find_field(info, "flags").value_or(""), 8) & O_NONBLOCK) == 0;
 }
 
-// /proc/PID/io counts `write`, but neither `send` nor `recv`, nor `epoll_wait`.
-bool has_uncounted_blocking_descriptor(const Process& process) {
-  return has_descriptor(process, [&](int descriptor, std::string_view target) {
-    return (!arch::kCanRestartSystemCalls && target == "anon_inode:[eventpoll]") ||
-           (descriptor > STDERR_FILENO && target.starts_with("socket:") && is_blocking(process, descriptor));
+// Returns nothing if the process can make calls that /proc/PID/io and a SocketMonitor both miss.
+std::optional<SocketMonitor::Sockets> list_blocking_sockets(const Process& process, int min_descriptor) {
+  SocketMonitor::Sockets sockets;
+  const bool is_unknown = has_descriptor(process, [&](int descriptor, std::string_view target) {
+    if (descriptor >= min_descriptor && target.starts_with("socket:") && is_blocking(process, descriptor))
+      sockets.emplace(target, descriptor);
+    return sockets.size() > SocketMonitor::kMaxSocketCount ||
+           (!arch::kCanRestartSystemCalls && target == "anon_inode:[eventpoll]");
   });
-}
-
-uint64_t read_io_counter(const Process& process, pid_t thread_id, std::string_view name) {
-  const std::string counters = process.read_thread_file(thread_id, "io").value_or("");
-  return parse_leading_number(find_field(counters, name).value_or(""));
+  return is_unknown ? std::nullopt : std::optional(std::move(sockets));
 }
 
 }  // namespace
@@ -68,16 +72,25 @@ int choose_ignored_signal(const ThreadStatus& status) {
 }
 
 TimePoint TransferHistory::update_interrupt_time(const Process& process, pid_t thread_id,
-                                                 const ThreadStatus& status) {
+                                                 const ThreadStatus& status, SocketMonitor* socket_monitor) {
   const std::lock_guard lock(mutex_);
   const TimePoint previous_time = std::exchange(observation_time_, Clock::now());
   bool may_have_transferred = has_transferred_without_sleep(process, thread_id);
   has_new_transfer_ = false;
   // A signal shortens any other transfer only where that would sleep.
   if (std::exchange(sleep_count_, status.sleep_count) < status.sleep_count) {
-    const uint64_t byte_count = read_io_counter(process, thread_id, "wchar");
-    may_have_transferred |= byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF ||
-                            has_uncounted_blocking_descriptor(process);
+    const int64_t byte_count = file_writes_.read_counters(process, thread_id).written_byte_count;
+    may_have_transferred |= byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF;
+    // The first observation gives record_blocked_call the time to see a call.
+    const bool includes_standard_streams =
+        uses_standard_socket_ || (socket_monitor != nullptr && previous_time == TimePoint());
+    const auto sockets = list_blocking_sockets(process, includes_standard_streams ? 0 : STDERR_FILENO + 1);
+    if (sockets && socket_monitor != nullptr) {
+      const uint64_t count = socket_monitor->update_activity_count(process, *sockets);
+      may_have_transferred |= std::exchange(socket_activity_count_, count) != count;
+    } else {
+      may_have_transferred |= !sockets || !sockets->empty();
+    }
   }
   if (may_have_transferred) {
     interrupt_time_ = std::max(observation_time_ + kObservationTime, previous_time + kTransferInterval);
@@ -92,26 +105,32 @@ TimePoint TransferHistory::update_interrupt_time(const Process& process, pid_t t
 }
 
 bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_t thread_id) {
-  // A read of these never sleeps, but ends at a signal after each page.
-  const auto is_memory_device = [](int /*descriptor*/, std::string_view target) {
-    return target == "/dev/urandom" || target == "/dev/random" || target == "/dev/zero" ||
-           target == "/dev/full";
+  const IoCounters counters = file_writes_.read_counters(process, thread_id);
+  const auto update_count = [](std::atomic<int64_t>& last_count, int64_t count) {
+    return count - last_count.exchange(count);
   };
+  const int64_t read_count = update_count(last_read_count_, counters.read_byte_count);
+  const int64_t written_count = update_count(last_written_count_, counters.written_byte_count);
+  const int64_t call_count = update_count(last_write_call_count_, counters.write_call_count);
+  // Every rank prints to a standard stream, but not in such large writes.
+  const bool exceeds_pipe_capacity = written_count > kPipeCapacity + (call_count - 1) * kStreamBufferCapacity;
+  const auto is_device = [](int /*descriptor*/, std::string_view target) { return is_memory_device(target); };
   // A write to these does not sleep while the reader keeps up, but the next one may.
   const auto is_blocking_channel = [&](int descriptor, std::string_view target) {
-    return descriptor > STDERR_FILENO && (target.starts_with("socket:") || target.starts_with("pipe:")) &&
-           is_blocking(process, descriptor);
+    return (descriptor > STDERR_FILENO || exceeds_pipe_capacity) &&
+           (target.starts_with("socket:") || target.starts_with("pipe:")) && is_blocking(process, descriptor);
   };
-  const std::string counters = process.read_thread_file(thread_id, "io").value_or("");
-  const auto has_grown = [&](std::string_view name, std::atomic<uint64_t>& last_count) {
-    const uint64_t byte_count = parse_leading_number(find_field(counters, name).value_or(""));
-    return byte_count - last_count.exchange(byte_count) > PIPE_BUF;
-  };
-  if (has_grown("rchar", last_read_count_) && has_descriptor(process, is_memory_device))
-    has_new_transfer_ = true;
-  if (has_grown("wchar", last_written_count_) && has_descriptor(process, is_blocking_channel))
-    has_new_transfer_ = true;
+  if (read_count > PIPE_BUF && has_descriptor(process, is_device)) has_new_transfer_ = true;
+  if (written_count > PIPE_BUF && has_descriptor(process, is_blocking_channel)) has_new_transfer_ = true;
   return has_new_transfer_;
+}
+
+void TransferHistory::record_blocked_call(const BlockedContext& context) {
+  constexpr auto kCalls = std::to_array<uint64_t>(
+      {SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg});
+  if (std::ranges::count(kCalls, context.system_call) > 0 &&
+      static_cast<uint32_t>(context.registers[arch::kArgumentRegisters[0]].value_or(0)) <= STDERR_FILENO)
+    uses_standard_socket_ = true;
 }
 
 bool TransferHistory::is_waiting() {

@@ -3,6 +3,8 @@
 
 #include <mutex>
 
+#include "provider/process/capture/file_write_counter.h"
+#include "provider/process/capture/socket_monitor.h"
 #include "provider/process/capture/thread_state.h"
 
 namespace tgfs::process {
@@ -19,7 +21,10 @@ class TransferHistory {
   static constexpr Duration kObservationTime = std::chrono::milliseconds(100);
 
   // Returns the time from which the thread may be interrupted, unless it makes another transfer.
-  TimePoint update_interrupt_time(const Process& process, pid_t thread_id, const ThreadStatus& status);
+  // Without `socket_monitor`, each blocking socket counts as in use.
+  TimePoint update_interrupt_time(const Process& process, pid_t thread_id, const ThreadStatus& status,
+                                  SocketMonitor* socket_monitor);
+  void record_blocked_call(const BlockedContext& context);
   // Whether the last such call has refused an interrupt, or the next one may.
   bool is_waiting();
   // The part of that test which applies to a thread that has not slept.
@@ -30,11 +35,16 @@ class TransferHistory {
  private:
   std::mutex mutex_;
   uint64_t sleep_count_ = 0;
-  uint64_t written_byte_count_ = 0;
+  FileWriteCounter file_writes_;
+  int64_t written_byte_count_ = 0;
+  uint64_t socket_activity_count_ = 0;
+  // Launchers make the standard streams sockets, so they count only after a `send` or `recv` was seen.
+  std::atomic<bool> uses_standard_socket_ = false;
   std::optional<Duration> transfer_cpu_time_;  // The thread's, when its last transfer was noticed.
   // Of has_transferred_without_sleep.
-  std::atomic<uint64_t> last_read_count_ = 0;
-  std::atomic<uint64_t> last_written_count_ = 0;
+  std::atomic<int64_t> last_read_count_ = 0;
+  std::atomic<int64_t> last_written_count_ = 0;
+  std::atomic<int64_t> last_write_call_count_ = 0;
   std::atomic<bool> has_new_transfer_ = false;
   TimePoint observation_time_;
   TimePoint interrupt_time_;

@@ -59,6 +59,7 @@ struct CaptureTarget {
   Result<std::vector<pid_t>> list_threads();
 
   const ProcessPointer process;
+  SocketMonitor socket_monitor;
   std::atomic<bool> was_main_thread_running = false;
   std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
 

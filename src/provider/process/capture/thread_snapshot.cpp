@@ -34,6 +34,8 @@ constexpr Duration kMaxPause = 500ms;
 constexpr Duration kSampleDelay = 150us;
 constexpr Duration kSamplePollInterval = 60us;
 constexpr Duration kMaxYoungChildDelay = 150ms;
+// How long to wait until no other thread has a tracer.
+constexpr Duration kRedirectionTimeout = 500ms;
 // A call that was seen within this time may still be in progress.
 constexpr Duration kCallMemoryTime = 2s;
 // How often a running thread's signal mask is read before the timer first sends it a signal.
@@ -135,6 +137,7 @@ bool SnapshotTaker::is_still_paused() {
 Result<bool> SnapshotTaker::start_attempt() {
   const bool is_first_attempt = std::exchange(snapshot, {thread_id_}).thread_id == 0;
   user_registers.reset();
+  redirecting_thread_ids_.clear();
   thread.state = 'R';
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
   if (record->was_sampled && request_sample()) return false;
@@ -157,6 +160,7 @@ Result<bool> SnapshotTaker::start_attempt() {
   if (thread.tracer_id != 0) return make_error(EPERM, "the thread has a tracer");
   if (context) {
     if (context->system_call == SYS_rt_sigtimedwait) record->uses_signal_wait = true;
+    record->transfers.record_blocked_call(*context);
     if (Status checked = check_not_waiting_for_mount(process_, context); !checked)
       return forward_error(checked);
     // A caller without a stack needs the thread to stay paused, and this sleep may be too short.
@@ -177,9 +181,15 @@ Result<bool> SnapshotTaker::start_attempt() {
 std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
   if (!options.needs_all_registers || !can_get_all_registers()) return false;
   if (thread.state == 'T' || options.forbids_stop) return true;
-  if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) return false;
+  if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) {
+    if (options.redirects_signals &&
+        attempt_time - start_time_ < std::min(kRedirectionTimeout, (options.deadline - start_time_) / 2) &&
+        can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context, kRedirectableSignals))
+      redirecting_thread_ids_ = list_redirecting_threads(process_, thread);
+    if (redirecting_thread_ids_.empty()) return false;
+  }
   const TimePoint interrupt_time =
-      std::max(record->transfers.update_interrupt_time(process_, thread_id_, thread), find_child_safe_time());
+      std::max(update_interrupt_time(thread_id_, thread), find_child_safe_time());
   const TimePoint now = Clock::now();
   if (interrupt_time <= now) return true;
   if (has_slept || interrupt_time > std::min(start_time_ + 2 * TransferHistory::kObservationTime,
@@ -189,13 +199,18 @@ std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
   return std::nullopt;
 }
 
+TimePoint SnapshotTaker::update_interrupt_time(pid_t thread_id, const ThreadStatus& status) {
+  return (thread_id == thread_id_ ? record : target_.get_thread_record(thread_id))
+      ->transfers.update_interrupt_time(process_, thread_id, status,
+                                        record->timer.is_refused() ? &target_.socket_monitor : nullptr);
+}
+
 TimePoint SnapshotTaker::find_child_safe_time() {
   constexpr uint64_t kSignal = get_signal_bit(SIGCHLD);
   // Linux sends no SIGCHLD after SIG_IGN, and queues a handled or blocked one without a tracer too.
   if (((thread.ignored_signals | thread.caught_signals | thread.blocked_signals) & kSignal) != 0) return {};
   const auto makes_transfers = [&](pid_t thread_id, const ThreadStatus& status) {
-    return target_.get_thread_record(thread_id)->transfers.update_interrupt_time(process_, thread_id,
-                                                                                 status) > Clock::now();
+    return update_interrupt_time(thread_id, status) > Clock::now();
   };
   // A thread that runs one command after another always has a young child. The read must not fail for that,
   // unless a write is at stake: any other call only gets EINTR.
@@ -285,7 +300,7 @@ Result<bool> SnapshotTaker::request_stop(bool has_slept) {
   if (!timer) return forward_error(timer);
   timer_ = std::move(*timer);
   if (timer_ || snapshot.blocked_context || options.forbids_stop) return start_stop(signal_number);
-  may_be_in_transfer_ = record->transfers.update_interrupt_time(process_, thread_id_, thread) > Clock::now();
+  may_be_in_transfer_ = update_interrupt_time(thread_id_, thread) > Clock::now();
   if (record->interrupts.allows_interrupt(process_, thread_id_, thread, std::exchange(was_running_, true)) &&
       !may_be_in_transfer_)
     return start_stop(signal_number);
@@ -299,7 +314,11 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
   stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
                             snapshot.blocked_context, options.keeps_registers,
-                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause)});
+                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause),
+                            redirecting_thread_ids_,
+                            redirecting_thread_ids_.empty()
+                                ? 0
+                                : kRedirectableSignals & thread.caught_signals & ~thread.blocked_signals});
   return false;
 }
 

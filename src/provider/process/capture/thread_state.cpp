@@ -16,15 +16,24 @@ bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
   if (!target.empty() && !target.starts_with('/')) return false;
   const auto descriptor_info = process.read_file(fmt::format("fdinfo/{}", descriptor));
   if (!descriptor_info) return false;
-  const std::string line_prefix = fmt::format("{} ", find_field(*descriptor_info, "mnt_id").value_or(""));
-  const std::string mounts = process.read_file("mountinfo").value_or("");
-  const auto lines = split_fields(mounts, '\n');
-  return std::any_of(lines.begin(), lines.end(), [&](std::string_view line) {
-    return line.starts_with(line_prefix) && line.find(" - fuse.tgfs ") != std::string_view::npos;
-  });
+  return read_mount_type(process, parse_leading_number(
+                                      find_field(*descriptor_info, "mnt_id").value_or(""))) == "fuse.tgfs";
 }
 
 }  // namespace
+
+std::string read_mount_type(const Process& process, uint64_t mount_id) {
+  constexpr std::string_view kSeparator = " - ";
+  const std::string line_prefix = fmt::format("{} ", mount_id);
+  const std::string mounts = process.read_file("mountinfo").value_or("");
+  for (std::string_view line : split_fields(mounts, '\n')) {
+    const size_t position = line.find(kSeparator);
+    if (!line.starts_with(line_prefix) || position == line.npos) continue;
+    line.remove_prefix(position + kSeparator.size());
+    return std::string(line.substr(0, line.find(' ')));
+  }
+  return "";
+}
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id) {
   const auto text = process.read_thread_file(thread_id, ThreadFile::kStatus);

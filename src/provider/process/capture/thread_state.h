@@ -65,6 +65,9 @@ std::optional<uint64_t> read_restarted_call(const Process& process, pid_t thread
 // An empty `context` stands for a running thread. False if the thread has exited.
 bool is_in_context(const Process& process, pid_t thread_id, const std::optional<BlockedContext>& context);
 
+// Returns the type of a file system that the process has mounted, or an empty string.
+std::string read_mount_type(const Process& process, uint64_t mount_id);
+
 // Returns EDEADLK if the thread is blocked on a descriptor of a tgfs mount: it may be waiting for the
 // operation that is examining it, and handles no signal before that operation's reply.
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context);

@@ -10,11 +10,13 @@
 #include <atomic>
 #include <csignal>
 #include <deque>
+#include <list>
 #include <mutex>
 
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
 #include "base/common/thread_pool.h"
+#include "provider/process/capture/stop_hazards.h"
 #include "provider/process/helper_process.h"
 #include "provider/process/stop_state.h"
 
@@ -67,13 +69,21 @@ bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
 // One thread of a round. The methods are for its tracer.
 class Tracee : private StopRequest {
  public:
-  explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {}
+  explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {
+    for (const pid_t other_id : redirecting_thread_ids)
+      redirectors_.emplace_back(
+          StopRequest{.process = process, .thread_id = other_id, .redirected_signals = redirected_signals});
+  }
 
   // `previous` is the thread before this one. If both wait for the same execve, only that one times out.
   void seize(const Tracee& previous) {
     if (previous.process == process && previous.result.error_code == EINTR) return fail(EINTR);
     if (is_released) return fail(0);
-    if (const int error_code = seize_thread(thread_id, expected_context.has_value())) fail(error_code);
+    if (const int error_code = seize_thread(thread_id, expected_context.has_value())) return fail(error_code);
+    for (Tracee& redirector : redirectors_) {
+      if (seize_thread(redirector.thread_id, /*is_sleeping=*/false) != 0) return abandon();
+      redirector.state = State::kEnding;
+    }
   }
 
   void fail(int error_code) {
@@ -98,7 +108,18 @@ class Tracee : private StopRequest {
     if (is_released) cancel_unless_pending();
     if (state == State::kWaiting && now >= deadline_) abandon();
     if (state == State::kStopped && (is_released || now >= deadline_)) detach();
+    // Linux passes the main thread over until it has a CPU again.
+    if (is_redirecting() &&
+        (now >= deadline_ || read_scheduler_counters(*process, thread_id) != stop_counters_ ||
+         !is_in_context(*process, thread_id, std::nullopt)))
+      stop_counters_.reset();
+    for (Tracee& redirector : redirectors_) {
+      if (redirector.state == State::kEnding) redirector.poll_stop();
+    }
   }
+
+  // Whether the tracer is still needed after the detach.
+  bool is_redirecting() const { return stop_counters_.has_value(); }
 
   void cancel_unless_pending() {
     if (state == State::kWaiting && deadline_ == kNever) cancel_stop();
@@ -107,6 +128,7 @@ class Tracee : private StopRequest {
   // For a signal handler, which may have interrupted any other method. Ends a stop without a lock or
   // allocation.
   void force_detach() {
+    std::ranges::for_each(redirectors_, &Tracee::force_detach);
     siginfo_t info{};
     if (syscall(SYS_ptrace, PTRACE_GETSIGINFO, thread_id, nullptr, &info) != 0) return;
     was_detached = true;
@@ -155,11 +177,45 @@ class Tracee : private StopRequest {
     timer.reset();
     record_trace_stop(*process, thread_id, is_group_stop);
     if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
+    if (event == PTRACE_EVENT_STOP && !is_group_stop) repeat_shortened_read(*registers);
+    if (redirected_signals != 0 && thread_id != process->get_pid() && event == 0) {
+      ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{redirect_signal() ? 0 : intercepted_signal_});
+      return;
+    }
     if (state == State::kEnding) return detach();
     result.registers = *registers;
     if (needs_vector_registers) result.vector_registers = arch::read_vector_registers(thread_id);
     deadline_ = Clock::now() + max_pause;
     state = State::kStopped;
+  }
+
+  // Returns whether the main thread gets the intercepted signal instead.
+  bool redirect_signal() {
+    siginfo_t info{};
+    if ((redirected_signals & get_signal_bit(intercepted_signal_)) == 0 ||
+        ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) != 0)
+      return false;
+    const pid_t pid = process->get_pid();
+    const bool is_for_process =
+        info.si_code == SI_USER || info.si_code == SI_KERNEL ||
+        (info.si_code == SI_QUEUE && info.si_pid != pid && !process->is_in_other_pid_namespace());
+    info.si_code = SI_QUEUE;  // The kernel accepts the other two only from the receiver itself.
+    return is_for_process && syscall(SYS_rt_tgsigqueueinfo, pid, pid, intercepted_signal_, &info) == 0;
+  }
+
+  // Random bytes and zeros can be read again from the start.
+  void repeat_shortened_read(const arch::UserRegisters& registers) const {
+    const auto call = arch::find_finished_call(registers);
+    if (!call || call->result <= 0 || (call->number != SYS_read && call->number != SYS_getrandom)) return;
+    const arch::Registers values = arch::convert_registers(registers);
+    const auto get_argument = [&](size_t index) {
+      return values[arch::kArgumentRegisters[index]].value_or(0);
+    };
+    if (static_cast<uint64_t>(call->result) < get_argument(call->number == SYS_read ? 2 : 1) &&
+        (call->number == SYS_getrandom ||
+         is_memory_device(process->read_link(
+             fmt::format("task/{}/fd/{}", thread_id, static_cast<uint32_t>(get_argument(0)))))))
+      arch::repeat_system_call(thread_id);
   }
 
   // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.
@@ -193,13 +249,21 @@ class Tracee : private StopRequest {
   // Abandons the thread if SIGKILL has ended its stop.
   void detach() {
     state = State::kEnding;
-    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{intercepted_signal_}) == 0) state = State::kEnded;
+    if (!redirectors_.empty()) {
+      stop_counters_ = read_scheduler_counters(*process, thread_id);
+      deadline_ = Clock::now() + kDeliveryTimeout;
+    }
+    // Only the exit of the tracer detaches `redirectors_`.
+    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{intercepted_signal_}) == 0 && redirectors_.empty())
+      state = State::kEnded;
   }
 
   // Of the pause. Before that, it is set once a stop is pending. That stop is awaited, to repair an
   // interrupted system call or suppress the timer's signal.
   TimePoint deadline_ = kNever;
   int intercepted_signal_ = 0;
+  std::list<Tracee> redirectors_;                   // Of `redirecting_thread_ids`.
+  std::optional<SchedulerCounters> stop_counters_;  // From the detach until the thread has run.
 };
 
 // The threads that one tracer stops together.
@@ -299,12 +363,14 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       if (is_check_due && count_tracees(State::kEnding) > 0)
         std::ranges::for_each(tracees_, &Tracee::cancel_unless_pending);
       const size_t waiting_count = count_tracees(State::kWaiting);
-      if (waiting_count + count_tracees(State::kStopped) == 0) return;
+      const bool is_redirecting = std::ranges::any_of(tracees_, &Tracee::is_redirecting);
+      if (waiting_count + count_tracees(State::kStopped) == 0 && !is_redirecting) return;
       if ((waiting_count == 0 || is_check_due) &&
           std::exchange(reported_count, waiting_count) != waiting_count)
         end_polling_rounds();
       // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
-      const Duration delay = waiting_count > 0 ? std::clamp<Duration>(interval, 20us, 500us) : kPollInterval;
+      const Duration delay =
+          waiting_count > 0 || is_redirecting ? std::clamp<Duration>(interval, 20us, 500us) : kPollInterval;
       releases.wait_for_event(release_count, Clock::now() + delay);
     }
   }

@@ -5,9 +5,6 @@
 
 namespace tgfs::process {
 
-// Whether the two texts of /proc/PID/cgroup have the same cgroups of net_cls and net_prio.
-bool have_equal_network_classes(std::string_view left_cgroups, std::string_view right_cgroups);
-
 // Serves one thread. A duplicate of a descriptor delays the socket's release, so this duplicates only a
 // socket that the thread has awaited for some time, and only once while the thread does not run. Needs
 // Linux 5.6.

@@ -1,4 +1,5 @@
 #include "provider/process/evidence/socket_timeout.h"
+#include "provider/process/capture/socket_monitor.h"
 
 #include <sys/socket.h>
 
