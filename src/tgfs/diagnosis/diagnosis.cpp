@@ -50,6 +50,12 @@ class VerdictBuilder {
     if (groups_.front().finding.state < State::kDeadlocked) return report_active_ranks(groups_.front());
     if (!observation_.unanswered_ranks.empty() || !observation_.is_whole_job)
       return report_unobserved_ranks();
+    // A rank may have worked until its exit, which discards its evidence.
+    if (!observation_.newly_exited_ranks.empty()) {
+      return {.summary = explainer_.format_subject(observation_.newly_exited_ranks, "has", "have") +
+                         " exited during the observation, and no other rank made progress. A new observation "
+                         "would decide it."};
+    }
     return report_hang();
   }
 

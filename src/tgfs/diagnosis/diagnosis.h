@@ -32,6 +32,7 @@ struct Observation {
   bool is_whole_job = true;  // False if the user selected some ranks, or if unknown ranks may exist.
   uint32_t sample_count = 0;
   Duration duration{};
+  RangeSet newly_exited_ranks;  // Those of `exited_ranks` that had not exited at the first sample.
 };
 
 enum class Verdict : uint8_t { kUndetermined, kHung, kProgressing };

@@ -36,6 +36,14 @@ RangeSet list_unseen_members(const tools::GroupReport& report) {
   return ranks;
 }
 
+std::vector<std::string> list_exited_sets(const tools::GroupReport& report) {
+  std::vector<std::string> sets;
+  for (const nlohmann::json& error : report.document.at("errors")) {
+    if (error.at("error") == "ESRCH") sets.push_back(error.value("members", ""));
+  }
+  return sets;
+}
+
 // Whether a rank is in a communication call, and its library is Open MPI or unknown.
 bool may_wait_in_open_mpi(const diagnosis::Observation& observation) {
   const bool has_call = std::ranges::any_of(observation.classes, [](const auto& rank_class) {
@@ -74,8 +82,10 @@ Status JobObserver::take_sample() {
   last_sample_time_ = Clock::now();
   if (sample_count_++ == 0) first_sample_time_ = last_sample_time_;
   last_result_.long_sets.clear();  // The read can then reuse their memory.
-  return tools::read_report(file_).map(
-      [&](tools::GroupReport&& result) { last_result_ = std::move(result); });
+  return tools::read_report(file_).map([&](tools::GroupReport&& result) {
+    last_result_ = std::move(result);
+    if (sample_count_ == 1) first_exited_sets_ = list_exited_sets(last_result_);
+  });
 }
 
 bool JobObserver::has_live_rank() const {
@@ -102,9 +112,7 @@ bool JobObserver::may_have_successor(const RangeSet& exited_ranks) const {
 
 RangeSet list_exited_members(const tools::GroupReport& report, RankNames& rank_names) {
   RangeSet ranks;
-  for (const nlohmann::json& error : report.document.at("errors")) {
-    if (error.at("error") == "ESRCH") ranks |= rank_names.parse_set(error.value("members", ""));
-  }
+  for (const std::string& members : list_exited_sets(report)) ranks |= rank_names.parse_set(members);
   return ranks;
 }
 
@@ -130,6 +138,9 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   observation.unanswered_ranks |= rank_names.parse_set(document.value("missing_members", ""));
   observation.exited_ranks = exited_ranks_ | list_exited_members(last_result_, rank_names);
   observation.unanswered_ranks -= observation.exited_ranks;
+  observation.newly_exited_ranks = observation.exited_ranks - exited_ranks_;
+  for (const std::string& members : first_exited_sets_)
+    observation.newly_exited_ranks -= rank_names.parse_set(members);
   return observation;
 }
 

@@ -38,7 +38,8 @@ class JobObserver {
   Options options_;
   client::File file_;
   tools::GroupReport last_result_;
-  RangeSet exited_ranks_;  // Before the open.
+  RangeSet exited_ranks_;                       // Before the open.
+  std::vector<std::string> first_exited_sets_;  // The members that the first sample reported as exited.
   bool has_successor_ = false;
   uint32_t sample_count_ = 0;
   TimePoint first_sample_time_;
