@@ -137,7 +137,8 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     return info == nullptr ? reply_attributes(request, *inode) : reply_seek_attributes(request, *inode, 0);
   }
   const auto reply = make_callback<FileStatus>(
-      request, OnInterrupt::kFail, [request, inode, is_seek = info != nullptr](const FileStatus& status) {
+      request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail,
+      [request, inode, is_seek = info != nullptr](const FileStatus& status) {
         if (status.attributes.type != inode->status.attributes.type)
           return reply_status(request, make_error(ESTALE, ""));
         inode->status = status;
