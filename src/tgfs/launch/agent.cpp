@@ -108,7 +108,10 @@ Status start_daemons(AgentRequest request) {
 
 Status stop_daemons(const AgentRequest& request) {
   continue_session_processes(get_host_tag(request));
-  const Status ended = end_session_on_host(get_host_tag(request), request.should_resume);
+  const Status ended =
+      request.stop_policy == StopPolicy::kHandOver
+          ? end_session_processes(get_host_tag(request))
+          : end_session_on_host(get_host_tag(request), request.stop_policy == StopPolicy::kResume);
   print_report({.host = request.host, .error = ended ? "" : ended.error().message, .was_reached = true});
   return launch_with_ssh(request, print_report);
 }

@@ -19,9 +19,16 @@
 
 namespace tgfs {
 
+// What becomes of the processes that the ended daemons left stopped.
+enum class StopPolicy : uint8_t {
+  kLeaveStopped,
+  kResume,
+  kHandOver,  // The next node server takes them over.
+};
+
 struct AgentRequest {
-  bool should_stop = false;    // Ends the session's daemons instead of starting them.
-  bool should_resume = false;  // With `should_stop`: resumes the processes that they left stopped.
+  bool should_stop = false;                            // Ends the session's daemons instead of starting them.
+  StopPolicy stop_policy = StopPolicy::kLeaveStopped;  // With `should_stop`.
   std::string session_tag;
   std::string key_text;      // Empty under srun, whose streams are not encrypted.
   std::string launcher_key;  // Under srun: the public key for fetch_session_key.
@@ -37,7 +44,7 @@ struct AgentRequest {
 
   bool is_for_srun() const { return !launcher_key.empty(); }
 
-  TGFS_FIELDS(should_stop, should_resume, session_tag, key_text, launcher_key, join_address, node_arguments,
+  TGFS_FIELDS(should_stop, stop_policy, session_tag, key_text, launcher_key, join_address, node_arguments,
               relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts)
 };
 

@@ -117,10 +117,10 @@ Duration load_launch_timeout(const SessionDirectory& session) {
 }
 
 Result<MessagesByName> stop_tagged_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           const std::string& tag, HostList hosts, bool should_resume,
+                                           const std::string& tag, HostList hosts, StopPolicy stop_policy,
                                            bool has_unconfirmed_node) {
   AgentRequest request{.should_stop = true,
-                       .should_resume = should_resume,
+                       .stop_policy = stop_policy,
                        .session_tag = tag,
                        .remote = plan.remote,
                        .fan_out = plan.fan_out,
@@ -181,10 +181,11 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
 }
 
 Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           HostList hosts, bool should_resume, bool has_unconfirmed_node) {
+                                           HostList hosts, StopPolicy stop_policy,
+                                           bool has_unconfirmed_node) {
   const std::string tag = get_agent_tag(session);
   Result<MessagesByName> errors =
-      stop_tagged_daemons(session, plan, tag, hosts, should_resume, has_unconfirmed_node);
+      stop_tagged_daemons(session, plan, tag, hosts, stop_policy, has_unconfirmed_node);
   const std::string saved_tag = load_launch_record(session).agent_tag;
   if (!errors || saved_tag.empty() || saved_tag == tag) return errors;
   // The session at this directory's original path has taken over `saved_tag`, but only on its own hosts.
@@ -195,7 +196,7 @@ Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, cons
   std::erase_if(
       hosts, [&](const std::string& host) { return other_hosts.contains(host) || errors->contains(host); });
   if (hosts.empty()) return errors;
-  return stop_tagged_daemons(session, plan, saved_tag, std::move(hosts), should_resume, has_unconfirmed_node)
+  return stop_tagged_daemons(session, plan, saved_tag, std::move(hosts), stop_policy, has_unconfirmed_node)
       .map([&](MessagesByName later_errors) {
         later_errors.merge(*errors);
         return later_errors;

@@ -1,6 +1,7 @@
 // Starts and ends a session's daemons on other hosts.
 #pragma once
 
+#include "tgfs/launch/agent_protocol.h"
 #include "tgfs/launch/health.h"
 #include "tgfs/launch/host_list.h"
 #include "tgfs/launch/launch_plan.h"
@@ -25,6 +26,6 @@ bool is_launch_finished(const SessionDirectory& session);
 // did not confirm it. With `has_unconfirmed_node`, the logins get at least as much time as those of the
 // launch.
 Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           HostList hosts, bool should_resume, bool has_unconfirmed_node);
+                                           HostList hosts, StopPolicy stop_policy, bool has_unconfirmed_node);
 
 }  // namespace tgfs

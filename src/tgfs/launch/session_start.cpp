@@ -143,11 +143,22 @@ Status check_same_options(const SessionDirectory& session, const LaunchPlan& sav
       session.get_path(), fmt::join(options, ", "));
 }
 
+// A node server that meets the front end of another release resumes its processes and exits.
+Status kill_incompatible_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
+  if (!has_incompatible_roster(session)) return {};
+  if (plan.is_single_host()) return end_session_processes(get_launch_tag(session));
+  if (!plan.has_launcher() || (plan.kind == SessionKind::kSrun && plan.remote.slurm_job.empty())) return {};
+  // The recovery names the hosts that fail.
+  return stop_remote_daemons(session, plan, plan.hosts, StopPolicy::kHandOver, /*has_unconfirmed_node=*/true)
+      .map([](const MessagesByName& /*errors*/) {});
+}
+
 Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                     const StartRequest& request) {
   const auto report_recovery = [&](const MessagesByName& failures) {
     return report_session(session, plan, "recovered", failures);
   };
+  if (Status status = kill_incompatible_daemons(session, plan); !status) return forward_error(status);
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
   Result<ExitStatus> status =

@@ -240,7 +240,9 @@ class SessionShutdown {
 
   Status clean_hosts(const HostList& hosts) {
     if (hosts.empty()) return {};
-    return stop_remote_daemons(session_, plan_, hosts, should_resume_, has_unconfirmed_host(hosts))
+    return stop_remote_daemons(session_, plan_, hosts,
+                               should_resume_ ? StopPolicy::kResume : StopPolicy::kLeaveStopped,
+                               has_unconfirmed_host(hosts))
         .map([&](const MessagesByName& errors) {
           for (const std::string& host : hosts) {
             if (!errors.contains(host)) cleaned_hosts_.insert(host);
