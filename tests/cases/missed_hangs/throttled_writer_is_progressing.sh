@@ -59,6 +59,8 @@ start_session
 start_process mpirun.openmpi -n 2 ./solver
 poll_until 60 has_lines 2 received_sizes
 pause_file_server
+# The mount's share of the dirty limit would otherwise grow when other writers of the machine finish.
+echo 0 > "/sys/class/bdi/$(awk '$5 ~ /\/remote$/ {print $3}' /proc/self/mountinfo)/max_ratio"
 writer_pid=$(list_ranks | sed -E 's/^0=([0-9]+).*/\1/')
 count_written_bytes() { awk '$1 == "wchar:" || $1 == "write_bytes:" {printf "%s ", $2}' "/proc/$writer_pid/io"; }
 is_writer_blocked() { initial_counts=$(count_written_bytes); sleep 3; [[ $(count_written_bytes) == "$initial_counts" ]]; }
