@@ -1,5 +1,6 @@
 #include "base/common/text.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <utf8/unchecked.h>
 
@@ -121,20 +122,10 @@ void append_escaped_text(std::string& output, std::string_view text) {
 }
 
 std::string escape_json_controls(const std::string& document) {
-  // Not absl::StrReplaceAll: libtgfs.so links this file, and Abseil's archives are not position-independent.
-  std::string output;
-  output.reserve(document.size());
-  for (const char character : document) {
-    const auto code = static_cast<unsigned char>(character);
-    const bool ends_c1_control = code >= 0x80 && code < 0xa0 && output.ends_with('\xc2');
-    if (ends_c1_control) output.pop_back();
-    if (ends_c1_control || code == 0x7f) {
-      output += fmt::format("\\u{:04x}", code);
-    } else {
-      output += character;
-    }
-  }
-  return output;
+  std::vector<std::pair<std::string, std::string>> escapes = {{"\x7f", "\\u007f"}};
+  for (int code = 0x80; code < 0xa0; ++code)
+    escapes.emplace_back(std::string{'\xc2', static_cast<char>(code)}, fmt::format("\\u{:04x}", code));
+  return absl::StrReplaceAll(document, escapes);
 }
 
 std::string escape_control_characters(std::string_view text) {

@@ -1,8 +1,9 @@
 #include "runtime/session/host_logs.h"
 
-#include <absl/strings/str_replace.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <algorithm>
 
 namespace tgfs {
 
@@ -19,7 +20,10 @@ Status create_host_log_directory() {
 }
 
 std::string build_log_path(std::string_view directory, std::string_view name) {
-  return fmt::format("{}/{}.log", directory, absl::StrReplaceAll(std::string(name), {{"/", "_"}}));
+  // libtgfs.so can't call Abseil, whose archives are not position-independent.
+  std::string file_name(name);
+  std::ranges::replace(file_name, '/', '_');
+  return fmt::format("{}/{}.log", directory, file_name);
 }
 
 }  // namespace tgfs
