@@ -22,7 +22,7 @@ constexpr Duration kRemovedFileTimeout = std::chrono::minutes(1);
 // Whether a later poll of the same file is likely to fail too.
 bool is_unreadable(const Error& error) {
   return error.code == EACCES || error.code == EPERM || error.code == ESTALE || error.code == ENOENT ||
-         error.code == EINVAL;
+         error.code == EINVAL || error.code == ENOTCONN;
 }
 
 bool is_absent(const Error& error) { return error.code == ENOENT || error.code == ENOTDIR; }

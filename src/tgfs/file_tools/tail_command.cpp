@@ -90,6 +90,7 @@ struct BatchHeader {
 std::string_view describe_gap(std::string_view gap) {
   if (gap == "truncation") return "the file was truncated";
   if (gap == "rotation") return "the file may have been rotated twice between two polls";
+  if (gap == "start") return "the node server restarted before it had returned a line";
   if (gap == "unreadable") return "an unreadable file was replaced";
   return "the file was truncated or replaced while its node server was down";
 }
@@ -163,6 +164,7 @@ class Follower {
       for (const std::string& name : names) {
         if (confirmed && confirmed->contains(name)) {
           resumed_nodes.push_back(name);
+          if (!positions_.contains(name)) names_by_gap_["start"].push_back(name);
         } else {
           released_nodes_.insert(name);
         }
