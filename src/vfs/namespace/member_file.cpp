@@ -412,6 +412,12 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   const PathKind kind = classify_path(path);
   MemberFileTraits traits{flags, is_group, kind};
   traits.may_create = !get_implied_attributes(kind);
+  if (traits.may_create && is_opened_for_writing(flags) && (flags & O_TRUNC) != 0 &&
+      path.options.range.offset > 0) {
+    return on_done(make_error(EINVAL,
+                              "offset={} applies only to reads, and this write would replace the whole file",
+                              path.options.range.offset));
+  }
   traits.has_explicit_quorum = path.options.quorum.is_explicit;
   if (is_group || kind != PathKind::kUnknown) return on_done(traits);
   service.stat_path(
