@@ -151,10 +151,13 @@ struct OpenObservation {
   std::vector<std::pair<CallerDescriptor, std::optional<FileVersion>>> sources;
 };
 
-std::vector<FileVersion> resolve_sources(const MountState& state, const OpenObservation& observation) {
+std::vector<FileVersion> resolve_sources(const MountState& state, const std::string& opened_path,
+                                         const OpenObservation& observation) {
   if (observation.sources.empty()) return {};
   absl::flat_hash_map<std::string_view, const Inode*> inodes;  // Of each path's latest open.
+  absl::flat_hash_map<ino_t, const Inode*> inodes_by_number;   // A bind mount hides the path.
   for (const auto& [key, handle] : state.files) {
+    if (handle.inode->status.version) inodes_by_number[make_stat(*handle.inode).st_ino] = handle.inode.get();
     const Inode*& inode = inodes[handle.inode->path];
     if (inode == nullptr || handle.inode->id > inode->id) inode = handle.inode.get();
   }
@@ -165,6 +168,9 @@ std::vector<FileVersion> resolve_sources(const MountState& state, const OpenObse
         std::ranges::find_if(paths, [&](std::string_view text) { return inodes.contains(text); });
     if (path != paths.end()) {
       if (const auto& version = inodes.at(*path)->status.version) versions.push_back(*version);
+    } else if (cached_version && inodes_by_number.contains(cached_version->inode_number)) {
+      const Inode& inode = *inodes.at(inodes_by_number.at(cached_version->inode_number)->path);
+      if (inode.path != opened_path && inode.status.version) versions.push_back(*inode.status.version);
     } else if (cached_version) {
       versions.push_back(*cached_version);
       // The file may be on another session's mount. See make_stat.
@@ -224,8 +230,8 @@ void inspect_open(fuse_req_t request, const std::string& path, int flags,
   MountState& state = get_state(request);
   run_inspection<OpenObservation>(
       state, std::bind_front(observe_open, fuse_req_ctx(request)->pid, path, flags),
-      [&state, on_done = std::move(on_done)](const OpenObservation& observation) {
-        on_done({observation.has_creation_flag, resolve_sources(state, observation)});
+      [&state, path, on_done = std::move(on_done)](const OpenObservation& observation) {
+        on_done({observation.has_creation_flag, resolve_sources(state, path, observation)});
       });
 }
 

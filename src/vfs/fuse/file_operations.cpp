@@ -93,6 +93,12 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
     if (inode->status.size) fuse_lowlevel_notify_inval_inode(state.session, inode->id, -1, 0);
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
+  // An open of /dev/stdin or /proc/PID/fd/N has no lookup, and means the file that the descriptor has pinned.
+  if (inode->open_count > 0 && inode->status.version && !is_opened_for_writing(flags)) {
+    for (const auto& [key, handle] : state.files) {
+      if (handle.inode == inode && !is_opened_for_writing(handle.flags)) return reply(handle.file);
+    }
+  }
   start_open(request, inode->path, flags, kDefaultPermissions, reply);
 }
 
@@ -249,8 +255,13 @@ void allocate_range(fuse_req_t request, fuse_ino_t /*id*/, int mode, off_t offse
 // close has returned already, so only `results/` reports a failure here.
 void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   MountState& state = get_state(request);
-  state.files.at(info->fh).file->abandon_reads();
-  state.files.at(info->fh).file->finish([](const Status&) {});
+  const FileHandle& handle = state.files.at(info->fh);
+  const auto shares_file = [&](const auto& entry) {
+    return entry.first != info->fh && entry.second.file == handle.file;
+  };
+  if (handle.inode->open_count == 1 || std::ranges::none_of(state.files, shares_file))
+    handle.file->abandon_reads();
+  handle.file->finish([](const Status&) {});
   remove_file(state, info->fh);
   fuse_reply_err(request, 0);
 }
