@@ -1,5 +1,7 @@
 #include "provider/process/control.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -22,6 +24,7 @@ constexpr Duration kHandlerTimeout = std::chrono::milliseconds(700);
 constexpr Duration kTraceStopObservationTime = std::chrono::milliseconds(100);
 // After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
 constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
+constexpr auto kSignalCalls = std::to_array<uint64_t>({SYS_kill, SYS_tkill, SYS_tgkill});
 // A lock, and the pipe of a lease.
 constexpr size_t kDescriptorsPerStop = 3;
 
@@ -54,6 +57,16 @@ bool may_cause_stop(const Process& process, int signal_number) {
   return is_stop_signal(signal_number) && (status.ignored_signals & get_signal_bit(signal_number)) == 0 &&
          ((status.caught_signals & get_signal_bit(signal_number)) == 0 ||
           read_stop_state(process).value_or(StopState::kRunning) == StopState::kRunning);
+}
+
+// Whether the process is stopped, with a thread at the return of a call that has sent a stop signal.
+bool has_stopped_itself(const Process& process) {
+  if (read_thread_status(process, process.get_pid()).value_or(ThreadStatus()).state != 'T') return false;
+  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
+    const auto [call, registers] = read_blocked_context(process, thread_id).value_or(BlockedContext());
+    const uint64_t argument = registers[arch::kArgumentRegisters[call == SYS_tgkill ? 2 : 1]].value_or(0);
+    return std::ranges::count(kSignalCalls, call) > 0 && is_stop_signal(static_cast<int>(argument));
+  });
 }
 
 // For a process in the state kDebugged. False if its tracer keeps continuing it, as strace does.
@@ -133,7 +146,7 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
   std::unique_lock lock(mutex_);
   const auto stop = find_stop(process);
   if (stop == stops_.end()) {
-    LeaseSet& leases = external_leases_[process.get_key()];
+    LeaseSet& leases = external_leases_[process.get_key()].leases;
     if (!expiry) leases.release_lease(owner, open_owners);
     const bool has_expired = expiry && !leases.renew_lease(owner, open_owners, *expiry);
     lock.unlock();
@@ -147,7 +160,10 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
   if (leases.get_expiry() > Clock::now()) {
     update_expiry(stop->second);
   } else {
+    const bool has_gap = stop->second.has_gap;
     resume_process(stop, "at the release of its lease");
+    // A snapshot must not count as that of a stopped process.
+    if (has_gap && owner != kNoLeaseOwner) return make_no_lease_error();
   }
   return {};
 }
@@ -224,6 +240,7 @@ Status ProcessController::wait_until_stopped(const Process& process, FileDescrip
 
 void ProcessController::confirm_stop(Stop& stop, const Confirmation& confirmation) {
   stop.confirmation = confirmation;
+  if (stop.signal_number != 0) signaled_processes_.erase(stop.hold->get_process().get_key());
   stop.hold->confirm_stop();
   stop.hold->observe_other_holders();
   stop.handler_deadline = kNever;
@@ -303,6 +320,9 @@ Status ProcessController::send_stop_signal(const ProcessPointer& process, int si
   if (stop->second.lease && stop->second.hold->has_ended()) process->try_send_signal(SIGCONT);
   if (signal_number != SIGSTOP) {
     stop->second.signal_number = signal_number;
+    const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
+    if ((thread.caught_signals & get_signal_bit(signal_number)) != 0)
+      signaled_processes_[process->get_key()] = process;
     stop->second.handler_deadline = Clock::now() + kHandlerTimeout;
   }
   start_observation();
@@ -370,6 +390,10 @@ Status ProcessController::send_other_signal(const Process& process, int signal_n
   const std::lock_guard lock(mutex_);
   Status status = send_and_log_signal(process, signal_number, "on request");
   if (!status || (signal_number != SIGCONT && signal_number != SIGKILL)) return status;
+  signaled_processes_.erase(process.get_key());
+  if (const auto external_stop = external_leases_.find(process.get_key());
+      external_stop != external_leases_.end())
+    external_stop->second.debugged_process = nullptr;
   if (const auto stop = stops_.find(process.get_key()); stop != stops_.end()) remove_stop(stop);
   return {};
 }
@@ -381,8 +405,16 @@ Result<bool> ProcessController::extend_stop(const ProcessPointer& process, Lease
   const bool is_recorded = stop == stops_.end() && stop_record_ &&
                            stop_record_->is_in_other_record(process->get_key(), StopRecord::kMaxListingAge);
   if (stop == stops_.end() && !is_recorded && !StopHold::has_holder(*process)) {
-    if (accepts_external_stop && expiry != kNever)
-      external_leases_[process->get_key()].add_lease(owner, expiry);
+    if (accepts_external_stop && expiry != kNever) {
+      ExternalStop& external_stop = external_leases_[process->get_key()];
+      external_stop.leases.add_lease(owner, expiry);
+      const pid_t tracer_id =
+          read_thread_status(*process, process->get_pid()).value_or(ThreadStatus()).tracer_id;
+      if (tracer_id != 0 && is_debugger(tracer_id)) {
+        external_stop.debugged_process = process;
+        start_observation();
+      }
+    }
     return false;
   }
   const Status status = stop == stops_.end()
@@ -435,6 +467,40 @@ bool ProcessController::observe_stop(Stop& stop) {
   return Clock::now() < stop.handler_deadline;
 }
 
+void ProcessController::adopt_late_stops() {
+  std::erase_if(signaled_processes_, [this](const auto& entry) {
+    const ProcessPointer& process = entry.second;
+    if (stops_.contains(entry.first) || !has_stopped_itself(*process)) return process->has_exited();
+    if (add_stop(process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever))
+      confirm_stop(stops_.at(entry.first), read_confirmation(*process));
+    return true;
+  });
+}
+
+bool ProcessController::observe_debugger(ExternalStop& external_stop) {
+  const ProcessPointer process = external_stop.debugged_process;
+  if (!process) return false;
+  const TimePoint expiry = external_stop.leases.get_expiry();
+  const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
+  if (expiry > Clock::now() && thread.tracer_id != 0) return true;
+  const auto state_lock = lock_stop_state(*process, Clock::now());
+  if (!state_lock) return true;
+  external_stop.debugged_process = nullptr;
+  const bool has_holder = StopHold::has_holder(*process);  // Another session has seen the detach first.
+  if (expiry <= Clock::now() || (thread.state == 'T' && !has_holder) || stops_.contains(process->get_key()) ||
+      !add_stop(process, StopHold::Origin::kExistingStop, kNoLeaseOwner, expiry))
+    return false;
+  Stop& stop = stops_.at(process->get_key());
+  stop.leases = std::exchange(external_stop.leases, {});
+  stop.has_gap = true;
+  if (has_holder) return false;
+  // If the process is only returning to another program's stop, the signal stays pending and counts as that
+  // program's.
+  std::ignore = send_and_log_signal(*process, SIGSTOP, "for its lease, after its debugger detached");
+  if (stop.hold->has_ended()) process->try_send_signal(SIGCONT);
+  return false;
+}
+
 void ProcessController::expire_leases(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
@@ -454,7 +520,9 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
         expiry = std::min(expiry, stop++->second.hold->get_expiry());
       }
     }
-    if (!stops_.empty()) expiry = std::min(expiry, Clock::now() + kDebuggerPollInterval);
+    bool has_debugger = false;
+    for (auto& [key, external_stop] : external_leases_) has_debugger |= observe_debugger(external_stop);
+    if (!stops_.empty() || has_debugger) expiry = std::min(expiry, Clock::now() + kDebuggerPollInterval);
     next_expiry_ = expiry;
     lease_added_.wait_until(lock, stop_token, expiry, [&] { return next_expiry_ < expiry; });
   }
@@ -463,7 +531,8 @@ void ProcessController::expire_leases(const std::stop_token& stop_token) {
 void ProcessController::remove_exited_processes() {
   const std::lock_guard lock(mutex_);
   std::erase_if(external_leases_,
-                [](const auto& entry) { return entry.second.get_expiry() <= Clock::now(); });
+                [](const auto& entry) { return entry.second.leases.get_expiry() <= Clock::now(); });
+  adopt_late_stops();
   for (auto next = stops_.begin(); next != stops_.end();) {
     if (const auto stop = next++; stop->second.hold->get_process().has_exited()) remove_stop(stop);
   }
@@ -471,6 +540,7 @@ void ProcessController::remove_exited_processes() {
 
 void ProcessController::resume_stopped_processes() {
   const std::lock_guard lock(mutex_);
+  adopt_late_stops();
   for (const TimePoint deadline = Clock::now() + kStateLockTimeout; !stops_.empty();) {
     const auto state_lock = lock_stop_state(stops_.begin()->second.hold->get_process(), deadline);
     resume_process(stops_.begin(), "at shutdown");
@@ -506,6 +576,8 @@ void ProcessController::leave_processes_stopped() {
     stop.is_permanent ? remove_stop(stops_.begin()) : resume_process(stops_.begin(), "at shutdown");
   }
   stop_record_.reset();
+  signaled_processes_.clear();
+  external_leases_.clear();
 }
 
 }  // namespace tgfs::process

@@ -48,11 +48,16 @@ class ProcessController {
     StopLease lease;           // Null after a `stop`.
     bool was_running = false;  // This node server has stopped the process.
     bool is_permanent = false;
+    bool has_gap = false;  // The process ran between the detach of a debugger and this stop.
     std::optional<Confirmation> confirmation;
     // After a signal other than SIGSTOP, which may be handled or discarded. A later stop is another
     // program's.
     int signal_number = 0;
     TimePoint handler_deadline = kNever;
+  };
+  struct ExternalStop {
+    LeaseSet leases;
+    ProcessPointer debugged_process;  // Null unless a debugger holds it.
   };
   using Stops = std::map<uint64_t, Stop>;  // By process key.
 
@@ -84,6 +89,10 @@ class ProcessController {
   // These require `mutex_`.
   Status add_stop(const ProcessPointer& process, StopHold::Origin origin, LeaseOwner owner, TimePoint expiry);
   Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
+  // Adds a `stop` for each of `signaled_processes_` that has stopped itself.
+  void adopt_late_stops();
+  // Stops the process for its leases once its debugger has detached. Returns whether that is still attached.
+  bool observe_debugger(ExternalStop& external_stop);
   void confirm_stop(Stop& stop, const Confirmation& confirmation);
   // Returns false if the process has left the stop, or will not enter it.
   bool observe_stop(Stop& stop);
@@ -102,7 +111,9 @@ class ProcessController {
   bool is_shut_down_ = false;
   LeaseWatchdog watchdog_;
   Stops stops_;
-  std::map<uint64_t, LeaseSet> external_leases_;  // On the stops of other programs, by process key.
+  std::map<uint64_t, ExternalStop> external_leases_;  // On the stops of other programs, by process key.
+  // By key. They got a stop signal whose handler may still stop them.
+  std::map<uint64_t, ProcessPointer> signaled_processes_;
   std::optional<StopRecord> stop_record_;
   TimePoint next_expiry_ = kNever;
   std::condition_variable_any lease_added_;

@@ -36,19 +36,30 @@ bool is_regular_file(const Process& process, const std::string& name) {
 IoCounters FileWriteCounter::read_counters(const Process& process, pid_t thread_id) {
   const std::lock_guard lock(mutex_);
   IoCounters counters = read_io_counters(process, thread_id);
-  if (counters.written_byte_count - update_counters_.written_byte_count > PIPE_BUF) {
-    const IoCounters previous = std::exchange(update_counters_, counters);
+  if (counters.written_byte_count - update_byte_count_ > PIPE_BUF) {
     const Growth growth = update_offsets(process);
-    int64_t byte_count = std::min(growth.byte_count, read_io_counters(process, thread_id).written_byte_count -
-                                                         previous.written_byte_count);
-    const int64_t dirty_byte_count =
-        unused_dirty_byte_count_ + counters.dirtied_byte_count - previous.dirtied_byte_count;
+    const IoCounters later = read_io_counters(process, thread_id);
+    const int64_t max_count =
+        later.written_byte_count - std::exchange(update_byte_count_, counters.written_byte_count);
+    int64_t byte_count = std::min(growth.uninterruptible_byte_count, max_count);
     // A seek or another writer moves an offset too, which must not hide the bytes of another output.
-    if (growth.has_other_output) byte_count = std::min(byte_count, dirty_byte_count);
-    unused_dirty_byte_count_ = std::clamp<int64_t>(dirty_byte_count - byte_count, 0, kMaxPageBytes);
-    file_byte_count_ += byte_count;
+    if (growth.has_other_output)
+      byte_count = std::min(byte_count, later.dirtied_byte_count - used_dirty_byte_count_);
+    // Later writes fill the remainder of a dirty page.
+    used_dirty_byte_count_ =
+        std::max(used_dirty_byte_count_ + byte_count, later.dirtied_byte_count - kMaxPageBytes);
+    // The intervals of successive updates overlap, and no byte counts twice.
+    uninterruptible_byte_count_ = std::min(uninterruptible_byte_count_ + byte_count,
+                                           later.written_byte_count - interruptible_byte_count_);
+    if (growth.byte_count <= max_count + PIPE_BUF) byte_count = growth.byte_count;
+    file_byte_count_ =
+        std::min(file_byte_count_ + byte_count, later.written_byte_count - channel_byte_count_);
   }
-  counters.written_byte_count -= file_byte_count_;
+  // An offset can be ahead of `counters`.
+  counters.channel_byte_count = channel_byte_count_ =
+      std::max(channel_byte_count_, counters.written_byte_count - file_byte_count_);
+  counters.interruptible_byte_count = interruptible_byte_count_ =
+      std::max(interruptible_byte_count_, counters.written_byte_count - uninterruptible_byte_count_);
   return counters;
 }
 
@@ -64,11 +75,13 @@ FileWriteCounter::Growth FileWriteCounter::update_offsets(const Process& process
     if ((flags & O_ACCMODE) == O_RDONLY) continue;
     const std::string name = fmt::format("fd/{}", descriptor);
     const std::string link = process.read_link(name);
-    if (link.starts_with('/') && has_uninterruptible_writes(process, get_field("mnt_id", 10)) &&
-        is_regular_file(process, name)) {
+    if (link.starts_with('/') && is_regular_file(process, name)) {
       const int64_t offset = offsets_[{descriptor, link}] = static_cast<int64_t>(get_field("pos", 10));
-      growth.byte_count +=
+      const int64_t byte_count =
           std::clamp<int64_t>(offset - previous_offsets[{descriptor, link}], 0, kMaxFileGrowth);
+      growth.byte_count += byte_count;
+      if (has_uninterruptible_writes(process, get_field("mnt_id", 10)))
+        growth.uninterruptible_byte_count += byte_count;
     } else {
       growth.has_other_output |=
           (flags & O_NONBLOCK) == 0 && link != "/dev/null" && !link.starts_with("anon_inode:");

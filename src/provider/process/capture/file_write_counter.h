@@ -14,17 +14,21 @@ struct IoCounters {
   int64_t written_byte_count = 0;
   int64_t write_call_count = 0;
   int64_t dirtied_byte_count = 0;  // Of whole pages of files.
+  // The parts of `written_byte_count` that a FileWriteCounter has not attributed to any regular file, and not
+  // with certainty to one with uninterruptible writes.
+  int64_t channel_byte_count = 0;
+  int64_t interruptible_byte_count = 0;
 };
 
 // Serves one thread, and compares its counters with the offsets of its process's files. Thread-safe.
 class FileWriteCounter {
  public:
-  // `written_byte_count` omits those bytes, except for the last PIPE_BUF at most. So it can fall.
   IoCounters read_counters(const Process& process, pid_t thread_id);
 
  private:
   struct Growth {
     int64_t byte_count = 0;
+    int64_t uninterruptible_byte_count = 0;
     bool has_other_output = false;  // A blocking descriptor whose writes may be interruptible.
   };
 
@@ -34,9 +38,12 @@ class FileWriteCounter {
   std::mutex mutex_;
   std::map<std::pair<int, std::string>, int64_t> offsets_;  // By descriptor and link.
   std::map<uint64_t, bool> mounts_;                         // Results of has_uninterruptible_writes.
-  IoCounters update_counters_;                              // From before the last update of `offsets_`.
-  int64_t unused_dirty_byte_count_ = 0;  // Later writes fill the remainder of a dirty page.
+  int64_t update_byte_count_ = 0;  // The thread's written bytes before the last update of `offsets_`.
+  int64_t used_dirty_byte_count_ = 0;
+  int64_t channel_byte_count_ = 0;
+  int64_t interruptible_byte_count_ = 0;
   int64_t file_byte_count_ = 0;
+  int64_t uninterruptible_byte_count_ = 0;
 };
 
 }  // namespace tgfs::process

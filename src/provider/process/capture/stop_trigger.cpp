@@ -79,7 +79,7 @@ TimePoint TransferHistory::update_interrupt_time(const Process& process, pid_t t
   has_new_transfer_ = false;
   // A signal shortens any other transfer only where that would sleep.
   if (std::exchange(sleep_count_, status.sleep_count) < status.sleep_count) {
-    const int64_t byte_count = file_writes_.read_counters(process, thread_id).written_byte_count;
+    const int64_t byte_count = file_writes_.read_counters(process, thread_id).interruptible_byte_count;
     may_have_transferred |= byte_count - std::exchange(written_byte_count_, byte_count) > PIPE_BUF;
     // The first observation gives record_blocked_call the time to see a call.
     const bool includes_standard_streams =
@@ -110,7 +110,7 @@ bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_
     return count - last_count.exchange(count);
   };
   const int64_t read_count = update_count(last_read_count_, counters.read_byte_count);
-  const int64_t written_count = update_count(last_written_count_, counters.written_byte_count);
+  const int64_t written_count = update_count(last_written_count_, counters.channel_byte_count);
   const int64_t call_count = update_count(last_write_call_count_, counters.write_call_count);
   // Every rank prints to a standard stream, but not in such large writes.
   const bool exceeds_pipe_capacity = written_count > kPipeCapacity + (call_count - 1) * kStreamBufferCapacity;
