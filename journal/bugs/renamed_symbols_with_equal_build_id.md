@@ -2,13 +2,13 @@
 
 **Found by** an independent tester (a model), on 5760c04.
 
-**Symptom.** Of two libraries with one build ID, equal headers and different symbol tables, the second gets the first's
+**Symptom.** Of two libraries with one build ID, equal headers and different symbol tables, the second got the first's
 function names.
 
 **Cause.** A file with a build ID is identified by its headers, and `.symtab` is not in memory.
 
-**Fix.** None. Only the file distinguishes them. Reading it on each node would load a shared file system with the node
-count. Adding the inode to the identity would resolve each host's local copy apart, and a debug file on one host would
-no longer serve the others.
+**Fix.** The name of a local symbol from a library's own `.symtab` holds only for files with that file name. A node
+whose file has another asks again, which costs one more round trip for each name of a copy. [Equal file
+names](equal_build_id_and_file_name.md) remain open.
 
-**Test.** `tests/cases/values/renamed_symbols_with_equal_build_id.sh`, an expected failure.
+**Test.** `tests/cases/values/renamed_symbols_with_equal_build_id.sh`.

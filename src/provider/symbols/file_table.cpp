@@ -86,8 +86,10 @@ class TableFile final : public QueryableFile {
 }  // namespace
 
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
-                                 std::string_view question) {
-  const QuerySubject subject{file->code->get_identity(), static_cast<uint8_t>(topic)};
+                                 std::string_view question, uint32_t variant) {
+  Digest identity = file->code->get_identity();
+  identity.low ^= variant;
+  const QuerySubject subject{identity, static_cast<uint8_t>(topic)};
   const auto open_file = [&file] { return std::make_shared<TableFile>(file); };
   std::optional<Bytes> answer = queries.find_answer(subject, question, open_file);
   if (!answer) return answer;

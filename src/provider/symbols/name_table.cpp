@@ -83,7 +83,8 @@ std::vector<uint32_t> digest_exports(ElfFile& file) {
   return {exports.begin(), exports.end()};
 }
 
-// An answer is the encoded FoundSymbol::end, followed by the label.
+// An answer is the encoded FoundSymbol::end, the digest of the file's name if the answer holds only for files
+// of that name or else 0, and the label.
 class NameTable final : public FileTable {
  public:
   NameTable(SymbolTable symbols, const DebugFileSearch& search)
@@ -91,6 +92,7 @@ class NameTable final : public FileTable {
         file_(search.get_file()),
         code_(search.get_loaded_file().code),
         file_name_(escape_control_characters(search.get_loaded_file().get_name())),
+        name_digest_(digest_name(search.get_loaded_file().get_name())),
         origin_(describe_module(search.get_loaded_file())) {
     const Section* all_symbols = file_ ? file_->find_section(SHT_SYMTAB) : nullptr;
     const Section* exports = file_ ? file_->find_section(SHT_DYNSYM) : nullptr;
@@ -111,7 +113,7 @@ class NameTable final : public FileTable {
     std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
       const FoundSymbol& symbol = symbols.at(question);
-      answers.push_back({encode_value(symbol.end), !symbol.name.empty(), make_claim(question, symbol)});
+      answers.push_back({encode_value(symbol.end) + encode_value(is_outside_build_id(symbol) ? name_digest_ : 0), !symbol.name.empty(), make_claim(question, symbol)});
     }
     return answers;
   }
@@ -131,6 +133,13 @@ class NameTable final : public FileTable {
                     [&](const NameQuestion& question) { return symbols.contains(question); });
     }
     return symbols;
+  }
+
+  // GNU ld leaves `.symtab` out of a build ID. Programs are exempt, because `srun --bcast` names each host's copy
+  // differently.
+  bool is_outside_build_id(const FoundSymbol& symbol) const {
+    return symbol.is_local && !origin_.is_program && !code_->get_image().build_id.empty() && file_ &&
+           file_->find_section(SHT_SYMTAB) != nullptr;
   }
 
   void read_sources() {
@@ -153,8 +162,9 @@ class NameTable final : public FileTable {
       return compute_digest(bytes);
     };
     if (!symbol.name.empty()) {
+      const std::string name = !has_build_id || is_outside_build_id(symbol) ? symbol.name : "";
       LabelClaim claim{origin_,
-                       compute_owner(symbol.start, has_build_id ? "" : symbol.name + read_code(symbol.start)),
+                       compute_owner(symbol.start, has_build_id ? name : name + read_code(symbol.start)),
                        escape_control_characters(demangle_symbol(symbol.name))};
       // These mean the same in every module. A weak C++ function is inline or an instance of a template.
       if (RE2::FullMatch(symbol.name, *kEntryFunction) || is_communication_frame(claim.label) ||
@@ -188,6 +198,7 @@ class NameTable final : public FileTable {
   ElfFilePointer file_;  // May be null.
   std::shared_ptr<const unwind::CodeFile> code_;
   std::string file_name_;
+  uint32_t name_digest_;
   LabelOrigin origin_;
   bool has_read_sources_ = false;
 };
@@ -226,8 +237,14 @@ LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality) 
 // The first question is about the function's start, so a thread that spins in it needs no new answer.
 Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame) {
   NameQuestion question{frame.function_start.value_or(frame.address), frame.function_start.has_value()};
-  while (auto bytes = find_answer(queries, frame.file, Topic::kFunctionName, encode_value(question))) {
+  uint32_t variant = 0;
+  while (auto bytes = find_answer(queries, frame.file, Topic::kFunctionName, encode_value(question), variant)) {
     const auto end = take_value<uint64_t>(bytes->view);
+    const auto name_digest = take_value<uint32_t>(bytes->view);
+    if (name_digest != 0 && variant == 0 && !frame.file->is_deleted && name_digest != digest_name(frame.file->get_name())) {
+      variant = digest_name(frame.file->get_name());
+      continue;
+    }
     if (!question.is_function_start || frame.address < end) return std::move(*bytes);
     question = {frame.address, false};  // One record of call frame information covers several symbols.
   }

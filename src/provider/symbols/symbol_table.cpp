@@ -191,9 +191,10 @@ FoundSymbol SymbolTable::describe_symbol(const Symbol& symbol, uint64_t end) con
   FoundSymbol found{.name = name.starts_with('$') ? "" : name.substr(0, name.find('@')),
                     .end = end,
                     .start = symbol.start,
-                    .is_weak = ELF64_ST_BIND(entry.st_info) == STB_WEAK};
+                    .is_weak = ELF64_ST_BIND(entry.st_info) == STB_WEAK,
+ .is_local = ELF64_ST_BIND(entry.st_info) == STB_LOCAL};
   // A hidden symbol was external until the link, and may follow any source file.
-  if (ELF64_ST_BIND(entry.st_info) != STB_LOCAL || ELF64_ST_VISIBILITY(entry.st_other) != STV_DEFAULT)
+  if (!found.is_local || ELF64_ST_VISIBILITY(entry.st_other) != STV_DEFAULT)
     return found;
   const auto next = std::ranges::upper_bound(sources_, Source{symbol.table_index, symbol.entry_number});
   if (next != sources_.begin() && next[-1].table_index == symbol.table_index)

@@ -23,6 +23,7 @@ struct FoundSymbol {
   uint64_t start = 0;       // Of the symbol.
   std::string source_name;  // The source file of a local symbol, if the table has it.
   bool is_weak = false;
+  bool is_local = false;
 };
 
 class SymbolTable {

@@ -43,6 +43,7 @@ struct LoadedFile {
   uint64_t load_bias = 0;     // A run-time address minus its link-time address.
   uint64_t base_address = 0;  // The run-time address of the ELF header.
   Digest location;  // Of `path` and the mount namespace, which together determine where debug files are.
+  bool is_deleted = false;
 
   virtual ~LoadedFile() = default;
 

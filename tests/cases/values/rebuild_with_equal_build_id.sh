@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two libraries differ only in the name of a static function, so GNU ld gives them one build ID. Rank 0 waits in
 # solve_sea of the first and rank 1 in solve_ice of the second. Each stack has the name from the rank's own library.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 link_options=()

@@ -1,7 +1,6 @@
 #!/bin/bash
 # `objcopy --redefine-sym` makes libice.so from libsea.so, and keeps the build ID. Rank 0 waits in solve_sea of the
 # first and rank 1 in solve_ice of the second. Each stack has the name from the rank's own library.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c libsea.so -shared -fPIC -Wl,--build-id <<< 'static void solve_sea(void) { pause(); } void run_model(void) { solve_sea(); }'

@@ -408,6 +408,7 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   file->thread_id = memory_->get_thread_id();
   file->mapping = mapping;
   file->path = get_file_path(mapping);
+  file->is_deleted = mapping.inode != 0 && file->path != mapping.path;
   file->base_address = header_address;
   file->load_bias = header_address - image.get_header_address();
   const bool has_build_id = !image.build_id.empty();
