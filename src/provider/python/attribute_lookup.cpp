@@ -17,13 +17,19 @@ uint64_t read_type_field(ObjectReader& reader, uint64_t type, uint64_t distance)
   return reader.read_word(type + reader.get_layout().type_base + distance);
 }
 
-// Searches the classes of the program, up to the first built-in one.
+bool is_built_in(ObjectReader& reader, uint64_t type) {
+  return (reader.read_word(type + reader.get_layout().type_flags) & kHeapTypeFlag) == 0;
+}
+
+// Searches the classes of the program, unless an earlier built-in one may have the name.
 uint64_t find_class_attribute(ObjectReader& reader, uint64_t type, std::string_view name) {
   for (const uint64_t base :
        reader.read_items(read_type_field(reader, type, kClassOrderDistance), kMaxClassCount)) {
-    if ((reader.read_word(base + reader.get_layout().type_flags) & kHeapTypeFlag) == 0) break;
-    const auto items = list_dict_items(reader, read_type_field(reader, base, kDictDistance), kMaxMemberCount);
-    if (const uint64_t value = find_value(read_names(reader, items), name)) return value;
+    const uint64_t dictionary = read_type_field(reader, base, kDictDistance);
+    if (dictionary == 0) break;  // From 3.12 on, a built-in class has it in the interpreter's state.
+    const auto items = list_dict_items(reader, dictionary, kMaxMemberCount);
+    if (const uint64_t value = find_value(read_names(reader, items), name))
+      return is_built_in(reader, base) ? 0 : value;
   }
   return 0;
 }
@@ -49,7 +55,14 @@ bool has_visible_storage(ObjectReader& reader, const TypeInfo& type) {
   const auto read_lookup = [&](uint64_t base) {
     return reader.read_word(base + layout.type_flags - kLookupDistance);
   };
-  return !classes.empty() && read_lookup(type.address) == read_lookup(classes.back()) &&
+  const auto is_usual = [&](uint64_t base) { return read_lookup(base) == read_lookup(classes.back()); };
+  // `__getattr__` replaces the slot too, but is called only after the usual lookup has failed.
+  const auto has_only_fallback = [&] {
+    return find_class_attribute(reader, type.address, "__getattribute__") == 0 &&
+           std::ranges::all_of(classes,
+                               [&](uint64_t base) { return !is_built_in(reader, base) || is_usual(base); });
+  };
+  return !classes.empty() && (is_usual(type.address) || has_only_fallback()) &&
          (reader.read_value<int64_t>(type.address + layout.type_dict_offset) >= 0 ||
           (reader.get_minor_version() >= 11 && type.has_flag(kManagedDictFlag)));
 }

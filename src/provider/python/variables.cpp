@@ -18,7 +18,8 @@ std::vector<Attribute> list_script_globals(ObjectReader& reader, const Stack& st
   // `python -c` and `python -m` put another `__main__` below the script, so the innermost one counts.
   for (size_t index = stack.frames.size(); index-- > 0;) {
     const Frame& frame = stack.frames[index];
-    if (frame.interpreter_state != interpreter_state || !visited_files.insert(frame.code->file).second)
+    if (frame.interpreter_state != interpreter_state ||
+        (!visited_files.insert(frame.code->file).second && frame.code->name != "<module>"))
       continue;
     const std::vector<Binding> globals = list_globals(reader, frame);
     // `__name__` is the first global of a module, but not of the dictionary in which a profiler runs a

@@ -47,7 +47,8 @@ Value take_value(std::string_view& bytes) {
   return catch_decode_error(read_value).value_or(Value());
 }
 
-// As QueryContext::find_answer, about a file of this node's processes. Only a node that asks with the same `variant` answers.
+// As QueryContext::find_answer, about a file of this node's processes. Only a node that asks with the same
+// `variant` answers.
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
                                  std::string_view question, uint32_t variant = 0);
 

@@ -35,13 +35,42 @@ std::optional<unwind::CompiledRules> find_body_rules(unwind::CodeMap& code_map,
   }
 }
 
+// A negative size means that the frame is incomplete.
+void add_pushed_size(VariableLocation& location, int64_t pushed_size) {
+  if (pushed_size < 0) location.kind = VariableLocation::Kind::kUnsupported;
+  Dwarf_Op& base = location.expression.operations.front();
+  if (base.atom == DW_OP_bregx && base.number == unwind::kStackPointer) base.number2 += pushed_size;
+  if (base.atom == DW_OP_breg0 + int{unwind::kStackPointer}) base.number += pushed_size;
+}
+
+// The rules of a realigned frame use the frame pointer, so only the code shows how the stack pointer moves.
+void correct_realigned_base(unwind::CodeMap& code_map, const unwind::Frame& frame,
+                            VariableLocation& location) {
+  if (unwind::kHasLinkRegister || location.frame_base_register != unwind::kStackPointer ||
+      !frame.function_start)
+    return;
+  const uint64_t bias = frame.file->load_bias;
+  const auto body = code_map.find_path(bias + *frame.function_start, bias + location.body_address).state;
+  const auto current = code_map.find_path(bias + *frame.function_start, bias + frame.address).state;
+  if (!body || !current || body->is_dynamic || current->is_dynamic || body->alignment_slack == 0) return;
+  add_pushed_size(location,
+                  current->alignment_slack == body->alignment_slack ? current->height - body->height : -1);
+}
+
 // Compilers ignore that the stack pointer moves for the arguments of a call, and that an epilogue removes the
 // frame.
 void correct_frame_base(unwind::CodeMap& code_map, const unwind::Frame& frame, VariableLocation& location) {
   if (location.body_address == 0 || location.expression.operations.empty()) return;
-  auto body = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address)->compiled;
-  const auto current = code_map.find_rules(frame.file, frame.file->load_bias + frame.address)->compiled;
-  if (!body || !current || current->base_register != unwind::kStackPointer) return;
+  const auto body_rules = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address);
+  const auto rules = code_map.find_rules(frame.file, frame.file->load_bias + frame.address);
+  // GCC stores the address of a realigned frame in that frame, and loads it in the epilogue.
+  if (body_rules->frame_address.size() > 1 && rules->frame_address.size() == 1)
+    location.kind = VariableLocation::Kind::kUnsupported;
+  auto body = body_rules->compiled;
+  const auto& current = rules->compiled;
+  if (!body || !current) return;
+  if (current->base_register != unwind::kStackPointer)
+    return correct_realigned_base(code_map, frame, location);
   if (body->base_register != unwind::kStackPointer) {
     location.kind = VariableLocation::Kind::kUnsupported;
     return;
@@ -51,14 +80,7 @@ void correct_frame_base(unwind::CodeMap& code_map, const unwind::Frame& frame, V
     if (unwind::kHasLinkRegister) return;  // Such a frame includes the arguments of its calls.
     body = find_body_rules(code_map, frame.file, location.body_address);
   }
-  if (!body || current->base_offset < body->base_offset) {
-    location.kind = VariableLocation::Kind::kUnsupported;
-    return;
-  }
-  const uint64_t pushed_size = current->base_offset - body->base_offset;
-  Dwarf_Op& base = location.expression.operations.front();
-  if (base.atom == DW_OP_bregx && base.number == unwind::kStackPointer) base.number2 += pushed_size;
-  if (base.atom == DW_OP_breg0 + int{unwind::kStackPointer}) base.number += pushed_size;
+  add_pushed_size(location, body ? current->base_offset - body->base_offset : -1);
 }
 
 }  // namespace

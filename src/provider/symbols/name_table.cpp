@@ -113,7 +113,9 @@ class NameTable final : public FileTable {
     std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
       const FoundSymbol& symbol = symbols.at(question);
-      answers.push_back({encode_value(symbol.end) + encode_value(is_outside_build_id(symbol) ? name_digest_ : 0), !symbol.name.empty(), make_claim(question, symbol)});
+      answers.push_back(
+          {encode_value(symbol.end) + encode_value(is_outside_build_id(symbol) ? name_digest_ : 0),
+           !symbol.name.empty(), make_claim(question, symbol)});
     }
     return answers;
   }
@@ -135,8 +137,8 @@ class NameTable final : public FileTable {
     return symbols;
   }
 
-  // GNU ld leaves `.symtab` out of a build ID. Programs are exempt, because `srun --bcast` names each host's copy
-  // differently.
+  // GNU ld leaves `.symtab` out of a build ID. Programs are exempt, because `srun --bcast` names each host's
+  // copy differently.
   bool is_outside_build_id(const FoundSymbol& symbol) const {
     return symbol.is_local && !origin_.is_program && !code_->get_image().build_id.empty() && file_ &&
            file_->find_section(SHT_SYMTAB) != nullptr;
@@ -238,10 +240,12 @@ LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality) 
 Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame) {
   NameQuestion question{frame.function_start.value_or(frame.address), frame.function_start.has_value()};
   uint32_t variant = 0;
-  while (auto bytes = find_answer(queries, frame.file, Topic::kFunctionName, encode_value(question), variant)) {
+  while (auto bytes =
+             find_answer(queries, frame.file, Topic::kFunctionName, encode_value(question), variant)) {
     const auto end = take_value<uint64_t>(bytes->view);
     const auto name_digest = take_value<uint32_t>(bytes->view);
-    if (name_digest != 0 && variant == 0 && !frame.file->is_deleted && name_digest != digest_name(frame.file->get_name())) {
+    if (name_digest != 0 && variant == 0 && !frame.file->is_deleted &&
+        name_digest != digest_name(frame.file->get_name())) {
       variant = digest_name(frame.file->get_name());
       continue;
     }

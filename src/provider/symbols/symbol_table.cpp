@@ -192,10 +192,9 @@ FoundSymbol SymbolTable::describe_symbol(const Symbol& symbol, uint64_t end) con
                     .end = end,
                     .start = symbol.start,
                     .is_weak = ELF64_ST_BIND(entry.st_info) == STB_WEAK,
- .is_local = ELF64_ST_BIND(entry.st_info) == STB_LOCAL};
+                    .is_local = ELF64_ST_BIND(entry.st_info) == STB_LOCAL};
   // A hidden symbol was external until the link, and may follow any source file.
-  if (!found.is_local || ELF64_ST_VISIBILITY(entry.st_other) != STV_DEFAULT)
-    return found;
+  if (!found.is_local || ELF64_ST_VISIBILITY(entry.st_other) != STV_DEFAULT) return found;
   const auto next = std::ranges::upper_bound(sources_, Source{symbol.table_index, symbol.entry_number});
   if (next != sources_.begin() && next[-1].table_index == symbol.table_index)
     found.source_name = reader.read_name(next[-1].name_offset);

@@ -289,9 +289,10 @@ VariableLocation read_frame_location(Dwarf_Die variable, Dwarf_Die* function, co
   if (!operations.empty() && function != nullptr &&
       dwarf_attr(function, DW_AT_frame_base, &attribute) != nullptr) {
     const VariableLocation base = read_expression(attribute, nullptr, address);
+    const uint64_t number = operations.front().atom - DW_OP_breg0;
     if (base.kind == LocationKind::kValue && !base.expression.operations.empty() &&
-        operations.front().atom == DW_OP_breg0 + base.expression.operations.front().number)
-      location.frame_base_register = base.expression.operations.front().number;
+        (number == base.expression.operations.front().number || number == unwind::kStackPointer))
+      location.frame_base_register = number;
   }
   // The canonical frame address holds everywhere.
   if (location.frame_base_register || is_register_relative) location.body_address = parts.prologue.end;
