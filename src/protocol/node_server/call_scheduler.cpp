@@ -13,6 +13,13 @@ constexpr Duration kMinStuckTime = std::chrono::seconds(1);
 // A pass that takes longer gets more threads, and is checked again after each further quarter of its age.
 constexpr Duration kPassCheckDelay = std::chrono::milliseconds(3);
 
+// A hung file system keeps these threads, and the node server has 2,048.
+constexpr size_t kMaxCallsPerDevice = 256;
+
+tl::unexpected<Error> make_device_busy_error() {
+  return make_error(kNotStartedCode, "waited for other writes to its file system until the deadline");
+}
+
 tl::unexpected<Error> make_not_started_error() {
   return make_error(kNotStartedCode, "still blocked in an earlier operation");
 }
@@ -78,7 +85,8 @@ TimePoint CallScheduler::QueuedCall::get_stuck_time(Duration timeout) const {
 void CallScheduler::run_queue(uint64_t key) {
   while (queues_.contains(key)) {
     QueuedCall& call = queues_.at(key).front();
-    if (call.start_time == kNever || call.start_time > environment_.get_time()) return;
+    if (call.start_time == kNever || call.start_time > environment_.get_time())
+      return lower_wakeup(queues_.at(key));
     Result<Bytes> result = call.batch->calls->run_call(call.index, Blocking::kForbidden);
     if (would_block(result)) return start_call(key, call, call.batch->calls->take_steps());
     finish_first_call(key, std::move(result));
@@ -91,6 +99,12 @@ void CallScheduler::start_call(uint64_t key, QueuedCall& call, CallSteps steps) 
   if (steps.run_step) {
     steps.run_step = [calls, run_step = std::move(steps.run_step)] { return run_step(); };
     return stepwise_calls_.push_back({key, std::move(steps)});
+  }
+  if (const uint64_t device_id = calls->get_device_id(call.index)) {
+    DeviceCalls& device = devices_[device_id];
+    if (device.running_count == kMaxCallsPerDevice) return device.waiting_keys.push_back(key);
+    ++device.running_count;
+    call.device_id = device_id;
   }
   const auto run_call = [calls, index = call.index] { return calls->run_call(index, Blocking::kAllowed); };
   start_workers(std::make_shared<CallPass>(std::list{CallPass::Call{key, {run_call}}}));
@@ -133,11 +147,36 @@ void CallScheduler::finish_first_call(uint64_t key, Result<Bytes> result) {
   // Invariant: a call that returns after its deadline changes no result. Its batch has moved `results` away.
   if (batch.on_done) batch.results[queue.front().index] = std::move(result);
   --batch.pending_count;
+  if (queue.front().device_id != 0) release_device(queue.front().device_id);
   queue.pop_front();
   if (queue.empty()) {
     queues_.erase(key);
   } else {
     queue.front().become_first(environment_.get_time());
+  }
+}
+
+void CallScheduler::release_device(uint64_t device_id) {
+  DeviceCalls& device = devices_.at(device_id);
+  --device.running_count;
+  if (!device.waiting_keys.empty()) {
+    const uint64_t key = device.waiting_keys.front();
+    device.waiting_keys.pop_front();
+    start_call(key, queues_.at(key).front(), {});
+  }
+  if (device.running_count == 0) devices_.erase(device_id);
+}
+
+void CallScheduler::cancel_waiting_calls(const std::shared_ptr<PendingBatch>& batch) {
+  std::vector<uint64_t> keys;
+  for (auto& [device_id, device] : devices_) {
+    const auto is_of_batch = [&](uint64_t key) { return queues_.at(key).front().batch == batch; };
+    std::ranges::copy_if(device.waiting_keys, std::back_inserter(keys), is_of_batch);
+    device.waiting_keys.remove_if(is_of_batch);
+  }
+  for (const uint64_t key : keys) {
+    finish_first_call(key, make_device_busy_error());
+    run_queue(key);
   }
 }
 
@@ -150,7 +189,9 @@ void CallScheduler::record_expiry(const std::shared_ptr<PendingBatch>& batch) {
     // Invariant: no call starts after its batch was reported. A write would otherwise take effect arbitrarily
     // long after its operation has returned.
     queue.remove_if([&](const QueuedCall& call) { return call.batch == batch && &call != &first; });
+    lower_wakeup(queue);
   }
+  cancel_waiting_calls(batch);
 }
 
 void CallScheduler::finish_batches() {
@@ -192,16 +233,19 @@ void CallScheduler::advance_time() {
   check_passes();
   for (auto position = queues_.begin(); position != queues_.end();) run_queue((position++)->first);
   fail_blocked_calls();
+  queue_wakeup_ = kNever;
+  for (const auto& [key, queue] : queues_) lower_wakeup(queue);
   finish_batches();
 }
 
+void CallScheduler::lower_wakeup(const std::list<QueuedCall>& queue) {
+  queue_wakeup_ = std::min(queue_wakeup_, queue.front().start_time);
+  for (auto call = std::next(queue.begin()); call != queue.end(); ++call)
+    queue_wakeup_ = std::min(queue_wakeup_, queue.front().get_stuck_time(call->batch->timeout));
+}
+
 TimePoint CallScheduler::get_wakeup() const {
-  TimePoint wakeup = kNever;
-  for (const auto& [key, queue] : queues_) {
-    wakeup = std::min(wakeup, queue.front().start_time);
-    for (auto call = std::next(queue.begin()); call != queue.end(); ++call)
-      wakeup = std::min(wakeup, queue.front().get_stuck_time(call->batch->timeout));
-  }
+  TimePoint wakeup = queues_.empty() ? kNever : queue_wakeup_;
   for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->deadline);
   for (const RunningPass& running : passes_) wakeup = std::min(wakeup, running.check_time);
   return wakeup;

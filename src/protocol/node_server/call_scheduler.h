@@ -28,6 +28,8 @@ class CallBatch {
   virtual size_t get_count() const = 0;
   virtual uint64_t get_ordering_key(size_t index) const = 0;
   virtual Duration get_delay(size_t /*index*/) const { return {}; }
+  // If not 0, the call waits for its turn among those on this file system.
+  virtual uint64_t get_device_id(size_t /*index*/) const { return 0; }
   virtual Result<Bytes> run_call(size_t index, Blocking blocking) = 0;
   // May follow a `run_call` that has returned EWOULDBLOCK. Returns steps that replace the blocking call, and
   // let it share a thread with others, if there are any. They need this object.
@@ -66,12 +68,18 @@ class CallScheduler {
 
     std::shared_ptr<PendingBatch> batch;
     size_t index = 0;
-    TimePoint start_time;  // kNever once the call is on a worker thread.
+    TimePoint start_time;  // kNever once the call is on a worker thread, or waits for one.
     // The remaining members apply to the first call of a queue.
     TimePoint first_time = kNever;
     TimePoint overdue_time = kNever;
     Duration
-        expired_timeout{};  // The longest timeout of a batch that has expired while it awaited this call.
+        expired_timeout{};   // The longest timeout of a batch that has expired while it awaited this call.
+    uint64_t device_id = 0;  // If not 0, the call counts as running on that device.
+  };
+
+  struct DeviceCalls {
+    size_t running_count = 0;
+    std::list<uint64_t> waiting_keys;
   };
 
   struct RunningPass {
@@ -87,13 +95,18 @@ class CallScheduler {
   void collect_results(CallPass& pass);
   void check_passes();
   void finish_first_call(uint64_t key, Result<Bytes> result);
+  void release_device(uint64_t device_id);
   void record_expiry(const std::shared_ptr<PendingBatch>& batch);
+  void cancel_waiting_calls(const std::shared_ptr<PendingBatch>& batch);
+  void lower_wakeup(const std::list<QueuedCall>& queue);
   void fail_blocked_calls();
   void finish_batches();
 
   Environment& environment_;
   std::function<void()> on_worker_done_;
   std::map<uint64_t, std::list<QueuedCall>> queues_;  // By ordering key. No queue is empty.
+  TimePoint queue_wakeup_ = kNever;                   // No queue needs `advance_time` earlier.
+  std::map<uint64_t, DeviceCalls> devices_;           // Each has a running call.
   std::list<std::shared_ptr<PendingBatch>> batches_;
   std::list<CallPass::Call> stepwise_calls_;  // Those that one event starts form a pass.
   std::list<RunningPass> passes_;             // Only those of several calls.

@@ -17,7 +17,9 @@ bool try_direct_read(NodeResources& resources, const OperationContext& context, 
     return false;
   uint64_t byte_count = 0;
   for (const Result<Bytes>& content : contents) byte_count += content->owner ? content->view.size() : 0;
-  if (byte_count > kMaxDirectBytes) return false;
+  TransformChain chain;
+  filter.append_transforms(chain);
+  if (byte_count > kMaxDirectBytes || needs_search_thread(contents, chain.max_steps_per_byte)) return false;
   auto memory = byte_count > 0 ? reserve_memory(resources.budget, byte_count) : nullptr;
   if (!memory) return false;
 

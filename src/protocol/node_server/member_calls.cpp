@@ -19,6 +19,12 @@ uint64_t MemberCalls::get_ordering_key(size_t index) const {
   return key != 0 ? key : std::hash<EntryPointer>{}(member);
 }
 
+// The buffers of reads limit their number.
+uint64_t MemberCalls::get_device_id(size_t index) const {
+  if (!std::holds_alternative<WriteRequest>(access_)) return 0;
+  return (*members_)[index]->get_version().value_or(FileVersion()).device_id;
+}
+
 Result<Bytes> MemberCalls::run_call(size_t index, Blocking blocking) {
   if (relative_path_.empty()) return access_file(index, *(*members_)[index], blocking);
   return find_file(index, blocking).and_then([&](const EntryPointer& file) {

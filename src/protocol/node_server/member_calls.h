@@ -36,6 +36,7 @@ class MemberCalls final : public CallBatch {
   size_t get_count() const override { return members_->size(); }
   Duration get_delay(size_t index) const override { return (*members_)[index]->get_delay(); }
   uint64_t get_ordering_key(size_t index) const override;
+  uint64_t get_device_id(size_t index) const override;
   Result<Bytes> run_call(size_t index, Blocking blocking) override;
   CallSteps take_steps() override { return suspended_reads_.take_steps(); }
 

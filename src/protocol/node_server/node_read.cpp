@@ -18,9 +18,6 @@ namespace {
 constexpr uint64_t kMaxEventLoopBytes = uint64_t{4} << 20;
 // On a saturated host the loop gets a small share of a core, and every other request waits for it.
 constexpr uint64_t kMaxEventLoopFileBytes = uint64_t{256} << 10;
-// A step of a regular expression takes a few nanoseconds, and nearly every search needs far fewer than its
-// bound.
-constexpr uint64_t kMaxEventLoopSearchSteps = uint64_t{16} << 20;
 // A larger content is shared by the members that have it.
 constexpr uint64_t kMaxSmallContentBytes = uint64_t{16} << 10;
 
@@ -269,6 +266,13 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 };
 
 }  // namespace
+
+bool needs_search_thread(std::span<const Result<Bytes>> contents, uint64_t max_steps_per_byte) {
+  if (max_steps_per_byte == 0) return false;
+  uint64_t byte_count = 0;
+  for (const Result<Bytes>& content : contents) byte_count += content ? content->view.size() : 0;
+  return byte_count * max_steps_per_byte > kMaxEventLoopSearchSteps;
+}
 
 DeviceBudgets::DeviceBudgets(const MemoryBudget& budget, uint64_t address_space_bytes)
     : limit_bytes_(budget.get_limit_bytes() / 2) {

@@ -11,6 +11,13 @@
 
 namespace tgfs {
 
+// A step of a regular expression takes a few nanoseconds, and nearly every search needs far fewer than its
+// bound.
+inline constexpr uint64_t kMaxEventLoopSearchSteps = uint64_t{16} << 20;
+
+// Whether searching `contents` may take too long for the event loop.
+bool needs_search_thread(std::span<const Result<Bytes>> contents, uint64_t max_steps_per_byte);
+
 // Limits the read buffers of each file system to half of a node's budget, because a hung one keeps them.
 // Thread-safe.
 class DeviceBudgets {
