@@ -69,7 +69,7 @@ struct FilterFactory::State {
     const auto* builtin = std::ranges::find(kBuiltinFilters, spec.name, &BuiltinFilter::name);
     const bool is_builtin = builtin != kBuiltinFilters.end();
     FilterOptions options(spec);
-    Transform cut = create_cut_transform(options);
+    Transform cut = create_cut_transform(options, spec.may_read_stacks);
     Transform field = is_builtin && builtin->handles_field ? Transform() : create_field_transform(options);
     auto filter = is_builtin ? builtin->create(options) : load_plugin(options.get_unused_options());
     if (!filter) return filter;

@@ -19,10 +19,12 @@ using Matcher = std::function<bool(std::string_view)>;
 constexpr auto kOperators =
     std::to_array<std::string_view>({"!~", "~", "!=", "==", "=", "<=", "<", ">=", ">"});
 
-Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view operand, bool is_stack) {
+Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view operand, bool is_stack,
+                                       uint64_t& max_steps_per_byte) {
   auto pattern = LinePattern::compile(operand);
   if (!pattern) return forward_error(pattern);
   if (is_stack) pattern->ignore_ordinals();
+  max_steps_per_byte = pattern->get_max_steps_per_byte();
   return [pattern = std::move(*pattern), expects_match = symbol == "~"](std::string_view text) mutable {
     return pattern.find_first_line(text).has_value() == expects_match;
   };
@@ -104,10 +106,11 @@ Result<Predicate> create_predicate(std::string_view expression) {
   const bool is_equality = symbol->starts_with('=') || *symbol == "!=";
   if (const Status status = check_operand(subject, operand, is_equality); !status)
     return forward_error(status);
-  auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand, subject == "stack")
+  uint64_t max_steps_per_byte = 0;
+  auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand, subject == "stack", max_steps_per_byte)
                             : create_comparison_matcher(*symbol, operand);
   if (!matcher) return forward_error(matcher);
-  if (subject == "stack") return Predicate{"stack", std::move(*matcher)};
+  if (subject == "stack") return Predicate{"stack", std::move(*matcher), max_steps_per_byte};
   return Predicate{"status",
                    [field = std::string(subject), matches = std::move(*matcher)](std::string_view content) {
                      const auto value = find_field(content, field);

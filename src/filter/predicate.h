@@ -12,6 +12,7 @@ namespace tgfs {
 struct Predicate {
   std::string file_name;  // `status` or `stack`: beside a member that is a file, or inside a directory.
   std::function<bool(std::string_view content)> matches;  // Not for concurrent calls.
+  uint64_t max_steps_per_byte = 0;                        // Of the regular expression of a `stack`.
 };
 
 // Returns EINVAL with the cause for a bad expression.

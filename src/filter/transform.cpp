@@ -150,11 +150,11 @@ class TransformingFilter final : public Filter {
 
 }  // namespace
 
-Transform create_cut_transform(FilterOptions& options) {
+Transform create_cut_transform(FilterOptions& options, bool may_read_stacks) {
   if (options.get_text("cut") == kCommunicationCut) return CommunicationCut();
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
-  pattern->ignore_ordinals();
+  if (may_read_stacks) pattern->ignore_ordinals();
   return PatternCut{std::move(*pattern)};
 }
 

@@ -9,7 +9,7 @@
 namespace tgfs {
 
 // `cut`: drops the lines after the first one that matches.
-Transform create_cut_transform(FilterOptions& options);
+Transform create_cut_transform(FilterOptions& options, bool may_read_stacks);
 // `field`: keeps the value of the line `NAME: value`.
 Transform create_field_transform(FilterOptions& options);
 // `pattern`, `ignore_case`, `invert`, `line_numbers` and `max_count`: keeps the selected lines.

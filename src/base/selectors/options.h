@@ -20,6 +20,7 @@ enum class Format : uint8_t { kText, kJson, kDot, kFolded };
 struct FilterSpec {
   std::string name = "classes";
   std::vector<std::pair<std::string, std::string>> options;  // Every option that GroupOptions does not name.
+  bool may_read_stacks = true;  // Not encoded. A node server clears it for exported files.
 
   bool operator==(const FilterSpec&) const = default;
   TGFS_FIELDS(name, options)

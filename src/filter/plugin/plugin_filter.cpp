@@ -100,9 +100,10 @@ class PluginFilter final : public Filter {
     if (::access(host_->get_path().c_str(), R_OK) != 0) {
       return make_unknown_filter_error(spec_.name, make_system_error(host_->get_path()).value().message);
     }
-    if (const auto reply = host_->send_request({spec_, PluginCheckRequest{}}); !reply) {
+    const auto reply = host_->send_request({spec_, PluginCheckRequest{}});
+    if (!reply)
       return add_plugin_name({reply.error().code == EAGAIN ? EAGAIN : EINVAL, reply.error().message});
-    }
+    checked_digest_ = reply->build.digest;
     has_valid_options_ = true;
     return {};
   }
@@ -111,6 +112,9 @@ class PluginFilter final : public Filter {
     if (const Status status = check_options(); !status) return forward_error(status);
     auto reply = host_->send_request({spec_, std::move(body)});
     if (!reply) return add_plugin_name(reply.error());
+    if (reply->build.digest == checked_digest_) return reply;
+    has_valid_options_ = false;
+    if (const Status status = check_options(); !status) return forward_error(status);
     return reply;
   }
 
@@ -122,6 +126,7 @@ class PluginFilter final : public Filter {
   std::shared_ptr<PluginHost> host_;
   FilterSpec spec_;
   std::atomic<bool> has_valid_options_ = false;
+  std::atomic<uint64_t> checked_digest_ = 0;  // Of the build that has accepted the options.
 };
 
 // Returns the rendered output of `reply` with the names of its member lists.

@@ -145,7 +145,18 @@ void GroupManager::start_checked(const Path& path, Callback<Value> on_done, Star
 }
 
 void GroupManager::stat_path(const Path& path, Callback<FileStatus> on_done) {
-  start_checked(path, std::move(on_done), std::bind_front(&PathLookup::stat_path, &lookup_));
+  // The mount looks up each directory of a path, and a later selector may complete the filter's options.
+  Callback<FileStatus> accept_directory = [this, path,
+                                           on_done = std::move(on_done)](const Result<FileStatus>& status) {
+    if (status || status.error().code != EINVAL || path.options.filter == FilterSpec())
+      return on_done(status);
+    Path plain_path = path;
+    plain_path.options = {.timeout = path.options.timeout};
+    stat_path(plain_path, [status, on_done](const Result<FileStatus>& plain_status) {
+      on_done(plain_status && plain_status->attributes.type == FileType::kDirectory ? plain_status : status);
+    });
+  };
+  start_checked(path, std::move(accept_directory), std::bind_front(&PathLookup::stat_path, &lookup_));
 }
 
 void GroupManager::list_directory(const Path& path, Callback<Listing> on_done) {
@@ -291,7 +302,12 @@ void GroupManager::start_member_lookup(GroupHandle parent, const Path& path, Cal
                                        Starter start) {
   const auto membership = select_subgroup(parent, path);
   if (!membership) return on_done(forward_error(membership));
-  const PathLookup::Members members{handles_.at(parent).files.group, *membership};
+  PathLookup::Members members{handles_.at(parent).files.group, *membership};
+  // Missing nodes make a listing partial already, and may be among the missing members.
+  if (const Path& source = handles_.at(parent).path;
+      !is_merged_path(source) && source.get_selector_count() == 1 && source.components[1].is_selector &&
+      (*membership)->undecided.missing_nodes.count == 0)
+    members.absent_nodes = (*membership)->undecided.missing_members;
   start_checked(path, std::move(on_done),
                 [this, start, members](const Path& checked_path, Callback<Value> on_answer) {
                   (lookup_.*start)(checked_path, members, std::move(on_answer));
@@ -341,7 +357,10 @@ void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
                              Callback<std::optional<Error>> on_done) {
   const auto handle = prepare_operation(subgroup);
   if (!handle) return on_done(forward_error(handle));
-  if (is_pinned_by_member(handle->path, handle->files.relative_path)) return on_done(std::nullopt);
+  // Only a trip shows which members are still reachable.
+  const bool checks_quorum = handle->path.options.quorum.is_explicit && !handle->files.relative_path.empty();
+  if (!checks_quorum && is_pinned_by_member(handle->path, handle->files.relative_path))
+    return on_done(std::nullopt);
   auto store_files = [this, subgroup, on_done = hold_reservation(handle->own_memory, std::move(on_done))](
                          const Result<PinnedFiles>& files) {
     if (!files) return on_done(forward_error(files));
@@ -353,7 +372,7 @@ void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
   };
   start_pin(coordinator_,
             {handle->membership,
-             {handle->files, mode, choose_memory_use(handle->path, mode)},
+             {handle->files, mode, choose_memory_use(handle->path, mode), checks_quorum},
              handle->path.options,
              is_group},
             std::move(store_files));

@@ -102,7 +102,8 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
   coordinator.add_group(number);  // A node fails an open whose group is not in the session state.
   Exchange query{.operation_number = number,
                  .body = OpenOperation{.path = splitter->format_candidate_path(),
-                                       .memory_use = std::get<OpenOperation>(open.body).memory_use},
+                                       .memory_use = std::get<OpenOperation>(open.body).memory_use,
+                                       .lists_names_only = true},
                  .targets = open.targets,
                  .deadlines = coordinator.compute_deadlines(open.deadlines.timeout / 2),
                  .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};

@@ -57,6 +57,20 @@ Status remove_other_jobs(const Path& path, std::vector<ListingEntry>& entries) {
   return {};
 }
 
+void add_missing_nodes(Undecided& undecided, const FoldedSet& nodes) {
+  if (nodes.count == 0) return;
+  undecided.missing_nodes.names += (undecided.missing_nodes.count > 0 ? "," : "") + nodes.names;
+  undecided.missing_nodes.count += nodes.count;
+}
+
+std::vector<NameRun> list_node_names(const Roster& roster, const RangeSet& nodes) {
+  std::vector<NameRun> names;
+  (nodes - roster.get_unknown_nodes()).for_each([&](uint64_t node) {
+    append_name(names, roster.get_entries()[node].identity.name);
+  });
+  return names;
+}
+
 // The most memory that merging, sorting and listing take for one ListingEntry, besides its text.
 constexpr uint64_t kBytesPerListingEntry = 640;
 
@@ -192,11 +206,7 @@ struct PathLookup::Query {
     if (!listing_status) return forward_error(listing_status);
     // Invariant: "not found" needs the answer of every target, and a listing without one is partial.
     Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
-    if (!is_decided && unselected_nodes.count > 0) {
-      undecided.missing_nodes.names +=
-          (undecided.missing_nodes.count > 0 ? "," : "") + unselected_nodes.names;
-      undecided.missing_nodes.count += unselected_nodes.count;
-    }
+    if (!is_decided) add_missing_nodes(undecided, unselected_nodes);
     if (!states.empty()) {
       return merge_states().map([&](std::vector<ListingEntry>&& entries) {
         return Answer{std::move(entries), undecided};
@@ -301,24 +311,27 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   Listing listing;
   if (path.components.size() == 1 && !is_merged_path(path)) {
     listing.undecided = find_missing_nodes(roster, roster.get_unknown_nodes(), {});
-    std::vector<NameRun> names;
-    (roster.get_nodes() - roster.get_unknown_nodes()).for_each([&](uint64_t node) {
-      append_name(names, roster.get_entries()[node].identity.name);
-    });
-    for (NameRun& run : names) listing.add_run(std::move(run), kDirectoryAttributes);
+    for (NameRun& run : list_node_names(roster, roster.get_nodes()))
+      listing.add_run(std::move(run), kDirectoryAttributes);
     return on_done(std::move(listing));
   }
   const RangeSet targets = select_targets(roster, path);
   if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
-  query_listing(path, targets, {}, std::move(on_done));
+  Members members;
+  if (!is_merged_path(path) && path.components[1].names && roster.get_unknown_nodes().empty()) {
+    members.absent_nodes = fold_runs(
+        NameTable(list_node_names(roster, targets)).find_missing(path.components[1].names->get_runs()));
+  }
+  query_listing(path, targets, members, std::move(on_done));
 }
 
 void PathLookup::query_listing(const Path& path, const RangeSet& targets, const Members& members,
                                Callback<Listing> on_done) {
   query_nodes(
       path, true, targets, coordinator_.compute_deadlines(path.options.timeout), members,
-      [this, path, on_done = std::move(on_done)](Result<Answer> answer) {
+      [this, path, absent_nodes = members.absent_nodes, on_done = std::move(on_done)](Result<Answer> answer) {
         if (!answer) return on_done(forward_error(answer));
+        add_missing_nodes(answer->undecided, absent_nodes);
         on_done(build_listing(path, std::move(answer->entries), std::move(answer->undecided), budget_));
       });
 }

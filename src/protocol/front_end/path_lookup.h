@@ -15,6 +15,7 @@ class PathLookup {
   struct Members {
     uint64_t group = 0;
     std::shared_ptr<const Membership> membership;
+    FoldedSet absent_nodes;  // Selected by name, but outside the roster or the named group.
   };
 
   PathLookup(Coordinator& coordinator, std::shared_ptr<MemoryBudget> budget)

@@ -15,6 +15,11 @@ Status check_pinned_quorum(const Quorum& quorum, const Accounting& accounting) {
   pinned.undecided = membership.undecided;
   pinned.shares = {
       {indexes.size(), failed_indexes.size() + membership.undecided.missing_members.count, "members"}};
+  const uint64_t lost_node_count = membership.nodes.size() - pinned.nodes.size();
+  for (const auto& [reached_count, missing_count, unit] : membership.shares) {
+    if (unit == "nodes")
+      pinned.shares.push_back({reached_count - lost_node_count, missing_count + lost_node_count, unit});
+  }
   pinned.undecided.missing_members = fold_runs(membership.table.names.select_runs(failed_indexes));
   pinned.undecided.causes = accounting.get_errors();
   return check_quorum(quorum, pinned);

@@ -62,7 +62,7 @@ class PathWalker {
     for (const EntryPointer& root : roots) {
       if (const Status status = visit_entry(root, root, 0); !status) return forward_error(status);
     }
-    if (expansion_.matches.empty() && !expansion_.record.undecided.empty())
+    if (expansion_.record.members.empty() && !expansion_.record.undecided.empty())
       return tl::unexpected(expansion_.record.undecided.front().cause);
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
         !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
@@ -176,6 +176,7 @@ class PathWalker {
       is_exclusive_ = was_exclusive || (job && is_rank_name(*job, child.name));
       Status status = capture_name(child.name, [&] {
         if (job && is_rank_name(*job, child.name)) add_claim(depth, prefix_);
+        if (options_.lists_names_only && depth + 1 == path_.components.size()) return add_name();
         auto entry = find_child(*directory, child.name, depth);
         return entry ? visit_entry(std::move(*entry), directory, depth + 1)
                      : add_failed_lookup(entry.error());
@@ -217,6 +218,13 @@ class PathWalker {
 
   std::string get_match_name() const {
     return prefix_.empty() ? format_components(path_) : prefix_.substr(0, prefix_.size() - 1);
+  }
+
+  Status add_name() {
+    std::vector<NameRun>& runs = expansion_.record.members;
+    const size_t run_count = runs.size();
+    append_name(runs, get_match_name());
+    return expansion_.memory->grow((runs.size() - run_count) * (sizeof(NameRun) + prefix_.size()));
   }
 
   Status add_match(const EntryPointer& entry, Entry& parent) {

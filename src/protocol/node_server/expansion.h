@@ -22,6 +22,7 @@ struct ExpansionOptions {
   std::optional<OpenMode> mode;  // Empty matches both files and directories.
   std::string predicate_file_name;
   MemoryUse memory_use = MemoryUse::kAny;
+  bool lists_names_only = false;
 
   bool operator==(const ExpansionOptions&) const = default;
 };

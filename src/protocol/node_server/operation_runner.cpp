@@ -127,7 +127,8 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
   if (!predicate) return resources_.handler.finish_operation(context, forward_error(predicate));
   if (operation.survey_kind == SurveyKind::kJobsAndStates) predicate->file_name = kSurveyFileName;
-  const ExpansionOptions options{operation.mode, predicate->file_name, operation.memory_use};
+  const ExpansionOptions options{operation.mode, predicate->file_name, operation.memory_use,
+                                 operation.lists_names_only};
   using JobNames = std::vector<std::string>;
   const auto list_jobs = [survey_kind = operation.survey_kind](Entry& root, Blocking blocking) {
     return survey_kind == SurveyKind::kNone ? JobNames() : list_job_names(root, blocking);
@@ -194,17 +195,33 @@ void OperationRunner::finish_open(const OperationContext& context, const Expansi
   const std::shared_ptr<const Entries> files(item, &expansion.predicate_files);
   const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
                                                    resources_.queries.get_cache());
+  auto select_matches = [this, context, members, predicate, send_record,
+                         record = std::move(record)](CallScheduler::Results contents) mutable {
+    if (!needs_search_thread(contents, predicate.max_steps_per_byte)) {
+      apply_predicate(predicate, contents, *members, record);
+      return send_record(*members, record);
+    }
+    using Selection = std::pair<Members, OpenRecord>;
+    resources_.filter_jobs.run_job<Selection>(
+        "where", context.deadline + kMaxFilterJobWait,
+        [predicate, contents = std::move(contents),
+         selection = Selection(*members, std::move(record))]() mutable {
+          apply_predicate(predicate, contents, selection.first, selection.second);
+          return std::move(selection);
+        },
+        [this, context, members, send_record](Result<Selection> selection) {
+          if (!selection) return resources_.handler.finish_operation(context, forward_error(selection));
+          *members = std::move(selection->first);
+          send_record(*members, selection->second);
+        });
+  };
   // A stack whose names are missing neither satisfies the predicate nor fails it.
   resources_.queries.run_batch({.node = context.node,
                                 .operation_number = context.number,
                                 .deadline = context.deadline,
                                 .calls = calls,
                                 .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                                .on_done = [members, predicate, send_record, record = std::move(record)](
-                                               const CallScheduler::Results& contents) mutable {
-                                  apply_predicate(predicate, contents, *members, record);
-                                  send_record(*members, record);
-                                }});
+                                .on_done = std::move(select_matches)});
 }
 
 void OperationRunner::run_operation(const OperationContext& context, PinOperation operation) {
@@ -235,6 +252,8 @@ void OperationRunner::run_operation(const OperationContext& context, PinOperatio
 void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation) {
   auto members = select_files(operation.files, context.argument);
   if (!members) return resources_.handler.finish_operation(context, forward_error(members));
+  operation.filter.may_read_stacks =
+      std::ranges::any_of(**members, [](const EntryPointer& member) { return !member->get_size(); });
   auto filter = filters_.get_filter(operation.filter);
   if (!filter) return resources_.handler.finish_operation(context, forward_error(filter));
   const bool has_stacks = operation.files.file_group == 0 && groups_.at(operation.files.group).has_stacks &&

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include "provider/entry/basic_entries.h"
+
 namespace tgfs {
 namespace {
 
@@ -46,6 +48,7 @@ uint64_t PinCalls::get_ordering_key(size_t index) const {
 Result<Bytes> PinCalls::run_call(size_t index, Blocking blocking) {
   const std::vector<std::string>& names = operation_.files.relative_path;
   Result<EntryPointer> file = (*members_)[index];
+  if (operation_.checks_exits && (*file)->has_exited()) return make_exited_error();
   for (const std::string& name : names) {
     const bool may_create = operation_.mode == OpenMode::kCreate && &name == &names.back();
     file = may_create ? (*file)->prepare_child(name, blocking) : (*file)->find_child(name, blocking);

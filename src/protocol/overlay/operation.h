@@ -99,7 +99,8 @@ struct OpenOperation {
 
   SurveyKind survey_kind = SurveyKind::kNone;
   MemoryUse memory_use = MemoryUse::kRead;  // Of the members.
-  TGFS_FIELDS(path, mode, where, first_read, survey_kind, memory_use)
+  bool lists_names_only = false;  // The matches of a last selector are not opened, and are no members.
+  TGFS_FIELDS(path, mode, where, first_read, survey_kind, memory_use, lists_names_only)
 };
 
 // A directory in which a node evaluated a selector. The front end derives the missing members from these.
@@ -170,7 +171,8 @@ struct PinOperation {
   OpenMode mode = OpenMode::kRead;
   MemoryUse memory_use = MemoryUse::kRead;
 
-  TGFS_FIELDS(files, mode, memory_use)
+  bool checks_exits = false;
+  TGFS_FIELDS(files, mode, memory_use, checks_exits)
 };
 
 // State: the filter's.

@@ -78,6 +78,8 @@ class Entry {
   virtual Result<std::vector<DirectoryEntry>> list_children(Blocking blocking);
   // Empty unless this is a job's directory, whose children are its ranks.
   virtual Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) { return std::nullopt; }
+  // Whether this is the directory of a process that has exited.
+  virtual bool has_exited() const { return false; }
   // Returns the directory of the real process that this entry belongs to, or null.
   virtual EntryPointer get_process_directory() const { return nullptr; }
 

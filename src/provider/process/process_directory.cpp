@@ -83,6 +83,7 @@ class ProcessEntry : public Entry {
 
   Attributes get_attributes() const override { return kDirectoryAttributes; }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
+  bool has_exited() const override { return process_->has_exited(); }
   EntryPointer get_process_directory() const override {
     return make_process_directory(state_, process_, nullptr);
   }

@@ -108,6 +108,7 @@ class ProcessDirectory final : public Directory {
       : process_(*identity.job, identity.rank, identity.pid) {}
 
   SimulatedProcess& get_process() { return process_; }
+  bool has_exited() const override { return process_.has_exited(); }
   uint64_t get_ordering_key() const override { return process_.get_pid(); }
   Duration get_delay() const override { return process_.get_delay(); }
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override;
