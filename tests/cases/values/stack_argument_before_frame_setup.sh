@@ -1,13 +1,13 @@
 #!/bin/bash
-# A running rank, built with `clang -g -O2`, calls a function that sets up its frame on only one path. Its seventh
+# A running rank, built with `clang-19 -g -O2`, calls a function that sets up its frame on only one path. Its seventh
 # argument is always 100, so `variables` shows that or a mark. No call with stack arguments is made by the function. With
 # trigger=0 it has no early return.
-# packages: clang
+# packages: clang-19
 . "$CASE_COMMON"
 trigger=1
-CC=clang compile_c program -g -O2 -DTRIGGER="$trigger" << 'END'
+CC=clang-19 compile_c program -g -O2 -DTRIGGER="$trigger" << 'END'
 __attribute__((weak)) void exchange_halo(void) {}
-__attribute__((weak)) long advance(long count, long b, long c, long d, long e, long f, volatile long step) {
+__attribute__((weak)) long advance(long count, long b, long c, long d, long e, long f, long step) {
   if (TRIGGER && count == 0) return 0;
   exchange_halo();
   return count + step;
