@@ -7,7 +7,9 @@ window that they will set.
 
 **Cause.** Every proven loop counts as permanently stuck, although another rank can end a loop that reads shared memory.
 
-**Fix.** None. The evidence does not say which memory a loop reads. Without it, no endless loop beside ranks that count
-their tests would be `hung`.
+**Fix.** The evidence has `shared_memory` for a futex in a shared mapping, a System V semaphore, and a loop with an
+address of a shared mapping in its registers, stack or globals (a Python loop: with any such mapping). Such a rank is
+not permanently stuck. An endless loop with such an address beside ranks that count their tests has the same evidence,
+and changed from a right `hung` to `undetermined`.
 
-**Test.** `tests/cases/false_hung/integer_work_beside_shared_memory_wait.sh`, an expected failure.
+**Test.** `tests/cases/false_hung/integer_work_beside_shared_memory_wait.sh`.

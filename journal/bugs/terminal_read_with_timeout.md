@@ -6,7 +6,7 @@
 
 **Cause.** /proc does not show a terminal's settings.
 
-**Fix.** None. Reading them needs a descriptor of the job's terminal. Treating every terminal read as a possible
-deadline would lose the proof for a rank that waits for its standard input.
+**Fix.** The node server reads `VTIME` through a duplicate of the descriptor, as it reads a socket's timeout. If it gets
+none, it assumes 25.5 s, so only an observation that outlasts them is `hung`.
 
-**Test.** `tests/cases/false_hung/terminal_read_with_timeout.sh`, an expected failure.
+**Test.** `tests/cases/false_hung/terminal_read_with_timeout.sh`.

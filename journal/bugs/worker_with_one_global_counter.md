@@ -7,7 +7,10 @@ counter.
 
 **Cause.** That is the evidence of a hang beside a heartbeat thread, as in the scenario `read_beside_heartbeat`.
 
-**Fix.** None. No observation separates the two, and the alternative leaves every hang beside a heartbeat
-`undetermined`.
+**Fix.** A thread of the program that counts excludes the proof. No observation separates a heartbeat from a worker, so
+the scenario `read_beside_heartbeat` changed from a right `hung` to `undetermined`. The new scenario
+`read_beside_poller`, whose thread changes nothing, is `hung`.
+With that thread also in the ranks that spin in MPICH it was `undetermined`, probably because the library's own counter
+looks like a worker's.
 
-**Test.** `tests/cases/false_hung/worker_with_one_global_counter.sh`, an expected failure.
+**Test.** `tests/cases/false_hung/worker_with_one_global_counter.sh`.

@@ -74,6 +74,7 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
   if (name == "possible_deadline") thread.may_have_deadline = value == "true";
   if (name == "handles_signals") thread.handles_signals = value == "true";
+  if (name == "shared_memory") thread.may_await_shared_memory = value == "true";
   if (name == "program_frames") thread.program_frame_count = parse_leading_number(value);
   if (name == "library_location") thread.library_location = value;
   if (name == "system_call") thread.wait.system_call = value;
@@ -125,6 +126,7 @@ std::string format_evidence(const Evidence& evidence) {
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
     if (thread.may_have_deadline) append_field(text, "possible_deadline", "true");
     if (thread.handles_signals) append_field(text, "handles_signals", "true");
+    if (thread.may_await_shared_memory) append_field(text, "shared_memory", "true");
     if (thread.program_frame_count > 0)
       append_field(text, "program_frames", std::to_string(thread.program_frame_count));
     append_wait(text, thread.wait);

@@ -87,11 +87,12 @@ struct Thread {
   Activity activity = Activity::kUnknown;
   MemoryChange memory_change = MemoryChange::kUnknown;
   Volume moved_data = Volume::kNone;
-  bool is_busy = false;              // It computed in most samples, in contrast to waiting or polling.
-  bool is_library_thread = false;    // It has only frames of installed libraries.
-  bool has_pending_timer = false;    // The observation has not outlasted its timeout.
-  bool may_have_deadline = false;    // Its loop reads a clock or awaits an alarm, or that is unknown.
-  bool handles_signals = false;      // It waits for a signal, and one from a user would end the wait.
+  bool is_busy = false;                  // It computed in most samples, in contrast to waiting or polling.
+  bool is_library_thread = false;        // It has only frames of installed libraries.
+  bool has_pending_timer = false;        // The observation has not outlasted its timeout.
+  bool may_have_deadline = false;        // Its loop reads a clock or awaits an alarm, or that is unknown.
+  bool handles_signals = false;          // It waits for a signal, and one from a user would end the wait.
+  bool may_await_shared_memory = false;  // Another process may end its wait or loop through shared memory.
   uint32_t program_frame_count = 0;  // This many outer frames are no communication call, despite their names.
   Wait wait;
   std::string location;             // The innermost frame of the program, or else of an installed library.

@@ -41,6 +41,8 @@ std::vector<RankGroup> group_ranks(const Observation& observation) {
     if (thread.wait.peer.is_rank()) group.peer_waits.emplace_back(ranks, thread.wait);
     const bool counts = thread.memory_change > evidence::MemoryChange::kNone;
     if (finding.awaits_ranks() && (counts || thread.may_have_deadline)) group.bounded_pollers |= ranks;
+    group.may_await_shared_memory |=
+        std::ranges::any_of(finding.chain, &evidence::Thread::may_await_shared_memory);
     const std::optional<evidence::Call> call = group.finding.call;
     const bool has_other_call = call && finding.call && call->kind != finding.call->kind;
     if (group.ranks.empty() || ranks.front() < group.ranks.front()) group.finding = std::move(finding);

@@ -13,6 +13,7 @@ struct RankGroup {
   std::vector<std::pair<RangeSet, evidence::Wait>> peer_waits;
   // Those that poll for a message and may give up, because they count their attempts or read a clock.
   RangeSet bounded_pollers;
+  bool may_await_shared_memory = false;  // Any of the ranks.
 
   bool has_exited() const { return finding.chain.empty(); }
   bool is_in_collective() const {

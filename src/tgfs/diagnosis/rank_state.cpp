@@ -137,17 +137,17 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
 }
 
 // Whether `thread` may be doing the rank's work, although the main thread waits for another rank or for I/O.
-bool may_work_independently(const Thread& thread, bool is_dispatcher) {
+// `is_in_call` tells whether that wait is a communication call.
+bool may_work_independently(const Thread& thread, bool is_in_call, bool is_dispatcher) {
+  // At its timer, any thread can end the awaited child, or write to or shut down the awaited descriptor.
+  if (thread.has_pending_timer && !is_in_call) return true;
   // A thread with only frames of the standard library, such as a `threading.Timer`, acts for the program.
   const bool is_delegated_timer = thread.has_pending_timer && thread.location.empty();
   if (thread.is_library_thread && !thread.child_index &&
       !((is_dispatcher || is_delegated_timer) &&
         std::ranges::any_of(thread.frames, evidence::is_python_frame)))
     return false;
-  if (thread.moved_data != Volume::kNone || thread.has_pending_timer) return true;
-  const bool is_heartbeat = !is_dispatcher && thread.activity == Activity::kRepeats &&
-                            thread.memory_change == MemoryChange::kCounters && !thread.may_have_deadline;
-  return thread.activity != Activity::kIdle && !is_heartbeat;
+  return thread.moved_data != Volume::kNone || thread.has_pending_timer || thread.activity != Activity::kIdle;
 }
 
 // Returns the state that `other`, the finding of another thread or child, gives a rank whose main thread has
@@ -165,7 +165,8 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
                                                                                : State::kChanges;
   }
   if (!may_wait_for_it || (awaits_child && !thread.child_index && thread.is_library_thread)) {
-    if (other.state >= State::kDeadlocked || !may_work_independently(thread, is_dispatcher))
+    if (other.state >= State::kDeadlocked ||
+        !may_work_independently(thread, own.call.has_value(), is_dispatcher))
       return std::nullopt;
     return other.state == State::kAdvances ? State::kChanges : other.state;
   }

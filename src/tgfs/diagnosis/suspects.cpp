@@ -213,7 +213,9 @@ bool is_stuck_permanently(const Groups& groups, const Culprits& suspect) {
   const auto group = std::ranges::find_if(
       groups, [&](const RankGroup& candidate) { return candidate.ranks.contains(suspect.ranks.front()); });
   const State state = group->finding.state;
-  if (group->has_exited() || state <= State::kStopped || state == State::kLoops) return true;
+  if (group->has_exited() || state <= State::kStopped) return true;
+  if (group->may_await_shared_memory) return false;
+  if (state == State::kLoops) return true;
   const evidence::Thread& thread = group->finding.get_last_thread();
   // Any process can open a FIFO, which has a path as its object.
   return state == State::kAwaitsOwnThreads && !thread.handles_signals && thread.wait.object.empty() &&

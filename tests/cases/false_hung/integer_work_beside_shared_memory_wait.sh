@@ -4,7 +4,6 @@
 # With trigger=0 rank 0 waits in MPI_Barrier.
 # packages: libopenmpi-dev openmpi-bin
 # timeout: 180
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c program -g -O2 -DUSES_SHARED_MEMORY=$trigger << 'END'

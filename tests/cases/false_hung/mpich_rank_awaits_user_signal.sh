@@ -2,7 +2,6 @@
 # Under MPICH, rank 1 waits for SIGUSR1 to cancel a search, in which rank 0 counts between its probes. The job is not
 # `hung`. With trigger=0 the signal is SIGUSR2.
 # packages: libmpich-dev mpich
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.mpich compile_c program -g -O2 -DCANCEL_SIGNAL=SIGUSR$((2 - trigger)) << 'END'

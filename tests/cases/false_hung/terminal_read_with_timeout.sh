@@ -1,6 +1,5 @@
 #!/bin/bash
 # A rank is not `hung` before the VTIME of its terminal read expires. With trigger=0 the read follows a timed `poll`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DTRIGGER=$trigger << 'END'

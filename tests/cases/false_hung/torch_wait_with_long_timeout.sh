@@ -1,7 +1,6 @@
 #!/bin/bash
 # Rank 0 waits 15 min for an optional key of PyTorch's store, while rank 1 waits in a barrier. The job is not `hung`.
 # With trigger=0 rank 0 waits for a threading.Event.
-# expected_failure: race
 # conda: python=3.12 pytorch-cpu numpy
 . "$CASE_COMMON"
 trigger=1

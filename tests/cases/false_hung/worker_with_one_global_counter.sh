@@ -1,7 +1,6 @@
 #!/bin/bash
 # A worker thread takes steps whose only trace is one global counter, and then ends the main thread's read. The job is not
 # `hung`. With trigger=0 each step also computes a value.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -DONLY_COUNTS=$trigger << 'END'

@@ -17,9 +17,7 @@ using Kind = arch::InstructionKind;
 // These read the cycle counter for their own timers.
 const re2::LazyRE2 kMpiLibraryPath{"/(lib(mpi|open-pal|uc[mpst])|mca_\\w+_\\w+\\.so)[^/]*$"};
 constexpr size_t kMaxInstructionCount = 16384;
-// Of one segment.
-constexpr uint64_t kMaxDataBytes = 1 << 20;
-constexpr uint64_t kMaxCodeBytes = 16 << 20;
+constexpr uint64_t kMaxCodeBytes = 16 << 20;  // Of one segment.
 
 using Code = std::array<uint8_t, arch::kMaxInstructionBytes>;
 
@@ -39,16 +37,6 @@ std::vector<uint64_t> list_program_addresses(const ThreadSample& sample) {
     if (!frame.is_interpreted && frame.origin < CodeOrigin::kSystem) addresses.push_back(frame.instruction);
   }
   return addresses;
-}
-
-void add_variables(RemoteMemory& memory, const unwind::LoadedFile& file, std::set<uint64_t>& words) {
-  for (const Elf64_Phdr& segment : file.code->get_image().segments) {
-    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
-    const uint64_t start = (file.load_bias + segment.p_vaddr) & -8;
-    for (const uint64_t word :
-         read_resident_words(memory, start, start + std::min(segment.p_memsz, kMaxDataBytes)))
-      words.insert(word);
-  }
 }
 
 bool is_instruction_start(AddressSpace& address_space, const unwind::LoadedFilePointer& file,
@@ -150,7 +138,7 @@ bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sampl
   if (files.empty()) return false;
   for (const auto& file : files) {
     if (has_resident_cycle_counter_read(address_space, file)) return true;
-    add_variables(address_space.get_memory(), *file, pointers);
+    for (const uint64_t word : read_variable_words(address_space.get_memory(), *file)) pointers.insert(word);
   }
   std::erase_if(pointers, [&](uint64_t pointer) { return !is_program_code(address_space, pointer); });
   return scanner.scan_paths({pointers.begin(), pointers.end()});

@@ -26,7 +26,7 @@ struct EvidenceSources {
   }
 };
 
-// SO_RCVTIMEO or SO_SNDTIMEO of a socket.
+// SO_RCVTIMEO or SO_SNDTIMEO of a socket. For a terminal, the former stands for VTIME.
 struct SocketOption {
   int descriptor = 0;
   std::string link;  // As in DescriptorTable.

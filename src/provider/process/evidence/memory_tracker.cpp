@@ -95,6 +95,18 @@ std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, 
   return words;
 }
 
+std::vector<uint64_t> read_variable_words(RemoteMemory& memory, const unwind::LoadedFile& file) {
+  constexpr uint64_t kMaxSegmentBytes = 1 << 20;
+  std::vector<uint64_t> words;
+  for (const Elf64_Phdr& segment : file.code->get_image().segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+    const uint64_t start = (file.load_bias + segment.p_vaddr) & -8;
+    std::ranges::copy(read_resident_words(memory, start, start + std::min(segment.p_memsz, kMaxSegmentBytes)),
+                      std::back_inserter(words));
+  }
+  return words;
+}
+
 PageSample::PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions) {
   std::erase_if(regions, [](const MemoryBlock& region) { return region.owner == Owner::kLibrary; });
   // Small regions, such as the program's variables, are taken whole, and large ones share what remains.

@@ -11,6 +11,7 @@
 #include "provider/process/capture/remote_memory.h"
 #include "provider/process/evidence/state_history.h"
 #include "provider/python/heap_digest.h"
+#include "provider/unwind/unwinder.h"
 
 namespace tgfs::process {
 
@@ -37,6 +38,8 @@ std::vector<MemoryBlock> list_writable_memory(const Process& process, const Thre
 
 // A page that is not resident gives zeros.
 std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, uint64_t end);
+// Returns the first MiB of each writable segment of `file`.
+std::vector<uint64_t> read_variable_words(RemoteMemory& memory, const unwind::LoadedFile& file);
 
 // A sample of up to 1,024 pages. It can show progress cheaply, but not its absence.
 class PageSample {

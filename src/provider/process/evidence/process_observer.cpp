@@ -5,6 +5,7 @@
 
 #include "base/common/communication_frames.h"
 #include "provider/process/evidence/clock_scan.h"
+#include "provider/process/evidence/shared_memory_scan.h"
 #include "provider/process/stop_state.h"
 #include "provider/symbols/queried_rules.h"
 
@@ -32,14 +33,9 @@ constexpr size_t kMinRuntimePageCount = 64;
 
 constexpr uint64_t kMaxHeartbeatBytesPerSecond = 256;
 
-// Returns the signals whose handlers are the program's own. glibc catches 32 and 33, and MPICH SIGUSR1.
-uint64_t get_user_signals(AddressSpace& address_space) {
-  const auto is_mpich = [](std::string_view path) {
-    return path.find("/libmpich.") != path.npos || path.find("/libmpi.so.12") != path.npos;
-  };
-  return (address_space.list_files(is_mpich).empty() ? get_signal_bit(SIGUSR1) : 0) |
-         get_signal_bit(SIGUSR2) | get_signal_bit(SIGTERM) | ~(get_signal_bit(34) - 1);
-}
+// glibc catches 32 and 33.
+constexpr uint64_t kUserSignals =
+    get_signal_bit(SIGUSR1) | get_signal_bit(SIGUSR2) | get_signal_bit(SIGTERM) | ~(get_signal_bit(34) - 1);
 
 // The kernel shows neither whether a POSIX timer is armed, nor when it expires.
 bool may_have_posix_timer(const Process& process) {
@@ -47,8 +43,7 @@ bool may_have_posix_timer(const Process& process) {
   return !timers || !timers->empty();
 }
 
-ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, bool may_have_timer,
-                                    uint64_t user_signals) {
+ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, bool may_have_timer) {
   const std::string io = process.read_thread_file(thread_id, "io").value_or("");
   const auto get_number = [&](std::string_view name) {
     return parse_leading_number(find_field(io, name).value_or(""));
@@ -62,7 +57,7 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, boo
           get_number("read_bytes") + get_number("write_bytes"),
           get_number("syscr") + get_number("syscw"),
           may_have_timer || (status.caught_signals & get_signal_bit(SIGALRM)) != 0,
-          (status.caught_signals & user_signals) != 0,
+          (status.caught_signals & kUserSignals) != 0,
           status.state == 'D' &&
               process.read_thread_file(thread_id, "wchan").value_or("").starts_with("balance_dirty_pages"),
           (status.caught_signals & (get_signal_bit(SIGVTALRM) | get_signal_bit(SIGPROF))) != 0};
@@ -148,13 +143,12 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
       observed.tracker.verify_memory(verifier_->get_epoch(), verifier_->get_verified_round());
   }
 
-  const uint64_t user_signals = get_user_signals(*address_space);
   const bool may_have_timer = may_have_posix_timer(process);
   // Before the samples, whose stops the threads take a while to return from.
   for (const pid_t thread_id : sampler.get_thread_ids()) {
     has_new_thread_ |= round_count_ > 0 && !threads_.contains(thread_id);
     ObservedThread& observed = threads_[thread_id];
-    observed.pending_counters = read_thread_counters(process, thread_id, may_have_timer, user_signals);
+    observed.pending_counters = read_thread_counters(process, thread_id, may_have_timer);
     observed.pending_counters.loop =
         observed.probe.update_counts(*address_space, thread_id, observed.tracker.make_probe_request());
   }
@@ -179,8 +173,14 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   // Once the main thread advances, more evidence would only slow it.
   if (describe_thread(threads_[main_thread_id_]).activity == Activity::kAdvances) return {};
   const TimePoint deadline = get_phase_deadline();
-  for (auto& [thread_id, observed] : threads_)
+  SharedMemoryScanner shared_memory(process, memory);
+  for (auto& [thread_id, observed] : threads_) {
     take_more_samples(sampler, observed, sources.read_time, deadline);
+    observed.may_await_shared_memory = observed.may_await_shared_memory ||
+                                       shared_memory.has_shared_wait(observed.pending_samples.back()) ||
+                                       (observed.tracker.is_spinning_in_loop() &&
+                                        shared_memory.can_reach_shared_memory(observed.pending_samples));
+  }
   if (pages_) pages_->add_round(memory);
   if (!pages_ && has_run) pages_.emplace(memory, list_writable_memory(process, thread_memory_));
   sockets_ = list_descriptors(main_thread_id_);
@@ -256,6 +256,7 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   evidence::Thread thread = observed.tracker.describe_thread(is_only_writer);
   if (verifier_ && verifier_->has_overflowed() && observed.tracker.needs_memory_verification())
     thread.memory_change = MemoryChange::kOther;
+  thread.may_await_shared_memory = observed.may_await_shared_memory;
   if (!pages_) return thread;
   if (thread.is_busy &&
       pages_->computed_page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))

@@ -27,6 +27,7 @@ class ProcessObserver {
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
     std::optional<bool> can_reach_clock_read;  // Empty until its loop needs a proof.
+    bool may_await_shared_memory = false;
   };
 
   // Whether samples would equal those of the first round, because no thread has run since.

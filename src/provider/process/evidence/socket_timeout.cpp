@@ -1,6 +1,7 @@
 #include "provider/process/evidence/socket_timeout.h"
 
 #include <sys/socket.h>
+#include <termios.h>
 
 #include "provider/process/capture/socket_monitor.h"
 
@@ -9,9 +10,19 @@ namespace {
 
 constexpr Duration kMinReadInterval = std::chrono::milliseconds(100);
 
+// Returns the largest VTIME if the terminal's settings are unreadable.
+std::optional<uint64_t> read_terminal_timeout_ms(const Result<FileDescriptor>& terminal) {
+  constexpr uint64_t kUnitMs = 100;
+  termios settings{};
+  if (!terminal || tcgetattr(terminal->get(), &settings) != 0) return UINT8_MAX * kUnitMs;
+  if ((settings.c_lflag & ICANON) != 0 || settings.c_cc[VTIME] == 0) return std::nullopt;
+  return settings.c_cc[VTIME] * kUnitMs;
+}
+
 // Returns nothing if the option is not set.
 Result<std::optional<uint64_t>> read_timeout_ms(const Process& process, const SocketOption& option) {
   const auto socket = duplicate_socket(process, static_cast<int>(option.descriptor), option.link);
+  if (option.link.starts_with("/dev/")) return read_terminal_timeout_ms(socket);
   if (!socket) return forward_error(socket);
   timeval timeout{};
   socklen_t size = sizeof(timeout);

@@ -1,4 +1,4 @@
-// Reads the timeout of the socket that a thread waits for, which only a descriptor of the socket reveals.
+// Reads the timeout of the socket or terminal that a thread waits for, which only a descriptor of it reveals.
 #pragma once
 
 #include "provider/process/evidence/descriptor_waits.h"

@@ -78,6 +78,16 @@ std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t progr
   return std::ranges::any_of(frames, is_callback) ? std::nullopt : call;
 }
 
+// Whether the timeout of the sample's communication call only guards against a hang. The program can handle
+// the expiry of a call that it has made itself, except in Gloo, which then closes all its connections.
+bool is_guard_timeout(const ThreadSample& sample) {
+  if (sample.wait.timeout_ms <= kMaxCallTimeoutMs) return false;
+  const auto caller =
+      std::ranges::find_if(sample.frames.rbegin(), sample.frames.rend(), &FrameSample::is_interpreted);
+  return (caller != sample.frames.rend() && caller->origin == CodeOrigin::kInstalled) ||
+         std::ranges::any_of(sample.lines, [](auto& line) { return line.find("gloo::") != line.npos; });
+}
+
 // Sets the locations of `thread` from the first `line_count` lines. Returns the number of frames up to the
 // innermost location.
 size_t find_locations(const ThreadSample& sample, size_t line_count, evidence::Thread& thread) {
@@ -291,8 +301,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     const WaitKind kind = thread.wait.kind;
     if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock)
       thread.wait = {};
-    if (!is_poll && sample.wait.timeout_ms > kMaxPollingSleepMs &&
-        sample.wait.timeout_ms <= kMaxCallTimeoutMs)
+    if (!is_poll && sample.wait.timeout_ms > kMaxPollingSleepMs && !is_guard_timeout(sample))
       thread.wait.timeout_ms = sample.wait.timeout_ms;
   }
 

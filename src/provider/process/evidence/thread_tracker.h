@@ -86,6 +86,9 @@ class ThreadTracker {
   std::optional<ProbeRequest> make_probe_request() const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool is_spinning_in_call() const { return is_in_call() && running_count_ > 0; }
+  bool is_spinning_in_loop() const {
+    return !is_in_call() && !has_polled() && !mostly_sleeps() && needs_memory_verification();
+  }
   // Whether it may poll in an inner loop, so that only a few of many samples have the same index.
   bool is_cycling() const;
   bool is_library_thread() const { return shown_thread_.is_library_thread; }

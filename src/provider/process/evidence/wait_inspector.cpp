@@ -153,7 +153,8 @@ MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
 
 void WaitInspector::add_socket_option(pid_t thread_id, int number, bool is_receive,
                                       MeasuredWait& wait) const {
-  if (wait.kind != WaitKind::kSocket && wait.kind != WaitKind::kConnection) return;
+  const bool reads_terminal = is_receive && wait.kind == WaitKind::kTerminal;
+  if (wait.kind != WaitKind::kSocket && wait.kind != WaitKind::kConnection && !reads_terminal) return;
   wait.socket_option = {number, read_descriptor_link(process_, thread_id, number),
                         is_receive ? SO_RCVTIMEO : SO_SNDTIMEO};
 }

@@ -137,12 +137,25 @@ static void run_wait_beside_heartbeat(void) {
   sink = sum_values(1);
 }
 
+static void* poll_file(void* path) {
+  while (access(path, F_OK) != 0) usleep(20000);
+  return NULL;
+}
+
+static void run_read_beside_poller(void) {
+  pthread_t thread;
+  if (rank == 2) pthread_create(&thread, NULL, poll_file, "absent");
+  mkfifo("input", 0600);
+  if (enter_if_rank(2)) sink = open("input", O_RDONLY);  // at read_beside_poller
+}
+
+// A worker that counts its steps and then opens the FIFO has the same evidence.
 static void run_read_beside_heartbeat(void) {
   static long heartbeat_count;
   pthread_t thread;
   pthread_create(&thread, NULL, count_heartbeats, &heartbeat_count);
   mkfifo("input", 0600);
-  if (enter_if_rank(2)) sink = open("input", O_RDONLY);  // at read_beside_heartbeat
+  if (enter_if_rank(2)) sink = open("input", O_RDONLY);
 }
 
 // Rank 2 took the lock, but only a process outside the job holds it.
@@ -208,6 +221,7 @@ static void run_stopped_rank(void) {
 static void run_tested_request(void) {
   MPI_Request request;
   int is_done = 0;
+  signal(SIGUSR1, SIG_DFL);       // With MPICH's handler, that signal would end the pause.
   if (enter_if_rank(1)) pause();  // at tested_request
   MPI_Ibarrier(MPI_COMM_WORLD, &request);
   signal_if(1);
@@ -454,6 +468,7 @@ static const struct {
                  SCENARIO(balanced_sleeps),
                  SCENARIO(wait_beside_heartbeat),
                  SCENARIO(read_beside_heartbeat),
+                 SCENARIO(read_beside_poller),
                  SCENARIO(inherited_lock),
                  SCENARIO(global_step_counter),
                  SCENARIO(sleeping_heap_state),

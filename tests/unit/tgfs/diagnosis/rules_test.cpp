@@ -204,7 +204,8 @@ TEST(Rules, WorkerBesideACommunicationCallExcludesAHang) {
         .verdict;
   };
   EXPECT_EQ(get_verdict("PMPI_Barrier", "idle", "  waits_for: condition\n"), Verdict::kHung);
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: counters\n"), Verdict::kHung);
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: none\n"), Verdict::kHung);
+  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: counters\n"), Verdict::kUndetermined);
   EXPECT_EQ(get_verdict("PMPI_Recv", "repeats", "  memory_change: counters\n"), Verdict::kUndetermined);
   EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: other\n"), Verdict::kUndetermined);
   EXPECT_EQ(get_verdict("PMPI_Barrier", "changes", ""), Verdict::kUndetermined);
