@@ -102,12 +102,14 @@ Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position&
     const bool is_new = earlier == rotated_end.rotated_files.end();
     Result<LogLines> lines = is_new ? LogLines{.end = file.cursor} : reader.read_lines(file.cursor, max_size);
     if (!lines && !is_unreadable(lines.error())) return forward_error(lines);
+    if (!lines && lines.error().code == ENOTCONN) batch.end.gaps.insert("unreadable");
     // A rotated file with other content has been reused, for example for a copy of the log.
     if (!lines || lines->is_truncated) continue;
     if (Status ended = end_abandoned_line(file, *lines, reader.get_blocking()); !ended) return ended;
     const Result<struct stat> status = file.cursor.inode->read_status(reader.get_blocking());
     const Duration timeout = status && status->st_nlink == 0 ? kRemovedFileTimeout : kRotatedFileTimeout;
-    const bool is_last_read = now - file.last_use_time >= timeout || later_file_count >= kMaxRotatedFileCount;
+    const bool is_last_read = (now - file.last_use_time >= timeout && lines->get_whole_size() == 0) ||
+                              later_file_count >= kMaxRotatedFileCount;
     if (is_last_read && !lines->text.empty() && !lines->text.ends_with('\n')) lines->end_line();
     const size_t size = lines->get_whole_size();
     if (size > 0) file = {lines->end, now, file.writer_link};

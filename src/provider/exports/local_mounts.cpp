@@ -22,6 +22,8 @@ constexpr std::array<std::string_view, 5> kPrivateTypes{"overlay", "fuse.fuse-ov
 MountKind classify_type(std::string_view type) {
   if (std::ranges::count(kLocalTypes, type) > 0) return MountKind::kLocal;
   if (std::ranges::count(kPrivateTypes, type) > 0) return MountKind::kPrivate;
+  // A union gives a file another inode number when it copies the file to a writable branch.
+  if (type.starts_with("fuse.unionfs") || type == "fuse.mergerfs") return MountKind::kOther;
   return type == "fuse" || type.starts_with("fuse.") ? MountKind::kFuse : MountKind::kOther;
 }
 
