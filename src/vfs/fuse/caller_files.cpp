@@ -206,18 +206,20 @@ std::vector<CallerDescriptor> find_descriptors(pid_t thread, const std::string& 
   return descriptors;
 }
 
-TransferKind classify_transfer(pid_t thread, const std::string& path, uint64_t position,
-                               bool needs_position) {
+TransferKind classify_transfer(pid_t thread, const std::string& path, uint64_t position, bool needs_position,
+                               uint64_t max_lag) {
   const SystemCall call = read_system_call(thread);
   if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) return TransferKind::kAppend;
   const bool has_optional_offset = call.number == SYS_pwritev2 || call.number == SYS_preadv2;
   if (call.number == SYS_pread64 || call.number == SYS_preadv || call.number == SYS_pwrite64 ||
       call.number == SYS_pwritev || (has_optional_offset && call.arguments[3] != UINT64_MAX))
     return TransferKind::kPositioned;
-  if (!needs_position) return TransferKind::kSequential;
+  if (!needs_position || call.number == SYS_read || call.number == SYS_readv)
+    return TransferKind::kSequential;
   const std::vector<CallerDescriptor> descriptors = find_descriptors(thread, path);
   const auto is_at_position = [&](const CallerDescriptor& descriptor) {
-    return descriptor.read_position().value_or(position) == position;
+    const uint64_t file_position = descriptor.read_position().value_or(position);
+    return file_position <= position && position - file_position <= max_lag;
   };
   return descriptors.empty() || std::ranges::any_of(descriptors, is_at_position) ? TransferKind::kSequential
                                                                                  : TransferKind::kPositioned;
@@ -236,9 +238,9 @@ void inspect_open(fuse_req_t request, const std::string& path, int flags,
 }
 
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
-                      std::function<void(TransferKind)> on_done) {
+                      std::function<void(TransferKind)> on_done, uint64_t max_lag) {
   const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<TransferKind>& shared) {
-    const TransferKind kind = classify_transfer(thread, path, position, needs_position);
+    const TransferKind kind = classify_transfer(thread, path, position, needs_position, max_lag);
     shared.update_value([&](TransferKind& value) { value = kind; });
   };
   run_inspection<TransferKind>(get_state(request), inspect, std::move(on_done));

@@ -25,9 +25,10 @@ enum class TransferKind : uint8_t {
 };
 
 // Examines the read or write at `position` of the mount's `path`. Compares the file positions only with
-// `needs_position`.
+// `needs_position`. The file position lags by up to `max_lag` bytes if the request is a later part of its
+// call.
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
-                      std::function<void(TransferKind)> on_done);
+                      std::function<void(TransferKind)> on_done, uint64_t max_lag = 0);
 
 // Passes the file position of each descriptor with which the caller can write to the mount's `path`.
 void inspect_positions(fuse_req_t request, const std::string& path,

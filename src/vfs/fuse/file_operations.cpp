@@ -75,6 +75,23 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
   });
 }
 
+// Calls `on_match` unless `file` is a single real file that no longer has `path`.
+void check_pinned_path(fuse_req_t request, OpenFile& file, const std::string& path,
+                       const std::function<void()>& on_match) {
+  file.read_version([=, self = file.shared_from_this(),
+                     weak_state = get_state(request).weak_from_this()](const Result<FileVersion>& version) {
+    if (weak_state.expired()) return;
+    if (!version) return on_match();
+    const Callback<void> finish = make_callback<void>(request, OnInterrupt::kFail, on_match);
+    get_state(request).file_system.stat_path(path, [version, finish](const Result<FileStatus>& status) {
+      if (!status) return finish(forward_error(status));
+      finish(status->version && is_same_file(*version, *status->version)
+                 ? Status()
+                 : make_error(ESTALE, "the path leads to another file"));
+    });
+  });
+}
+
 void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
   const int flags = info->flags;
@@ -94,12 +111,17 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
   // An open of /dev/stdin or /proc/PID/fd/N has no lookup, and means the file that the descriptor has pinned.
-  if (inode->open_count > 0 && inode->status.version && !is_opened_for_writing(flags)) {
+  OpenFilePointer pinned_file;
+  if (inode->open_count > 0 && inode->status.size) {
     for (const auto& [key, handle] : state.files) {
-      if (handle.inode == inode && !is_opened_for_writing(handle.flags)) return reply(handle.file);
+      if (handle.inode != inode) continue;
+      if (inode->status.version && !is_opened_for_writing(flags) && !is_opened_for_writing(handle.flags))
+        return reply(handle.file);
+      pinned_file = handle.file;
     }
   }
-  start_open(request, inode->path, flags, kDefaultPermissions, reply);
+  const auto start = [=] { start_open(request, inode->path, flags, kDefaultPermissions, reply); };
+  pinned_file ? check_pinned_path(request, *pinned_file, inode->path, start) : start();
 }
 
 void create_file(fuse_req_t request, const InodePointer& parent, const char* name, mode_t mode,
@@ -201,6 +223,9 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   const uint64_t position = offset;
   const bool is_append = (info->flags & O_APPEND) != 0;
   const uint64_t start = is_append ? position : handle.write_position.translate_offset(position);
+  ByteRange& range = handle.written_range;
+  const uint64_t max_lag = position == range.offset + range.length ? range.length : 0;
+  range = {position - max_lag, max_lag + size};
   handle.file->set_write_flags(info->flags);
   if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
   if (is_append && (handle.file->has_group_size() || handle.inode->status.size))
@@ -211,16 +236,16 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
       (start == position && !state.jobs.reserve_thread()))
     return send_write(request, info->fh, {data, size}, position, start);
   // RWF_APPEND arrives as a write at the kernel's cached size, as a sequential write does.
-  inspect_transfer(request, path, position,
-                   /*needs_position=*/start != position || handle.write_position.has_translation(),
-                   [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size),
-                    position, start](TransferKind kind) {
-                     if (kind == TransferKind::kAppend)
-                       state.files.at(key).file->set_write_flags(flags | O_APPEND);
-                     send_write(request, key, copy, position,
-                                kind == TransferKind::kSequential ? start : position,
-                                kind != TransferKind::kPositioned);
-                   });
+  inspect_transfer(
+      request, path, position,
+      /*needs_position=*/start != position || handle.write_position.has_translation(),
+      [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size), position,
+       start](TransferKind kind) {
+        if (kind == TransferKind::kAppend) state.files.at(key).file->set_write_flags(flags | O_APPEND);
+        send_write(request, key, copy, position, kind == TransferKind::kSequential ? start : position,
+                   kind != TransferKind::kPositioned);
+      },
+      max_lag);
 }
 
 Callback<void> make_status_callback(fuse_req_t request) {

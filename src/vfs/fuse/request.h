@@ -19,6 +19,7 @@ struct FileHandle {
   InodePointer inode;
   pid_t thread = 0;  // That opened it.
   WritePosition write_position;
+  ByteRange written_range{0, 0};      // Of the latest consecutive requests, which may be parts of one call.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
