@@ -86,6 +86,9 @@ Status run_daemon(const DaemonOptions& options) {
   if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
   auto settings = load_settings(options, startup);
   if (!settings) return forward_error(settings);
+  // The fork thread closes its copy of the log, which would block once that file system hangs.
+  if (settings->config.plugins && options.mode != DaemonMode::kSimulation)
+    std::ignore = prepare_isolated_forks();
   if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, *settings, startup);
   if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
 

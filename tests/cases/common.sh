@@ -257,6 +257,22 @@ END
 pause_file_server() { kill -STOP "$file_server_pid"; sleep 0.1; touch server_is_paused; sleep 1.5; }
 resume_file_server() { kill -CONT "$file_server_pid"; }
 
+# Serves `storage` at `remote`. Unlike plain bindfs, it answers each `close`, as sshfs does, and NFS after a write. Needs root.
+start_flushing_file_server() {
+  mkdir storage remote
+  compile_c flush.so -shared -fPIC << 'END'
+#include <dlfcn.h>
+static int flush_file(void) { return 0; }
+int fuse_main_real(int argument_count, char** arguments, void** operations, long size, void* data) {
+  operations[18] = flush_file;  // `flush` in libfuse 2.
+  return ((int (*)())dlvsym(RTLD_NEXT, "fuse_main_real", "FUSE_2.6"))(argument_count, arguments, operations, size, data);
+}
+END
+  LD_PRELOAD=$PWD/flush.so bindfs -f storage remote &
+  file_server_pid=$!
+  wait_until mountpoint -q remote
+}
+
 # Starts a Slurm cluster of the nodes n1, n2 and n3, each with 4 CPUs and its own PID namespace. Needs root.
 start_slurm() {
   use_unprivileged_user

@@ -24,7 +24,7 @@ struct PluginState {
 };
 
 // An empty state stays empty, because no plug-in merges it.
-std::string encode_state(const BuildReply& reply, std::set<PluginBuild> builds = {}) {
+std::string encode_state(const PluginReply& reply, std::set<PluginBuild> builds = {}) {
   builds.insert(reply.build);
   while (builds.size() > kMaxBuildCount) builds.erase(builds.begin());
   return reply.output.empty() ? "" : encode_value(PluginState{{builds.begin(), builds.end()}, reply.output});
@@ -73,7 +73,7 @@ class PluginFilter final : public Filter {
   }
 
   // `replacement_count` is the number of this host's replaced builds at the start of the read.
-  Result<BuildReply> render_state(std::string_view state, Format format, size_t replacement_count) {
+  Result<PluginReply> render_state(std::string_view state, Format format, size_t replacement_count) {
     std::set<PluginBuild> builds;
     auto reply = decode_state(state, builds).and_then([&](std::string_view bytes) {
       return send_request(PluginRenderRequest{bytes, format});
@@ -108,7 +108,7 @@ class PluginFilter final : public Filter {
     return {};
   }
 
-  Result<BuildReply> send_request(PluginRequest::Body body) {
+  Result<PluginReply> send_request(PluginRequest::Body body) {
     if (const Status status = check_options(); !status) return forward_error(status);
     auto reply = host_->send_request({spec_, std::move(body)});
     if (!reply) return add_plugin_name(reply.error());

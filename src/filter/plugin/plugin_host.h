@@ -7,26 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "base/common/blocking_calls.h"
 #include "base/common/file_version.h"
 #include "base/common/time.h"
 #include "filter/plugin/plugin_process.h"
 
 namespace tgfs {
-
-struct PluginBuild {
-  uint64_t digest = 0;  // Of the file, or 0 if it is unreadable.
-  uint16_t machine = 0;
-
-  auto operator<=>(const PluginBuild&) const = default;
-
-  TGFS_FIELDS(digest, machine)
-};
-
-struct BuildReply : PluginReply {
-  PluginBuild build;
-};
-
-tl::unexpected<Error> make_replacement_error();
 
 // Thread-safe.
 class PluginHost {
@@ -35,17 +21,17 @@ class PluginHost {
 
   const std::string& get_path() const { return path_; }
   // Starts a process if none is idle, and blocks until it replies or fails.
-  Result<BuildReply> send_request(const PluginRequest& request);
+  Result<PluginReply> send_request(const PluginRequest& request);
   // The builds that this host's file has had before the current one, oldest first.
   std::vector<PluginBuild> list_replaced_builds() const;
   // Ends the idle processes once calls of this function have seen no request for a while.
   void stop_if_idle(TimePoint now);
 
  private:
-  FileVersion read_version() const;
-  std::pair<std::unique_ptr<PluginProcess>, PluginBuild> take_process(const FileVersion& version);
+  std::unique_ptr<PluginProcess> take_process();
 
   std::string path_;
+  BlockingCalls<std::string, FileVersion> version_reads_;
   mutable std::mutex mutex_;  // Never held during a request.
   std::vector<std::unique_ptr<PluginProcess>> idle_processes_;
   FileVersion version_;  // Of the file that the idle processes have loaded.

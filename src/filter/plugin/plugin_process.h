@@ -3,12 +3,16 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <string>
 
 #include "base/common/file_descriptor.h"
 #include "filter/plugin/plugin_protocol.h"
 
 namespace tgfs {
+
+FileVersion read_plugin_version(const std::string& path);
+tl::unexpected<Error> make_replacement_error();
 
 class PluginProcess {
  public:
@@ -23,6 +27,10 @@ class PluginProcess {
   Result<PluginReply> send_request(const PluginRequest& request);
 
  private:
+  void forward_output();
+
+  // By standard stream. Replaces a regular file, each close of which may wait for its file system.
+  std::map<int, FileDescriptor> output_buffers_;
   FileDescriptor socket_;         // Open from start_process to stop_process.
   FileDescriptor lifetime_pipe_;  // Closing it kills the process, also when the daemon is killed.
   pid_t pid_ = 0;

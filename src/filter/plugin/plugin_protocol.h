@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/common/codec.h"
+#include "base/common/file_types.h"
 #include "base/selectors/options.h"
 #include "base/sets/member_table.h"
 
@@ -61,13 +62,24 @@ struct PluginMemberList {
   TGFS_FIELDS(offset, members)
 };
 
+struct PluginBuild {
+  uint64_t digest = 0;  // Of the file, or 0 if it is unreadable.
+  uint16_t machine = 0;
+
+  auto operator<=>(const PluginBuild&) const = default;
+
+  TGFS_FIELDS(digest, machine)
+};
+
 struct PluginReply {
   std::optional<Error> error;  // Of the whole request.
   std::string output;          // A state or a rendered result.
   std::vector<std::pair<uint32_t, Error>> member_errors;
   std::vector<PluginMemberList> member_lists;
+  FileVersion version;  // Of the file that the process has loaded.
+  PluginBuild build;
 
-  TGFS_FIELDS(error, output, member_errors, member_lists)
+  TGFS_FIELDS(error, output, member_errors, member_lists, version, build)
 };
 
 }  // namespace tgfs
