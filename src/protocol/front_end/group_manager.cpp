@@ -380,6 +380,7 @@ void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
 
 Result<GroupHandle> GroupManager::add_handle(OpenHandle handle, MemoryUse use) {
   const GroupHandle id = next_handle_++;
+  handle.has_abandoned_reads = std::make_shared<bool>(false);
   handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget, use);
   Status status = handle.own_memory->resize(kBookkeepingBytes);
   if (status && !handle.memory) {
@@ -438,6 +439,16 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
                             options.max_bytes,
                             compute_sharing_key(handle.path)};
   parameters.deadlines.timeout = options.timeout;
+  // Other handles of the same files may share the trip. A read with the default timeout ends soon anyway.
+  if (options.timeout > GroupOptions().timeout) {
+    parameters.is_abandoned = [this, files = handle.files, has_abandoned_reads = handle.has_abandoned_reads] {
+      return *has_abandoned_reads && std::ranges::all_of(handles_, [&](const auto& entry) {
+        const OpenHandle& other = entry.second;
+        return *other.has_abandoned_reads || other.files.group != files.group ||
+               other.files.relative_path != files.relative_path;
+      });
+    };
+  }
   parameters.first_read = first_reads_.take_read(id, parameters.operation);
   if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;
   return parameters;

@@ -32,6 +32,7 @@ class GroupManager final : public GroupService {
   void list_member_directory(GroupHandle parent, const Path& path, Callback<Listing> on_done) override;
   bool is_control_group(GroupHandle handle) override { return handles_.at(handle).is_control; }
   void abandon_reads(GroupHandle handle) override {
+    *handles_.at(handle).has_abandoned_reads = true;
     queues_.abandon_reads(handles_.at(handle).queue, handle);
   }
   Duration get_timeout(GroupHandle handle) override { return handles_.at(handle).path.options.timeout; }
@@ -63,6 +64,7 @@ class GroupManager final : public GroupService {
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
     bool has_canceled_writes = false;
+    std::shared_ptr<bool> has_abandoned_reads;
   };
 
   struct SharedOpen {

@@ -7,6 +7,7 @@ namespace tgfs {
 namespace {
 
 constexpr uint64_t kMinLargeContentBytes = 4 << 20;
+constexpr Duration kAbandonmentCheckInterval = std::chrono::seconds(1);
 
 // Collects states and fetches their contents at the same time, so that a slow node delays no other's content.
 // Its deadline timer owns it.
@@ -53,9 +54,18 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
                                                [this] { allow_omission(); });
     // Timers of one time run in order, so `coverage_` is set when this one expires.
     deadline_timer_ = coordinator_.start_timer(parameters_.deadlines.end, [self] { self->finish_read(); });
+    if (parameters_.is_abandoned) schedule_abandonment_check();
   }
 
  private:
+  void schedule_abandonment_check() {
+    abandonment_timer_ =
+        coordinator_.start_timer(coordinator_.get_time() + kAbandonmentCheckInterval, [this] {
+          if (!parameters_.is_abandoned()) return schedule_abandonment_check();
+          fail_read({ECANCELED, "the file was closed during the read"});
+        });
+  }
+
   // Empties the states that it has added. They still pass through `add_state`, which fetches their contents.
   void add_known_states(std::vector<PartialResult>& results) {
     std::vector<std::string_view> states;
@@ -126,6 +136,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   ReadHandler end_read(std::vector<Failure>& failures) {
     coordinator_.cancel_exchange(exchange_);
     coordinator_.cancel_timer(omission_timer_);
+    coordinator_.cancel_timer(abandonment_timer_);
     coordinator_.cancel_timer(deadline_timer_);
     fetcher_.cancel_batches();
     coordinator_.end_operation(number_);
@@ -183,6 +194,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   GatherId exchange_ = 0;
   std::optional<Coverage> coverage_;
   Coordinator::TimerId omission_timer_;
+  Coordinator::TimerId abandonment_timer_;
   Coordinator::TimerId deadline_timer_;
   bool may_omit_ = false;
 };

@@ -21,6 +21,7 @@ struct ReadParameters {
   Digest key;  // Equal for reads of one path with equal options.
   bool will_render = true;
   std::shared_ptr<FirstRead> first_read;  // If set, this read completes that one.
+  std::function<bool()> is_abandoned;     // If set, returns whether no client awaits the result any longer.
 };
 
 // An error is ENOMEM beyond the front end's budget, or a violated invariant.

@@ -107,13 +107,16 @@ void ClientConnection::handle_request(const protocol::ListRequest& request) {
 }
 
 void ClientConnection::handle_request(const protocol::OpenRequest& request) {
-  const auto add_file = [this](OpenFilePointer file) {
+  const bool is_read_only = (request.flags & O_ACCMODE) == O_RDONLY;
+  const size_t file_count = files_.size() - (is_read_only ? 0 : read_only_file_ids_.size());
+  const auto add_file = [this, is_read_only](OpenFilePointer file) {
     files_.emplace(++last_file_id_, std::move(file));
+    if (is_read_only) read_only_file_ids_.insert(last_file_id_);
     send_reply(last_file_id_);
   };
   context_.file_system.open_file(
       request.path, request.flags, make_callback<OpenFilePointer>(add_file),
-      {.lookup_duration = stream_.get_wait_duration(), .pid = client_pid_, .open_file_count = files_.size()});
+      {.lookup_duration = stream_.get_wait_duration(), .pid = client_pid_, .open_file_count = file_count});
 }
 
 void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {
@@ -139,6 +142,7 @@ void ClientConnection::handle_request(const protocol::CloseRequest& request, con
   const auto remove_file = [this, self = weak_from_this(), id = request.file](const Status& status) {
     if (self.expired()) return;
     files_.erase(id);
+    read_only_file_ids_.erase(id);
     send_status(status);
   };
   request.should_finish ? file->finish(remove_file) : remove_file({});

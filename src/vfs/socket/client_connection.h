@@ -58,6 +58,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   pid_t client_pid_;
   FrameStream stream_;
   std::map<client_protocol::FileId, OpenFilePointer> files_;
+  std::set<client_protocol::FileId>
+      read_only_file_ids_;  // They take nothing of the memory that is kept for `ctl`.
   client_protocol::FileId last_file_id_ = 0;
   std::set<std::string> temporary_groups_;
 };

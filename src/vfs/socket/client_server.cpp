@@ -41,7 +41,20 @@ class SocketServer final : public ClientServer {
 
  private:
   void accept_connection() {
-    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    const auto accept_socket = [this] {
+      return FileDescriptor(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    };
+    if (!spare_descriptor_) spare_descriptor_ = FileDescriptor(::open("/", O_PATH | O_CLOEXEC));
+    FileDescriptor socket = accept_socket();
+    if (!socket && errno == EMFILE && spare_descriptor_) {
+      spare_descriptor_.reset();
+      if (const FileDescriptor refused = accept_socket()) {
+        return refuse_connection(
+            refused.get(),
+            {EMFILE, fmt::format("the front end has no descriptors left beside its {} client connections",
+                                 connections_.size())});
+      }
+    }
     if (!socket) {
       if (errno == EAGAIN) return;
       watch_->set_interest(false, false);
@@ -62,6 +75,7 @@ class SocketServer final : public ClientServer {
   std::string socket_path_;
   FileDescriptor socket_file_;
   FileDescriptor listener_;
+  FileDescriptor spare_descriptor_;  // Closed in order to refuse a connection with its cause.
   std::unique_ptr<DescriptorWatch> watch_;
   std::unique_ptr<Timer> retry_timer_;
   std::map<int, std::shared_ptr<ClientConnection>> connections_;
