@@ -115,7 +115,8 @@ Result<Predicate> create_predicate(std::string_view expression) {
                    [field = std::string(subject), matches = std::move(*matcher)](std::string_view content) {
                      const auto value = find_field(content, field);
                      return value && matches(*value);
-                   }};
+                   },
+                   0, std::string(subject)};
 }
 
 }  // namespace

@@ -82,11 +82,28 @@ class PathWalker {
       if (*job) add_absent_ranks(**job, component, /*includes_unidentified=*/is_merged_);
       is_exclusive_ |= job->has_value();
       auto child = find_child(*entry, component.text, depth);
-      if (!child) return ignore_absence(child.error());
+      if (!child && selector_index_ == 0) return ignore_absence(child.error());
+      if (!child)
+        return *job ? add_missing_rank(**job, depth, child.error()) : add_failed_lookup(child.error());
       if (*job) add_claim(depth, prefix_);
       parent = std::exchange(entry, std::move(*child));
     }
     return depth == path_.components.size() ? add_match(entry, *parent) : visit_file(entry, *parent, depth);
+  }
+
+  // For a literal rank of a selected job. The front end ignores the absence if another node has the rank.
+  Status add_missing_rank(const JobRanks& job, size_t depth, const Error& error) {
+    if (is_merged_ && error.code == ENOTUNIQ) return {};  // `add_absent_ranks` has recorded it.
+    const auto rank = parse_numeric_name(path_.components[depth].text);
+    const bool has_one_match =
+        selector_index_ == path_.get_selector_count() && !has_literal_component(path_, depth + 1, "children");
+    if (is_merged_ && has_one_match && rank < job.size &&
+        std::ranges::count(job.absent_ranks, rank, &AbsentRank::rank) == 0) {
+      const Error cause{ESRCH, fmt::format("rank {} of the job was not found", path_.components[depth].text)};
+      append_name(expansion_.record.absent_ranks.emplace_back(Absence{.cause = cause}).names,
+                  get_match_name());
+    }
+    return ignore_absence(error);
   }
 
   Status visit_file(const EntryPointer& entry, Entry& parent, size_t depth) {
@@ -113,7 +130,11 @@ class PathWalker {
     if (!job || !*job) return job;
     const PathComponent& component = path_.components[depth];
     if (!component.is_selector && !is_rank_name(**job, component.text)) return std::nullopt;
-    if (!is_merged_) return job;
+    if (!is_merged_) {
+      if (depth == 4 && has_literal_component(path_, 2, kJobsDirectory) && !path_.components[3].is_selector)
+        expansion_.record.resolved_job_name = (*job)->name;
+      return job;
+    }
     expansion_.record.rank_depth = static_cast<uint32_t>(depth);
     if (selector_index_ > 0) return job;
     expansion_.record.resolved_job_name = (*job)->name;
@@ -126,7 +147,7 @@ class PathWalker {
   // conflict.
   void add_claim(size_t depth, const std::string& prefix) {
     if (is_merged_ && depth + 2 < path_.components.size() &&
-        path_.components[depth + 1].matches_name("children"))
+        (path_.components[depth + 1].matches_name("children") || path_.components.back().is_selector))
       append_name(expansion_.record.claimed_ranks, '/' + prefix);
   }
 

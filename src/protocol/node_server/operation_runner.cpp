@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/lines.h"
 #include "filter/predicate.h"
 #include "protocol/node_server/direct_read.h"
 #include "protocol/node_server/member_calls.h"
@@ -63,12 +64,18 @@ void add_undecided_match(OpenRecord& record, std::string_view name, const Error&
 }
 
 // A process's files are generated, but an exported directory may have a large file of the same name.
-Result<Bytes> read_predicate_file(SuspendedReads& reads, size_t index, Entry& file, Blocking blocking) {
+Result<Bytes> read_predicate_file(const std::string& field_name, SuspendedReads& reads, size_t index,
+                                  Entry& file, Blocking blocking) {
   constexpr uint64_t kMaxRealFileBytes = uint64_t{64} << 10;
   if (!file.get_size()) return reads.read_file(index, file, {}, blocking);
   Result<Bytes> content = file.read({.length = kMaxRealFileBytes + 1}, blocking);
-  if (!content || content->view.size() <= kMaxRealFileBytes) return content;
-  return make_error(EFBIG, "where reads at most {} bytes of an exported file", kMaxRealFileBytes);
+  if (!content) return content;
+  if (content->view.size() > kMaxRealFileBytes)
+    return make_error(EFBIG, "where reads at most {} bytes of an exported file", kMaxRealFileBytes);
+  if (field_name.empty()) return content;
+  // The contents of all matches are held at once.
+  const auto value = find_field(content->view, field_name);
+  return make_bytes(value ? fmt::format("{}: {}\n", field_name, *value) : "");
 }
 
 // Keeps the matches that satisfy `predicate`, and moves the other names out of `record.members`.
@@ -193,7 +200,8 @@ void OperationRunner::finish_open(const OperationContext& context, const Expansi
   const auto members = std::make_shared<Members>(expansion.matches);
   group = attach_reservation(members, expansion.memory);
   const std::shared_ptr<const Entries> files(item, &expansion.predicate_files);
-  const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{}, read_predicate_file,
+  const auto calls = std::make_shared<MemberCalls>(files, std::vector<std::string>{},
+                                                   std::bind_front(read_predicate_file, predicate.field_name),
                                                    resources_.queries.get_cache());
   auto select_matches = [this, context, members, predicate, send_record,
                          record = std::move(record)](CallScheduler::Results contents) mutable {

@@ -97,11 +97,15 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
     // of a library unless the loader binds them together.
     const std::string& symbol = definitions.front().second.symbol;
     const std::string hidden_name = symbol.empty() ? definitions.front().second.hiding_symbol : symbol;
+    const auto is_bound_to_definition = [&](const unwind::LoadedFile& file) {
+      return unwind::find_dynamic_symbol(memory, file, symbol) &&
+             std::ranges::any_of(definitions, [&](const auto& definition) {
+               return unwind::find_dynamic_symbol(memory, *definition.first, symbol).has_value();
+             });
+    };
     for (const auto& file :
          std::span(files.begin(), symbol.empty() && group.data() != files.data() ? files.end() : libraries)) {
-      if (!symbol.empty() &&
-          (file == definitions.front().first || unwind::find_dynamic_symbol(memory, *file, symbol)))
-        continue;
+      if (!symbol.empty() && (file == definitions.front().first || is_bound_to_definition(*file))) continue;
       const std::optional<bool> is_hidden = has_external_variable(queries, file, hidden_name);
       has_all_answers &= is_hidden.has_value();
       if (is_hidden == true) hiding_file = file;
@@ -109,7 +113,7 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
     if (!has_all_answers) return std::nullopt;
     // The program's external variable may be the copy of one that a library describes.
     if (hiding_file && group.data() == files.data()) continue;
-    if (hiding_file && (symbol.empty() || !unwind::find_dynamic_symbol(memory, *hiding_file, symbol))) break;
+    if (hiding_file && (symbol.empty() || !is_bound_to_definition(*hiding_file))) break;
     VariableBinder binder(memory);
     const auto& [first_file, first_global] = definitions.front();
     for (auto& [file, global] : definitions) {

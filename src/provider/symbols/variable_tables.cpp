@@ -30,14 +30,20 @@ std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
   return variables;
 }
 
-// Returns the line of the function or inlined call that has `inner_scopes` around `address`.
-uint64_t find_current_line(std::span<Dwarf_Die> inner_scopes, const LineRows& rows, uint64_t address) {
+// Whether the declaration of `variable` is on a later line of the same file than the current line of the
+// function or inlined call that has `inner_scopes` around `address`.
+bool is_declared_later(Dwarf_Die variable, std::span<Dwarf_Die> inner_scopes, const LineRows& rows,
+                       uint64_t address) {
+  const auto is_later = [&](std::optional<uint64_t> file_index, uint64_t line_number) {
+    return line_number != 0 && find_number(variable, DW_AT_decl_file) == file_index &&
+           find_number(variable, DW_AT_decl_line) > line_number;
+  };
   for (Dwarf_Die& scope : inner_scopes) {
     if (dwarf_tag(&scope) == DW_TAG_inlined_subroutine)
-      return find_number(scope, DW_AT_call_line).value_or(UINT64_MAX);
+      return is_later(find_number(scope, DW_AT_call_file), find_number(scope, DW_AT_call_line).value_or(0));
   }
   const LineRow* row = rows.find_row(address);
-  return row != nullptr && row->line_number != 0 ? row->line_number : UINT64_MAX;
+  return row != nullptr && is_later(uint64_t{row->file_index}, row->line_number);
 }
 
 struct FrameQuestion {
@@ -85,8 +91,7 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
           outer != outer_variables.end()) {
         // A block starts before its declarations.
         const bool is_declared =
-            find_number(entry, DW_AT_decl_line) <=
-            find_current_line({&scope + 1, scopes.data() + scopes.size()}, rows, address);
+            !is_declared_later(entry, {&scope + 1, scopes.data() + scopes.size()}, rows, address);
         (is_declared ? outer->name : variable.name) += " [shadowed]";
       }
       variables.push_back(std::move(variable));

@@ -77,6 +77,10 @@ Status check_property(Filter& filter, const LocalRead& read, Property property,
 }
 
 Result<ExitStatus> check_filter(const CheckArguments& arguments) {
+  if (arguments.sample_paths.size() < 2) {
+    print_diagnostic("SAMPLE needs at least 2 files, got 1");
+    return ExitStatus::kUsage;
+  }
   const auto filter = load_plugin(arguments);
   if (!filter) return forward_error(filter);
   const auto read = map_samples(**filter, arguments.sample_paths);
@@ -108,7 +112,10 @@ void add_check_filter_command(CommandLine& command_line) {
       .add_option("SAMPLE", arguments->sample_paths,
                   "Two or more different files, each one member's content.")
       ->required()
-      ->expected(2, -1);
+      // As for the words of `write`: CLI11 would otherwise split a name in brackets.
+      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args(false)
+      ->take_all();
   command.add_option("-o,--option", arguments->options, "An option of the filter; may be repeated.")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);

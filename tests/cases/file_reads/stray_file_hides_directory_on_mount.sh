@@ -2,7 +2,7 @@
 # One node has a file `logs` where the others have a directory. The mount reads `logs/app.log` of the others, as
 # `tgfs read` does. With trigger=0 that node has no `logs`.
 # user: root
-# expected_failure: strict
+# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim0 hosts/sim{1..3}/logs
