@@ -1,7 +1,5 @@
 #include "provider/process/control.h"
 
-#include <sys/syscall.h>
-
 #include <algorithm>
 #include <csignal>
 
@@ -24,7 +22,6 @@ constexpr Duration kHandlerTimeout = std::chrono::milliseconds(700);
 constexpr Duration kTraceStopObservationTime = std::chrono::milliseconds(100);
 // After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
 constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
-constexpr auto kSignalCalls = std::to_array<uint64_t>({SYS_kill, SYS_tkill, SYS_tgkill});
 // A lock, and the pipe of a lease.
 constexpr size_t kDescriptorsPerStop = 3;
 
@@ -46,10 +43,6 @@ Result<int> get_signal_number(const ControlCommand& command) {
   }
 }
 
-bool is_stop_signal(int number) {
-  return number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
-}
-
 // False if the process ignores the signal, or handles it and is stopped already.
 bool may_cause_stop(const Process& process, int signal_number) {
   if (signal_number == SIGSTOP) return true;
@@ -57,16 +50,6 @@ bool may_cause_stop(const Process& process, int signal_number) {
   return is_stop_signal(signal_number) && (status.ignored_signals & get_signal_bit(signal_number)) == 0 &&
          ((status.caught_signals & get_signal_bit(signal_number)) == 0 ||
           read_stop_state(process).value_or(StopState::kRunning) == StopState::kRunning);
-}
-
-// Whether the process is stopped, with a thread at the return of a call that has sent a stop signal.
-bool has_stopped_itself(const Process& process) {
-  if (read_thread_status(process, process.get_pid()).value_or(ThreadStatus()).state != 'T') return false;
-  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
-    const auto [call, registers] = read_blocked_context(process, thread_id).value_or(BlockedContext());
-    const uint64_t argument = registers[arch::kArgumentRegisters[call == SYS_tgkill ? 2 : 1]].value_or(0);
-    return std::ranges::count(kSignalCalls, call) > 0 && is_stop_signal(static_cast<int>(argument));
-  });
 }
 
 // For a process in the state kDebugged. False if its tracer keeps continuing it, as strace does.
@@ -88,10 +71,9 @@ bool is_in_lasting_trace_stop(const Process& process) {
 Status check_descriptor_reserve(size_t stop_count) {
   constexpr int64_t kMinFreeCount = 48;
   const int64_t limit = sysconf(_SC_OPEN_MAX);
-  // A new descriptor has the lowest free number, so the highest ones are taken last. A low free number proves
-  // nothing: another thread may just have closed it.
+  // A new descriptor has the lowest free number, so the search ends soonest from the top.
   int64_t free_count = 0;
-  for (int64_t number = std::max<int64_t>(limit - kMinFreeCount - 16, 0); number < limit; ++number)
+  for (int64_t number = limit - 1; number >= 0 && free_count < kMinFreeCount; --number)
     free_count += fcntl(static_cast<int>(number), F_GETFD) < 0 ? 1 : 0;
   if (free_count >= kMinFreeCount) return {};
   return make_error(EMFILE,
@@ -182,7 +164,7 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   Result<StopState> state = read_stop_state(*process);
   const bool is_debugged_lease = state == StopState::kDebugged && lease_expiry != kNever;
   if (state && (!needs_signal(*state) || is_debugged_lease)) {
-    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, !needs_signal(*state));
+    const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, *state, !needs_signal(*state));
     if (!is_extended) return forward_error(is_extended);
     if (*is_extended && is_debugged_lease) return {};
     if (*is_extended && *state == StopState::kStopped)
@@ -192,6 +174,7 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   if (!state) return forward_error(state);
   if (*state == StopState::kStopping) return wait_until_stopped(*process, std::move(state_lock));
   if (!needs_signal(*state)) return {};
+  if (*state == StopState::kRunning) remove_from_other_records(*process);
   const auto origin =
       *state == StopState::kRunning ? StopHold::Origin::kNewStop : StopHold::Origin::kRepeatedStop;
   if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, origin, owner, lease_expiry);
@@ -240,7 +223,7 @@ Status ProcessController::wait_until_stopped(const Process& process, FileDescrip
 
 void ProcessController::confirm_stop(Stop& stop, const Confirmation& confirmation) {
   stop.confirmation = confirmation;
-  if (stop.signal_number != 0) signaled_processes_.erase(stop.hold->get_process().get_key());
+  if (stop.signal_number != 0) remove_signaled_process(stop.hold->get_process().get_key());
   stop.hold->confirm_stop();
   stop.hold->observe_other_holders();
   stop.handler_deadline = kNever;
@@ -321,8 +304,12 @@ Status ProcessController::send_stop_signal(const ProcessPointer& process, int si
   if (signal_number != SIGSTOP) {
     stop->second.signal_number = signal_number;
     const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
-    if ((thread.caught_signals & get_signal_bit(signal_number)) != 0)
+    if ((thread.caught_signals & get_signal_bit(signal_number)) != 0) {
       signaled_processes_[process->get_key()] = process;
+      if (stop_record_)
+        std::ignore =
+            stop_record_->save_key(process->get_key() | StopRecord::kSignaledFlag, /*is_stopped=*/true);
+    }
     stop->second.handler_deadline = Clock::now() + kHandlerTimeout;
   }
   start_observation();
@@ -336,7 +323,7 @@ Status ProcessController::add_stop(const ProcessPointer& process, StopHold::Orig
   if (Status status = check_descriptor_reserve(stops_.size()); !status) return status;
   const auto hold = StopHold::create(process, origin, expiry);
   if (!hold) return forward_error(hold);
-  Stop stop{.hold = *hold, .was_running = origin == StopHold::Origin::kNewStop};
+  Stop stop{*hold};
   return add_holder(stop, owner, expiry).map([&] {
     stops_.emplace(process->get_key(), std::move(stop));
     PolledFile::set_reserved_count(kDescriptorsPerStop * stops_.size());
@@ -347,9 +334,6 @@ Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint exp
   if (stop.is_permanent) return {};
   if (expiry == kNever) {
     const uint64_t key = stop.hold->get_process().get_key();
-    stop.hold->observe_other_holders();
-    if (stop_record_ && stop.was_running && !stop.hold->has_seen_permanent_holder())
-      stop_record_->remove_from_other_records(key);
     const Status saved = stop_record_ ? stop_record_->save_key(key, /*is_stopped=*/true) : Status();
     return saved.map([&] {
       stop.is_permanent = true;
@@ -387,22 +371,40 @@ void ProcessController::update_expiry(Stop& stop) {
 }
 
 Status ProcessController::send_other_signal(const Process& process, int signal_number) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   Status status = send_and_log_signal(process, signal_number, "on request");
   if (!status || (signal_number != SIGCONT && signal_number != SIGKILL)) return status;
-  signaled_processes_.erase(process.get_key());
-  if (const auto external_stop = external_leases_.find(process.get_key());
-      external_stop != external_leases_.end())
-    external_stop->second.debugged_process = nullptr;
+  remove_signaled_process(process.get_key());
+  external_leases_.erase(process.get_key());
   if (const auto stop = stops_.find(process.get_key()); stop != stops_.end()) remove_stop(stop);
+  lock.unlock();
+  if (signal_number == SIGCONT) remove_from_other_records(process);
   return {};
 }
 
+void ProcessController::remove_from_other_records(const Process& process) {
+  std::unique_lock lock(mutex_);
+  const std::optional<StopRecord> record = stop_record_;
+  lock.unlock();
+  if (record) record->remove_from_other_records(process.get_key());
+}
+
+void ProcessController::remove_signaled_process(uint64_t key) {
+  if (signaled_processes_.erase(key) == 0 || !stop_record_) return;
+  std::ignore = stop_record_->save_key(key | StopRecord::kSignaledFlag, /*is_stopped=*/false);
+  discard_empty_record();
+}
+
+void ProcessController::discard_empty_record() {
+  if (stop_record_ && stops_.empty() && signaled_processes_.empty())
+    stop_record_->discard(/*should_resume=*/false);
+}
+
 Result<bool> ProcessController::extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,
-                                            bool accepts_external_stop) {
+                                            StopState state, bool accepts_external_stop) {
   const std::lock_guard lock(mutex_);
   const auto stop = find_stop(*process);
-  const bool is_recorded = stop == stops_.end() && stop_record_ &&
+  const bool is_recorded = stop == stops_.end() && state == StopState::kStopped && stop_record_ &&
                            stop_record_->is_in_other_record(process->get_key(), StopRecord::kMaxListingAge);
   if (stop == stops_.end() && !is_recorded && !StopHold::has_holder(*process)) {
     if (accepts_external_stop && expiry != kNever) {
@@ -445,7 +447,7 @@ void ProcessController::remove_stop(Stops::iterator stop) {
     std::ignore = stop_record_->save_key(stop->first, /*is_stopped=*/false);
   stops_.erase(stop);
   PolledFile::set_reserved_count(kDescriptorsPerStop * stops_.size());
-  if (stop_record_ && stops_.empty()) stop_record_->discard(/*should_resume=*/false);
+  discard_empty_record();
 }
 
 bool ProcessController::observe_stop(Stop& stop) {
@@ -468,13 +470,12 @@ bool ProcessController::observe_stop(Stop& stop) {
 }
 
 void ProcessController::adopt_late_stops() {
-  std::erase_if(signaled_processes_, [this](const auto& entry) {
-    const ProcessPointer& process = entry.second;
-    if (stops_.contains(entry.first) || !has_stopped_itself(*process)) return process->has_exited();
-    if (add_stop(process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever))
-      confirm_stop(stops_.at(entry.first), read_confirmation(*process));
-    return true;
-  });
+  for (const auto& [key, process] : std::map(signaled_processes_)) {
+    const bool is_stopped = !stops_.contains(key) && has_stopped_itself(*process);
+    if (is_stopped && add_stop(process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever))
+      confirm_stop(stops_.at(key), read_confirmation(*process));
+    if (is_stopped || process->has_exited()) remove_signaled_process(key);
+  }
 }
 
 bool ProcessController::observe_debugger(ExternalStop& external_stop) {
@@ -545,14 +546,19 @@ void ProcessController::resume_stopped_processes() {
     const auto state_lock = lock_stop_state(stops_.begin()->second.hold->get_process(), deadline);
     resume_process(stops_.begin(), "at shutdown");
   }
+  while (!signaled_processes_.empty()) remove_signaled_process(signaled_processes_.begin()->first);
   is_shut_down_ = true;
 }
 
 void ProcessController::attach_stop_record(StopRecord record) {
   const std::lock_guard lock(mutex_);
   for (const uint64_t key : record.load_keys()) {
-    const auto process = Process::reopen(key);
+    const auto process = Process::reopen(key & ~StopRecord::kSignaledFlag);
     if (!process) continue;
+    if ((key & StopRecord::kSignaledFlag) != 0) {
+      signaled_processes_[(*process)->get_key()] = *process;
+      continue;
+    }
     const StopState state = read_stop_state(**process).value_or(StopState::kStopping);
     if (state == StopState::kRunning) {
       std::ignore = record.save_key(key, /*is_stopped=*/false);
@@ -561,8 +567,8 @@ void ProcessController::attach_stop_record(StopRecord record) {
       confirm_stop(stops_.at(key), read_confirmation(**process));
     }
   }
-  if (stops_.empty()) record.discard(/*should_resume=*/false);
   stop_record_ = std::move(record);
+  discard_empty_record();
 }
 
 void ProcessController::leave_processes_stopped() {
@@ -575,8 +581,8 @@ void ProcessController::leave_processes_stopped() {
       stop.hold->get_process().try_send_signal(SIGSTOP);
     stop.is_permanent ? remove_stop(stops_.begin()) : resume_process(stops_.begin(), "at shutdown");
   }
+  while (!signaled_processes_.empty()) remove_signaled_process(signaled_processes_.begin()->first);
   stop_record_.reset();
-  signaled_processes_.clear();
   external_leases_.clear();
 }
 

@@ -10,6 +10,7 @@
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/stop_lease.h"
 #include "provider/process/stop_record.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 
@@ -45,8 +46,7 @@ class ProcessController {
   struct Stop {
     std::shared_ptr<StopHold> hold;
     LeaseSet leases;
-    StopLease lease;           // Null after a `stop`.
-    bool was_running = false;  // This node server has stopped the process.
+    StopLease lease;  // Null after a `stop`.
     bool is_permanent = false;
     bool has_gap = false;  // The process ran between the detach of a debugger and this stop.
     std::optional<Confirmation> confirmation;
@@ -81,8 +81,9 @@ class ProcessController {
                       std::optional<TimePoint> expiry);
   // Adds a holder to the stop of any session. Returns whether there is such a stop. If not, and with
   // `accepts_external_stop`, adds a lease to `external_leases_`.
-  Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,
+  Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry, StopState state,
                            bool accepts_external_stop);
+  void remove_from_other_records(const Process& process);
   // Also calls observe_stop.
   void expire_leases(const std::stop_token& stop_token);
 
@@ -91,6 +92,8 @@ class ProcessController {
   Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
   // Adds a `stop` for each of `signaled_processes_` that has stopped itself.
   void adopt_late_stops();
+  void remove_signaled_process(uint64_t key);
+  void discard_empty_record();
   // Stops the process for its leases once its debugger has detached. Returns whether that is still attached.
   bool observe_debugger(ExternalStop& external_stop);
   void confirm_stop(Stop& stop, const Confirmation& confirmation);

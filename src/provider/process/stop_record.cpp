@@ -7,6 +7,7 @@
 
 #include "base/common/digest.h"
 #include "provider/process/stop_hold.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 namespace {
@@ -116,12 +117,12 @@ Status StopRecord::save_key(uint64_t key, bool is_stopped) const {
 
 void StopRecord::discard(bool should_resume) const {
   for (const uint64_t key : should_resume ? load_keys() : std::set<uint64_t>()) {
-    auto hold = Process::reopen(key).and_then([](const ProcessPointer& process) {
+    auto hold = Process::reopen(key & ~kSignaledFlag).and_then([](const ProcessPointer& process) {
       return StopHold::create(process, StopHold::Origin::kExistingStop, kNever);
     });
-    if (!hold) continue;
+    if (!hold || ((key & kSignaledFlag) != 0 && !has_stopped_itself((*hold)->get_process()))) continue;
     const auto state_lock = lock_stop_state((*hold)->get_process());
-    if (!is_in_other_record(key, kMaxListingAge)) (*hold)->end_hold();
+    if (!is_in_other_record(key & ~kSignaledFlag, kMaxListingAge)) (*hold)->end_hold();
     // Under the lock, so that the next session to let go finds no trace of this one.
     std::ignore = save_key(key, /*is_stopped=*/false);
     hold->reset();

@@ -16,6 +16,8 @@ inline constexpr const char* kSessionTagVariable = "TGFS_SESSION_TAG";
 // written is neither read nor changed.
 class StopRecord {
  public:
+  // In a key: the process counts as stopped only once it has stopped itself, in response to a signal.
+  static constexpr uint64_t kSignaledFlag = uint64_t{1} << 62U;
   // With this `max_age`, a command to all ranks lists /tmp about once.
   static constexpr Duration kMaxListingAge = std::chrono::milliseconds(20);
 

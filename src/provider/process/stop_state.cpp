@@ -1,6 +1,7 @@
 #include "provider/process/stop_state.h"
 
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -27,6 +28,7 @@ constexpr int kMaxWakeupUpdateCount = 3;
 // During a detach, the kernel reports the thread's parent as its tracer for a few instructions.
 constexpr int kMinDebuggerObservationCount = 3;
 constexpr Duration kRecordLifetime = 10min;
+constexpr auto kSignalCalls = std::to_array<uint64_t>({SYS_kill, SYS_tkill, SYS_tgkill});
 
 struct ThreadRecord {
   // Of seize_thread. They differ during a call.
@@ -194,6 +196,19 @@ class StateObserver {
 };
 
 }  // namespace
+
+bool is_stop_signal(int number) {
+  return number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
+}
+
+bool has_stopped_itself(const Process& process) {
+  if (read_thread_status(process, process.get_pid()).value_or(ThreadStatus()).state != 'T') return false;
+  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
+    const auto [call, registers] = read_blocked_context(process, thread_id).value_or(BlockedContext());
+    const uint64_t argument = registers[arch::kArgumentRegisters[call == SYS_tgkill ? 2 : 1]].value_or(0);
+    return std::ranges::count(kSignalCalls, call) > 0 && is_stop_signal(static_cast<int>(argument));
+  });
+}
 
 bool has_pending_stop(const Process& process) {
   const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");

@@ -9,6 +9,9 @@
 
 namespace tgfs::process {
 
+bool is_stop_signal(int number);
+// Whether the process is stopped, with a thread at the return of a call that has sent a stop signal.
+bool has_stopped_itself(const Process& process);
 // Whether the process has a SIGSTOP that no thread has taken yet.
 bool has_pending_stop(const Process& process);
 

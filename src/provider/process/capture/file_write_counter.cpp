@@ -52,6 +52,9 @@ IoCounters FileWriteCounter::read_counters(const Process& process, pid_t thread_
     uninterruptible_byte_count_ = std::min(uninterruptible_byte_count_ + byte_count,
                                            later.written_byte_count - interruptible_byte_count_);
     if (growth.byte_count <= max_count + PIPE_BUF) byte_count = growth.byte_count;
+    // `pwrite` moves no offset.
+    byte_count = std::max(
+        byte_count, later.dirtied_byte_count - std::exchange(dirtied_byte_count_, later.dirtied_byte_count));
     file_byte_count_ =
         std::min(file_byte_count_ + byte_count, later.written_byte_count - channel_byte_count_);
   }
@@ -76,9 +79,12 @@ FileWriteCounter::Growth FileWriteCounter::update_offsets(const Process& process
     const std::string name = fmt::format("fd/{}", descriptor);
     const std::string link = process.read_link(name);
     if (link.starts_with('/') && is_regular_file(process, name)) {
-      const int64_t offset = offsets_[{descriptor, link}] = static_cast<int64_t>(get_field("pos", 10));
+      // Several descriptors may share an offset.
+      const auto offset = static_cast<int64_t>(get_field("pos", 10));
+      int64_t& max_offset = offsets_[link];
       const int64_t byte_count =
-          std::clamp<int64_t>(offset - previous_offsets[{descriptor, link}], 0, kMaxFileGrowth);
+          std::clamp<int64_t>(offset - std::max(max_offset, previous_offsets[link]), 0, kMaxFileGrowth);
+      max_offset = std::max(max_offset, offset);
       growth.byte_count += byte_count;
       if (has_uninterruptible_writes(process, get_field("mnt_id", 10)))
         growth.uninterruptible_byte_count += byte_count;

@@ -61,7 +61,7 @@ uint64_t SocketMonitor::update_activity_count(const Process& process, const Sock
   for (const epoll_event& event : events) is_reported[event.data.u64] = true;
   const bool is_active = std::ranges::any_of(sockets, [&](const auto& entry) {
     const Socket& socket = sockets_.at(entry.first);
-    return !socket.is_listening && (is_reported[2 * socket.index] || !is_reported[2 * socket.index + 1]);
+    return is_reported[2 * socket.index] || !is_reported[2 * socket.index + 1];
   });
   return activity_count_ += is_active ? 1 : 0;
 }
@@ -72,14 +72,10 @@ void SocketMonitor::register_socket(const Process& process, int descriptor, cons
   socket.registration_time = kNever;
   const auto first = duplicate_socket(process, descriptor, link);
   if (!first) return;
-  int is_listening = 0;
-  socklen_t size = sizeof(is_listening);
-  getsockopt(first->get(), SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &size);
-  socket.is_listening = is_listening != 0;
   const FileDescriptor second(fcntl(first->get(), F_DUPFD_CLOEXEC, 0));
   epoll_event wakeup{EPOLLIN | EPOLLOUT | EPOLLET, {.u64 = 2 * socket.index}};
   epoll_event writability{EPOLLOUT, {.u64 = 2 * socket.index + 1}};
-  if (!socket.is_listening && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, first->get(), &wakeup) == 0)
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, first->get(), &wakeup) == 0)
     epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, second.get(), &writability);
 }
 

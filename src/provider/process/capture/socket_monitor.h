@@ -22,14 +22,13 @@ class SocketMonitor {
   static constexpr size_t kMaxSocketCount = 256;
 
   // Returns the same count as the previous call only if no call on one of `sockets` can have been woken since
-  // then, and each is writable.
+  // then, and each is writable. A listening socket, whose connections come and go unseen, never is.
   uint64_t update_activity_count(const Process& process, const Sockets& sockets);
 
  private:
   struct Socket {
     uint64_t index = 0;
     TimePoint registration_time;  // kNever after the attempt.
-    bool is_listening = false;
   };
 
   void register_socket(const Process& process, int descriptor, const std::string& link, Socket& socket);

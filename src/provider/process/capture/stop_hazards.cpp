@@ -126,16 +126,15 @@ bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadSt
 }
 
 std::vector<pid_t> list_redirecting_threads(const Process& process, const ThreadStatus& main_thread) {
-  // A timer's signal does not show its target. The wake-up for a signal shortens a write.
-  if (!process.read_file("timers").value_or("").empty() || has_blocked_write(process)) return {};
+  // A timer's signal does not show its target.
+  if (!process.read_file("timers").value_or("").empty()) return {};
   const uint64_t signals = kRedirectableSignals & main_thread.caught_signals & ~main_thread.blocked_signals;
   std::vector<pid_t> thread_ids;
   const auto add_thread = [&](pid_t thread_id, const ThreadStatus& thread) {
     if (thread.has_exited() || (signals & ~thread.blocked_signals) == 0) return false;
     thread_ids.push_back(thread_id);
-    // This call takes a signal without a stop.
-    return read_blocked_context(process, thread_id).value_or(BlockedContext()).system_call ==
-           SYS_rt_sigtimedwait;
+    // If the main thread takes the signal first, this one is woken without a stop.
+    return would_end_call(process, thread_id, thread, signals);
   };
   if (has_other_thread(process, process.get_pid(), add_thread)) thread_ids.clear();
   return thread_ids;

@@ -1,0 +1,11 @@
+# Redirected signal interrupts helper thread
+
+**Found by** an independent tester (a model), on 72ced62.
+
+**Symptom.** During reads of `registers`, about 1% of the process's signals gave a helper thread's `epoll_wait` `EINTR`.
+
+**Cause.** Linux woke the helper, but the resumed main thread took the signal first. The helper had no stop at which the tracer could restart its call.
+
+**Fix.** The main thread is not stopped beside such a call. It then lacks its register variables, also beside an MPI library's event loop. Delaying the detach would only narrow the race.
+
+**Test.** `tests/cases/read_effects/redirected_signal_interrupts_helper_thread.sh`.
