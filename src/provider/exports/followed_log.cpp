@@ -201,6 +201,7 @@ Result<LogCursor> FollowedLog::restore_cursor(const SavedPosition& saved, LogRea
 Status FollowedLog::start_at_position(const SavedPosition& saved,
                                       std::span<const SavedPosition> rotated_positions, LogReader& reader) {
   const InodePointer& named_inode = lookup_.target->inode;
+  match_time_ = {};  // It was that of `named_inode`.
   Position position;
   if (saved.inode_number == 0) {
     start_time_ = {};  // That of the earlier reader is unknown.
@@ -221,7 +222,8 @@ Status FollowedLog::start_at_position(const SavedPosition& saved,
     } else if (is_same_file(cursor->inode, position.cursor.inode)) {
       position.cursor = *cursor;
     } else {
-      position.rotated_files.push_back({*cursor, Clock::now()});
+      // A link that is no writer's makes the next read search for one. Another host's would not be found.
+      position.rotated_files.push_back({*cursor, Clock::now(), cursor->inode->is_shared() ? "" : "/proc"});
     }
   }
   if (named_inode && position.cursor.inode != named_inode) successors_.push_front(named_inode);
@@ -241,6 +243,8 @@ Result<LocationPointer> FollowedLog::resolve_path(Blocking blocking) const {
 
 Status FollowedLog::pin_successor(Blocking blocking) {
   if (snapshot_size_) return {};
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &time);
   const Result<LocationPointer> location = resolve_path(blocking);
   if (!location) return is_absent(location.error()) ? Status() : forward_error(location);
   const InodePointer& inode = (*location)->inode;
@@ -249,8 +253,11 @@ Status FollowedLog::pin_successor(Blocking blocking) {
   const InodePointer& current_inode = position_ ? position_->cursor.inode : lookup_.target->inode;
   if (!is_known(current_inode)) {
     if (std::ranges::none_of(successors_, is_known)) successors_.push_back(inode);
-  } else if (inode->get_status().st_dev != current_inode->get_status().st_dev ||
-             inode->get_status().st_ino != current_inode->get_status().st_ino) {
+    return {};
+  }
+  match_time_ = time;
+  if (inode->get_status().st_dev != current_inode->get_status().st_dev ||
+      inode->get_status().st_ino != current_inode->get_status().st_ino) {
     renumbered_inode_ = inode;
   }
   return {};
@@ -321,7 +328,9 @@ Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
              name.extension() != ".bz2" && name.extension() != ".lz4"));
   };
   const auto is_later_file = [&](const InodePointer& inode) {
-    return read_birth_time(inode) > birth_time && is_unseen(inode);
+    const auto time = read_birth_time(inode);
+    return time > birth_time &&
+           time >= std::pair<int64_t, uint32_t>(match_time_.tv_sec, match_time_.tv_nsec) && is_unseen(inode);
   };
   return birth_time && find_sibling(**location, has_uncompressed_name, is_later_file);
 }

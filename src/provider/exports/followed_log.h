@@ -69,6 +69,7 @@ class FollowedLog {
   const FileLookup& lookup_;
   std::optional<Position> position_;
   timespec start_time_{};                  // Files that were last modified before it predate the reader.
+  timespec match_time_{};                  // When the cursor's file was last seen to have the path.
   std::optional<uint64_t> snapshot_size_;  // For CursorMode::kSnapshot.
   std::deque<InodePointer> successors_;    // The files that have had the path after the cursor's, in order.
   // Replaces the cursor's inode, after a remount or a rotation by another host has changed its numbers.

@@ -119,7 +119,7 @@ Result<struct stat> Inode::read_status(Blocking blocking) const {
 }
 
 FileVersion Inode::make_version(const struct stat& status) const {
-  return make_file_version(status, has_unknown_size_, may_be_shared(mount_kind_));
+  return make_file_version(status, has_unknown_size_, is_shared());
 }
 
 Status Inode::check_identity() const {
@@ -131,8 +131,9 @@ Status Inode::check_identity() const {
 
 bool Inode::is_same_file(const Inode& other) const {
   if (status_.st_dev != other.status_.st_dev)
-    return may_be_shared(mount_kind_) && mount_kind_ == other.mount_kind_ &&
-           status_.st_ino == other.status_.st_ino;
+    return is_shared() && mount_kind_ == other.mount_kind_ && status_.st_ino == other.status_.st_ino &&
+           (get_mount_kind(get_descriptor()) == MountKind::kDetached ||
+            get_mount_kind(other.get_descriptor()) == MountKind::kDetached);
   if (file_handle_.empty() || other.file_handle_.empty()) return status_.st_ino == other.status_.st_ino;
   return file_handle_ == other.file_handle_;
 }

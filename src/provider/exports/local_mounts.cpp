@@ -50,7 +50,7 @@ class LocalMounts {
     pollfd change{table_.get(), POLLPRI, 0};
     if (!table_ || poll(&change, 1, 0) != 0) kinds_ = read_mount_kinds();
     const auto found = kinds_.find(mount_id);
-    return found == kinds_.end() ? MountKind::kOther : found->second;
+    return found == kinds_.end() ? MountKind::kDetached : found->second;
   }
 
  private:

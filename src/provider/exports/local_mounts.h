@@ -10,6 +10,7 @@ enum class MountKind : uint8_t {
   kPrivate,  // They may, but only this host mounts the file system.
   kFuse,
   kOther,
+  kDetached,  // Not in the mount table.
 };
 
 constexpr bool may_be_shared(MountKind kind) { return kind >= MountKind::kFuse; }
