@@ -148,9 +148,12 @@ Status kill_incompatible_daemons(const SessionDirectory& session, const LaunchPl
   if (!has_incompatible_roster(session)) return {};
   if (plan.is_single_host()) return end_session_processes(get_launch_tag(session));
   if (!plan.has_launcher() || (plan.kind == SessionKind::kSrun && plan.remote.slurm_job.empty())) return {};
-  // The recovery names the hosts that fail.
+  // If only some hosts fail, the recovery names them.
   return stop_remote_daemons(session, plan, plan.hosts, StopPolicy::kHandOver, /*has_unconfirmed_node=*/true)
-      .map([](const MessagesByName& /*errors*/) {});
+      .and_then([&](const MessagesByName& errors) -> Status {
+        if (errors.size() < plan.hosts.size()) return {};
+        return make_error(EHOSTUNREACH, "cannot log in to any host:{}", format_messages(errors));
+      });
 }
 
 Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const LaunchPlan& plan,
