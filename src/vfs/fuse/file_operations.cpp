@@ -75,19 +75,17 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
   });
 }
 
-// Calls `on_match` unless `file` is a single real file that no longer has `path`.
+// Passes true if `file` is a single real file that no longer has `path`.
 void check_pinned_path(fuse_req_t request, OpenFile& file, const std::string& path,
-                       const std::function<void()>& on_match) {
+                       const std::function<void(bool)>& on_done) {
   file.read_version([=, self = file.shared_from_this(),
                      weak_state = get_state(request).weak_from_this()](const Result<FileVersion>& version) {
     if (weak_state.expired()) return;
-    if (!version) return on_match();
-    const Callback<void> finish = make_callback<void>(request, OnInterrupt::kFail, on_match);
+    if (!version) return on_done(false);
+    const Callback<bool> finish = make_callback<bool>(request, OnInterrupt::kFail, on_done);
     get_state(request).file_system.stat_path(path, [version, finish](const Result<FileStatus>& status) {
-      if (!status) return finish(forward_error(status));
-      finish(status->version && is_same_file(*version, *status->version)
-                 ? Status()
-                 : make_error(ESTALE, "the path leads to another file"));
+      if (!status && status.error().code != ENOENT) return finish(forward_error(status));
+      finish(!status || !status->version || !is_same_file(*version, *status->version));
     });
   });
 }
@@ -111,17 +109,14 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
   // An open of /dev/stdin or /proc/PID/fd/N has no lookup, and means the file that the descriptor has pinned.
-  OpenFilePointer pinned_file;
-  if (inode->open_count > 0 && inode->status.size) {
-    for (const auto& [key, handle] : state.files) {
-      if (handle.inode != inode) continue;
-      if (inode->status.version && !is_opened_for_writing(flags) && !is_opened_for_writing(handle.flags))
-        return reply(handle.file);
-      pinned_file = handle.file;
-    }
-  }
   const auto start = [=] { start_open(request, inode->path, flags, kDefaultPermissions, reply); };
-  pinned_file ? check_pinned_path(request, *pinned_file, inode->path, start) : start();
+  if (inode->open_count == 0 || !inode->status.size) return start();
+  const FileHandle& handle = state.files.at(find_latest_handle(state, inode));
+  const bool can_share = !is_opened_for_writing(flags) && !is_opened_for_writing(handle.flags);
+  check_pinned_path(request, *handle.file, inode->path, [=, file = handle.file](bool has_lost_path) {
+    if (!has_lost_path) return start();
+    can_share ? reply(file) : reply_status(request, make_error(ESTALE, "the path leads to another file"));
+  });
 }
 
 void create_file(fuse_req_t request, const InodePointer& parent, const char* name, mode_t mode,
@@ -241,7 +236,13 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
       /*needs_position=*/start != position || handle.write_position.has_translation(),
       [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size), position,
        start](TransferKind kind) {
-        if (kind == TransferKind::kAppend) state.files.at(key).file->set_write_flags(flags | O_APPEND);
+        FileHandle& inspected = state.files.at(key);
+        if (kind == TransferKind::kAppend) {
+          inspected.file->set_write_flags(flags | O_APPEND);
+          // The kernel's size of a group is nominal, so the new file position is no offset in the members.
+          if (inspected.file->has_group_size())
+            return send_write(request, key, copy, position, kAmbiguousOffset);
+        }
         send_write(request, key, copy, position, kind == TransferKind::kSequential ? start : position,
                    kind != TransferKind::kPositioned);
       },

@@ -126,10 +126,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
   MountState& state = get_state(request);
   const bool is_open = inode->open_count > 0 && !is_directory(inode->status);
   // Each open has its own inode, and fstat passes no handle.
-  const auto handle =
-      is_open
-          ? std::ranges::find_if(state.files, [&](const auto& entry) { return entry.second.inode == inode; })
-          : state.files.end();
+  const auto handle = is_open ? state.files.find(find_latest_handle(state, inode)) : state.files.end();
   if (is_open && handle->second.file->has_group_size())
     return reply_group_size(request, handle->first, /*is_seek=*/info != nullptr);
   if (is_open && is_generated_file(inode->status)) {

@@ -111,6 +111,19 @@ void pass_inode(fuse_req_t request, fuse_ino_t id, Arguments... arguments) {
   fuse_reply_err(request, ESTALE);
 }
 
+// Returns the key in `state.files` of the latest open of `inode`, which must be an open file. It has several
+// opens only through a bind mount or /proc/PID/fd.
+inline uint64_t find_latest_handle(const MountState& state, const InodePointer& inode) {
+  uint64_t latest_key = 0;
+  uint32_t remaining_count = inode->open_count;
+  for (const auto& [key, handle] : state.files) {
+    if (handle.inode != inode) continue;
+    latest_key = std::max(latest_key, key);
+    if (--remaining_count == 0) break;
+  }
+  return latest_key;
+}
+
 // Counts a lookup of `path`, and returns its entry. The kernel does not cache the attributes.
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
                            const FileStatus& status);
