@@ -6,7 +6,8 @@
 
 **Cause.** The digest of the heap masks addresses, and the search for references has a bounded depth.
 
-**Fix.** None. A deeper search lengthens the stop of each sample, and only moves the limit. Addresses in the digest
-would also cover the temporary objects of the standard library, which move in every stuck loop. Neither was built.
+**Fix.** A moved reference changes two reference counts, which cancelled in the sum over equal objects. The digest of a
+container with several owners now depends on its address. Of eight stuck Python loops with temporary objects, the same
+six are `hung` before and after.
 
-**Test.** `tests/cases/false_hung/python_reference_beyond_three_levels.sh`, an expected failure.
+**Test.** `tests/cases/false_hung/python_reference_beyond_three_levels.sh`.

@@ -69,6 +69,7 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "frame") thread.frames.emplace_back(value);
   if (name == "loop") thread.loop_locations.emplace_back(value);
   if (name == "location") thread.location = value;
+  if (name == "orphan") thread.is_orphan = value == "true";
   if (name == "busy") thread.is_busy = value == "true";
   if (name == "library_thread") thread.is_library_thread = value == "true";
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
@@ -115,6 +116,7 @@ void append_frame(std::string& text, std::string_view frame) { append_field(text
 std::string format_evidence(const Evidence& evidence) {
   std::string text = fmt::format("traffic: {}\n", kVolumeNames[static_cast<size_t>(evidence.traffic)]);
   if (evidence.has_unobserved_work) text += "unobserved_work: true\n";
+  if (evidence.has_unobserved_orphan_work) text += "unobserved_orphan_work: true\n";
   for (const Thread& thread : evidence.threads) {
     text.append(format_thread_name(thread)).push_back('\n');
     append_field(text, "activity", get_activity_name(thread.activity));
@@ -122,6 +124,7 @@ std::string format_evidence(const Evidence& evidence) {
     append_field(text, "moved_data", kVolumeNames[static_cast<size_t>(thread.moved_data)]);
     if (thread.memory_change != MemoryChange::kUnknown)
       append_field(text, "memory_change", kMemoryChangeNames[static_cast<size_t>(thread.memory_change)]);
+    if (thread.is_orphan) append_field(text, "orphan", "true");
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
     if (thread.may_have_deadline) append_field(text, "possible_deadline", "true");
@@ -145,6 +148,8 @@ Result<Evidence> parse_evidence(std::string_view text) {
       evidence.threads.push_back(parse_thread_name(line));
     } else if (line == "unobserved_work: true") {
       evidence.has_unobserved_work = true;
+    } else if (line == "unobserved_orphan_work: true") {
+      evidence.has_unobserved_orphan_work = true;
     } else if (consume_prefix(line, "traffic: ")) {
       if (!parse_name(kVolumeNames, line, evidence.traffic))
         return make_error(EBADMSG, "unknown traffic '{}' in the evidence", line);

@@ -84,6 +84,7 @@ enum class Volume : uint8_t { kNone, kUnknown, kLittle, kBulk };
 struct Thread {
   std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.
   uint32_t index = 0;
+  bool is_orphan = false;  // It is of a command that the rank has left in the background.
   Activity activity = Activity::kUnknown;
   MemoryChange memory_change = MemoryChange::kUnknown;
   Volume moved_data = Volume::kNone;
@@ -109,6 +110,7 @@ struct Evidence {
   std::vector<Thread> threads;     // The main thread comes first.
   // A thread or child has started or exited, or a child has moved data, so `threads` lacks some of the work.
   bool has_unobserved_work = false;
+  bool has_unobserved_orphan_work = false;  // The same for the commands in the background.
 
   auto operator<=>(const Evidence&) const = default;
 };

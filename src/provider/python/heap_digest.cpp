@@ -1,6 +1,7 @@
 #include "provider/python/heap_digest.h"
 
 #include <algorithm>
+#include <array>
 #include <bitset>
 #include <cstring>
 
@@ -15,6 +16,8 @@ constexpr uint64_t kTypeDictDistance = 256;  // From `ob_type` to `tp_dict`.
 // Mappings and position-independent executables are between these addresses.
 constexpr uint64_t kMinHeapAddress = uint64_t{0x55} << 40;
 constexpr uint64_t kMaxHeapAddress = uint64_t{1} << 48;
+constexpr uint64_t kMaxCount = 1 << 20;  // Of references or items. Every address is larger.
+constexpr uint64_t kMaxLinkFlags = 3;    // In a link of the collector.
 
 // `struct pool_header` of obmalloc. The blocks follow it.
 struct PoolHeader {
@@ -65,7 +68,21 @@ void HeapDigester::mask_words(std::span<uint64_t> words) const {
   }
 }
 
-uint64_t HeapDigester::consume_pool(std::span<uint64_t> words) const {
+bool HeapDigester::is_shared_container(std::span<const uint64_t> block) const {
+  // The collector's two links precede the reference count. A managed dictionary adds two words.
+  for (const size_t index : {2, 4}) {
+    if (index + 1 >= block.size() || block[index] < 2 || block[index] > kMaxCount) continue;
+    if (block[index - 1] > kMaxLinkFlags && block[index - 1] <= kMaxCount) continue;
+    const uint64_t type = block[index + 1];
+    const bool is_static = type >= interpreter_.file_start_address && type < interpreter_.file_end_address;
+    const bool has_items = index + 2 < block.size() && block[index + 2] > 0 && block[index + 2] <= kMaxCount;
+    // The heap of an executable with a fixed address is not masked.
+    if (is_static ? has_items : type > kMaxCount && type <= kMinHeapAddress) return true;
+  }
+  return false;
+}
+
+uint64_t HeapDigester::consume_pool(std::span<uint64_t> words, uint64_t address) const {
   PoolHeader header{};
   std::memcpy(&header, words.data(), std::min(sizeof(header), words.size_bytes()));
   const size_t block_bytes = 16 * (size_t{header.size_class} + 1);
@@ -84,16 +101,17 @@ uint64_t HeapDigester::consume_pool(std::span<uint64_t> words) const {
     if (is_free[offset]) continue;
     const std::span block = words.subspan(offset / kWordBytes, block_bytes / kWordBytes);
     mask_words(block);
-    sum += digest_words(block);
+    sum += digest_words(block) *
+           (is_shared_container(block) ? digest_words(std::array{address + offset}) | 1 : 1);
   }
   std::ranges::fill(words.first(pool_bytes / kWordBytes), 0);
   return sum;
 }
 
-uint64_t HeapDigester::digest_range(std::span<uint64_t> words) const {
+uint64_t HeapDigester::digest_range(std::span<uint64_t> words, uint64_t start_address) const {
   uint64_t sum = 0;
   for (size_t offset = kPrefixBytes; offset < words.size_bytes(); offset += kMinPoolBytes)
-    sum += consume_pool(words.subspan(offset / kWordBytes));
+    sum += consume_pool(words.subspan(offset / kWordBytes), start_address + offset - kPrefixBytes);
   mask_words(words);
   return sum + digest_words(words.subspan(kPrefixBytes / kWordBytes));
 }

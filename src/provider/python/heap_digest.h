@@ -21,13 +21,17 @@ class HeapDigester {
   HeapDigester(const Interpreter& interpreter, unwind::Memory& memory);
 
   // `words` has kPrefixBytes before the range, and then the range, and is overwritten. The sum of the digests
-  // of several ranges does not depend on which of them holds a small object.
-  uint64_t digest_range(std::span<uint64_t> words) const;
+  // of several ranges does not depend on which of them holds a small object, except for a container with
+  // several owners: its reference count shows that a reference has moved to an equal container.
+  uint64_t digest_range(std::span<uint64_t> words, uint64_t start_address) const;
 
  private:
   void mask_words(std::span<uint64_t> words) const;
   // Clears the pool at the start of `words`. Returns 0 if there is none.
-  uint64_t consume_pool(std::span<uint64_t> words) const;
+  uint64_t consume_pool(std::span<uint64_t> words, uint64_t address) const;
+  // Whether the masked `block` is an instance of a class or a nonempty built-in container, with several
+  // owners.
+  bool is_shared_container(std::span<const uint64_t> block) const;
 
   Interpreter interpreter_;
   uint64_t dict_type_address_ = 0;

@@ -225,6 +225,9 @@ std::optional<Culprits> find_source_mismatch(const WaitGraph& graph) {
   // In an exchange with several neighbors, the next receive matches the message. Followers then wait for a
   // rank that has left the exchange, which a wrong source does not explain.
   if (!receivers.includes(graph.find_awaited_ranks(followers).value_or(RangeSet()))) return std::nullopt;
+  // If that rank is in another receive, the ranks on its other side wait for it.
+  const RangeSet awaited_ranks = graph.find_awaited_ranks(ranks).value_or(RangeSet());
+  if (!(awaited_ranks & ranks).empty()) return std::nullopt;
   const RangeSet caller = RangeSet::from_value(ranks.front());
   const RangeSet sources = graph.find_awaited_ranks(caller).value_or(RangeSet());
   if (sources.empty()) return std::nullopt;

@@ -36,6 +36,26 @@ std::optional<evidence::Call> find_call(const Thread& thread) {
   return evidence::find_waiting_call(thread.frames, thread.program_frame_count);
 }
 
+// Whether only a rank or its descendants can end the thread's wait.
+bool awaits_only_job(const Thread& thread) {
+  const Wait& wait = thread.wait;
+  switch (wait.kind) {
+    case WaitKind::kNone:
+      return find_call(thread).has_value();
+    case WaitKind::kStopped:
+    case WaitKind::kJoin:
+    case WaitKind::kGil:
+    case WaitKind::kChild:
+      return true;
+    case WaitKind::kCondition:
+    case WaitKind::kSignal:
+      return thread.activity == Activity::kIdle && !thread.may_await_shared_memory && !thread.handles_signals;
+    default:
+      return wait.peer.kind != Peer::Kind::kUnknown && wait.peer.kind != Peer::Kind::kOtherProcess &&
+             wait.peer.kind != Peer::Kind::kOtherHost && wait.peer.kind != Peer::Kind::kSelf;
+  }
+}
+
 // For a thread that is proven to make no progress.
 State classify_wait(const Thread& thread, const std::optional<evidence::Call>& call,
                     const JobContext& context) {
@@ -111,7 +131,7 @@ const Thread* find_owner(const Evidence& evidence, const Thread& waiter) {
 bool has_active_thread(const Evidence& evidence, std::span<const Thread* const> chain,
                        const JobContext& context) {
   return evidence.has_unobserved_work || std::ranges::any_of(evidence.threads, [&](const Thread& thread) {
-           return std::ranges::count(chain, &thread) == 0 &&
+           return !thread.is_orphan && std::ranges::count(chain, &thread) == 0 &&
                   classify_thread(thread, find_call(thread), evidence.traffic, context) < State::kDeadlocked;
          });
 }
@@ -156,6 +176,11 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
                                               const JobContext& context) {
   const Thread& thread = other.get_last_thread();
   const Thread& waiter = own.get_last_thread();
+  if (thread.is_orphan && !thread.is_busy) {
+    // It may only be a monitor, so it never proves progress.
+    if (!context.may_await_orphan()) return std::nullopt;
+    if (other.state == State::kAdvances) return State::kChanges;
+  }
   const bool awaits_child = waiter.activity == Activity::kIdle && waiter.wait.peer.kind == Peer::Kind::kChild;
   const bool may_wait_for_it = !own.awaits_ranks() && own.state != State::kBlocked;
   const bool is_dispatcher = own.call && own.call->kind != CallKind::kCollective;
@@ -208,7 +233,13 @@ void JobContext::add_rank(const Evidence& evidence) {
   has_lock_retries_ |=
       finding.call && finding.get_last_thread().activity != Activity::kAdvances &&
       (finding.call->name.starts_with("MPI_Win_lock") || finding.call->name.ends_with("_set_lock"));
-  if (finding.state != State::kCommunicates) return;
+  if (finding.state != State::kCommunicates) {
+    may_await_orphan_ |= std::ranges::any_of(
+        evidence.threads, [](const Thread& thread) { return !thread.is_orphan && !awaits_only_job(thread); });
+    return;
+  }
+  // A library's call waits for ranks, but the peer of a socket on another host is unknown.
+  may_await_orphan_ |= !awaits_only_job(finding.get_last_thread());
   has_library_calls_ |= finding.call.has_value();
   for (const Thread& thread : evidence.threads) {
     if (std::ranges::count(finding.chain, &thread) == 0) background_threads_.insert(make_thread_key(thread));
@@ -221,8 +252,10 @@ bool JobContext::is_background_thread(const Thread& thread) const {
 
 Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   Finding finding = find_cause(evidence, context);
-  if (evidence.has_unobserved_work && finding.state >= State::kDeadlocked &&
-      finding.state != State::kStopped && !finding.is_permanent) {
+  const bool has_unobserved_work =
+      evidence.has_unobserved_work || (evidence.has_unobserved_orphan_work && context.may_await_orphan());
+  if (has_unobserved_work && finding.state >= State::kDeadlocked && finding.state != State::kStopped &&
+      !finding.is_permanent) {
     finding.state = State::kChanges;
     finding.has_unobserved_work = true;
   }
@@ -231,6 +264,7 @@ Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   const bool has_only_own_wait = finding.state == State::kAwaitsOwnThreads && finding.chain.size() == 1;
   for (const Thread& thread : evidence.threads) {
     if (finding.unusual_threads.size() < kMaxUnusualThreadCount && !thread.location.empty() &&
+        (!thread.is_orphan || context.may_await_orphan()) &&
         std::ranges::count(finding.chain, &thread) == 0 &&
         (has_only_own_wait || !context.is_background_thread(thread))) {
       finding.unusual_threads.push_back(&thread);

@@ -53,12 +53,15 @@ class JobContext {
   // Whether a rank waits for the lock of a window. Its retries are traffic for every rank that has the
   // window.
   bool has_lock_retries() const { return has_lock_retries_; }
+  // Whether a command that any rank has left in the background may end the wait or loop of a rank.
+  bool may_await_orphan() const { return may_await_orphan_; }
   // Whether ranks that wait for other ranks have such a thread too, such as a heartbeat or an idle worker.
   bool is_background_thread(const evidence::Thread& thread) const;
 
  private:
   bool has_library_calls_ = false;
   bool has_lock_retries_ = false;
+  bool may_await_orphan_ = false;
   std::set<std::string> background_threads_;
 };
 

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A Python loop's only changing state is a reference that is five levels from its variables. The job is not `hung`.
 # With trigger=0 the reference is one level from them.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > stages.py << 'END'

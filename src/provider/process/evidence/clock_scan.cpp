@@ -16,7 +16,9 @@ using Kind = arch::InstructionKind;
 
 // These read the cycle counter for their own timers.
 const re2::LazyRE2 kMpiLibraryPath{"/(lib(mpi|open-pal|uc[mpst])|mca_\\w+_\\w+\\.so)[^/]*$"};
+const re2::LazyRE2 kClockLibraryPath{R"(/lib(c[.-]|mpi|gomp|gfortran|stdc\+\+)[^/]*$|^\[vdso)"};
 constexpr size_t kMaxInstructionCount = 16384;
+constexpr size_t kMaxClockCallCount = 6;      // Their breakpoints take two rounds.
 constexpr uint64_t kMaxCodeBytes = 16 << 20;  // Of one segment.
 
 using Code = std::array<uint8_t, arch::kMaxInstructionBytes>;
@@ -98,6 +100,9 @@ class ClockScanner {
         const auto target = address_space_.find_call_target(
             {is_jump ? Kind::kCallSlot : kind, instruction->size, instruction->value});
         if (target && std::ranges::count(clocks_, *target, &Functions::value_type::second) > 0) return true;
+        if (target && clock_call_addresses_.size() < kMaxClockCallCount &&
+            std::ranges::count(counted_clocks_, *target, &Functions::value_type::second) > 0)
+          clock_call_addresses_.push_back(address);
         if (target && !visited_.contains(*target) && is_program_code(address_space_, *target))
           add_address(*target);
       }
@@ -111,6 +116,7 @@ class ClockScanner {
     return false;
   }
 
+  const std::vector<uint64_t>& get_clock_call_addresses() const { return clock_call_addresses_; }
   const std::set<unwind::LoadedFilePointer>& get_files_with_computed_calls() const {
     return files_with_computed_calls_;
   }
@@ -123,14 +129,19 @@ class ClockScanner {
         return path.find("/libc.so") != path.npos || path.find("/libc-") != path.npos;
       },
       "times getrusage getitimer timer_gettime timerfd_gettime sysinfo");
+  const Functions counted_clocks_ = find_functions(
+      address_space_,
+      [](std::string_view path) { return RE2::PartialMatch(std::string(path), *kClockLibraryPath); },
+      "clock clock_gettime timespec_get MPI_Wtime mpi_wtime_ omp_get_wtime omp_get_wtime_ "
+      "_gfortran_system_clock_4 "
+      "_gfortran_system_clock_8 _ZNSt6chrono3_V212steady_clock3nowEv _ZNSt6chrono3_V212system_clock3nowEv "
+      "__vdso_gettimeofday __vdso_time");
+  std::vector<uint64_t> clock_call_addresses_;
   std::set<uint64_t> visited_;
   std::set<unwind::LoadedFilePointer> files_with_computed_calls_;
 };
 
-}  // namespace
-
-bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sample) {
-  ClockScanner scanner(address_space);
+bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sample, ClockScanner& scanner) {
   if (scanner.scan_paths(list_program_addresses(sample))) return true;
   std::set<uint64_t> pointers(sample.registers.begin(), sample.registers.end());
   pointers.insert(sample.stack_words.begin(), sample.stack_words.end());
@@ -142,6 +153,14 @@ bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sampl
   }
   std::erase_if(pointers, [&](uint64_t pointer) { return !is_program_code(address_space, pointer); });
   return scanner.scan_paths({pointers.begin(), pointers.end()});
+}
+
+}  // namespace
+
+ClockReads find_clock_reads(AddressSpace& address_space, const ThreadSample& sample) {
+  ClockScanner scanner(address_space);
+  const bool has_uncounted_read = can_reach_clock_read(address_space, sample, scanner);
+  return {has_uncounted_read, scanner.get_clock_call_addresses()};
 }
 
 }  // namespace tgfs::process

@@ -6,10 +6,14 @@
 
 namespace tgfs::process {
 
-// Whether a path from the program's frames in `sample`, or a function that it calls, reads the cycle counter,
-// the CPU time or a timer. Enters neither the system's libraries nor those of MPI. A computed call may reach
-// any cycle counter read of the caller's file, and any function whose address is in the sample or in that
-// file's variables.
-bool can_reach_clock_read(AddressSpace& address_space, const ThreadSample& sample);
+struct ClockReads {
+  bool has_uncounted_read = false;       // Of the cycle counter, the CPU time or a timer.
+  std::vector<uint64_t> call_addresses;  // Of the nearest calls of a clock that uses the vDSO.
+};
+
+// Searches the paths from the program's frames in `sample`, and the functions that they call. Enters neither
+// the system's libraries nor those of MPI. A computed call may reach any cycle counter read of the caller's
+// file, and any function whose address is in the sample or in that file's variables.
+ClockReads find_clock_reads(AddressSpace& address_space, const ThreadSample& sample);
 
 }  // namespace tgfs::process

@@ -1,6 +1,7 @@
 #include "provider/process/evidence/evidence_files.h"
 
 #include <algorithm>
+#include <filesystem>
 
 namespace tgfs::process {
 namespace {
@@ -39,25 +40,41 @@ std::string format_counters(const Process& process, const ProcessStat& stat) {
 }
 
 // Returns the commands that the rank `rank_info` has left in the background, as with `system("command &")`,
-// and their descendants. They have its variables, and one of its ancestors has adopted them.
+// and their descendants. They have its variables or write to one of its own pipes, and one of its ancestors
+// has adopted them.
 ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
   const ProcessTree& tree = snapshot.tree;
   const auto has_same_claims = [&](const ProcessInfo& info) {
-    return std::ranges::equal(info.initial_claims, rank_info.initial_claims,
+    return !info.initial_claims.empty() &&
+           std::ranges::equal(info.initial_claims, rank_info.initial_claims,
                               [](const RankClaim& left, const RankClaim& right) {
                                 return left.rank == right.rank && left.job_name == right.job_name;
                               });
   };
   const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
   ProcessTree::Processes orphans;
-  if (rank_info.initial_claims.empty() || !is_rank(&rank_info)) return orphans;
+  if (!is_rank(&rank_info)) return orphans;
+  std::optional<DescriptorTable> descriptors;
+  const auto is_own_pipe = [&](const Descriptor& output) {
+    std::error_code error;
+    const std::string link = std::filesystem::read_symlink(output.get_path("fd"), error);
+    if (!link.starts_with("pipe:")) return false;
+    if (!descriptors) descriptors = list_descriptors(rank_info.pid);
+    const auto [begin, end] = descriptors->equal_range(link);
+    // A launcher can leak the output pipes of earlier ranks to later ones.
+    return begin != end &&
+           std::all_of(begin, end, [](const auto& entry) { return entry.second.number > STDERR_FILENO; }) &&
+           !list_descriptors(rank_info.stat.parent_pid).contains(link);
+  };
   for (const ProcessInfo* ancestor = tree.find_parent(rank_info); ancestor != nullptr;
        ancestor = tree.find_parent(*ancestor)) {
     // The other children of a wrapper are not the rank's.
     if (has_same_claims(*ancestor)) continue;
     for (const ProcessInfo* child : tree.get_children(ancestor->pid)) {
-      if (child->get_key() <= rank_info.get_key() || child->stat.is_zombie() || !has_same_claims(*child) ||
-          child->network_namespace != rank_info.network_namespace)
+      if (child->get_key() <= rank_info.get_key() || child->stat.is_zombie() ||
+          child->network_namespace != rank_info.network_namespace ||
+          child->stat.command.starts_with("tgfs") ||
+          !(has_same_claims(*child) || is_own_pipe({child->pid, STDOUT_FILENO})))
         continue;
       ProcessTree::Processes members = tree.list_descendants(child->pid);
       members.push_back(child);
@@ -69,15 +86,19 @@ ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const Proce
   return orphans;
 }
 
+// Adds the keys of the orphans to `orphan_keys`.
 Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSnapshot& snapshot,
-                                                                 const Process& process) {
+                                                                 const Process& process,
+                                                                 std::set<uint64_t>& orphan_keys) {
   auto processes = snapshot.list_descendants(process);
   if (!processes) return processes;
   for (const ProcessInfo* info : list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
     auto orphan = snapshot.open_process(info->pid);
     if (!orphan && orphan.error().code != ESRCH && info->access != Access::kHidden)
       return forward_error(orphan);
-    if (orphan) processes->push_back(std::move(*orphan));
+    if (!orphan) continue;
+    orphan_keys.insert((*orphan)->get_key());
+    processes->push_back(std::move(*orphan));
   }
   return processes;
 }
@@ -140,8 +161,10 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   const std::lock_guard lock(*mutex_);
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
-  const auto descendants = sources.get_processes().and_then(
-      [&](const SnapshotPointer& snapshot) { return list_descendants_and_orphans(*snapshot, process); });
+  std::set<uint64_t> orphan_keys;
+  const auto descendants = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
+    return list_descendants_and_orphans(*snapshot, process, orphan_keys);
+  });
   if (!descendants) return forward_error(descendants);
   auto previous = std::exchange(children_, {});
   for (const ProcessPointer& child : *descendants) {
@@ -153,9 +176,19 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
     if (status) entry = std::move(observer);
     if (!status && status.error().code == ESRCH) children_.erase(child->get_key());
   }
-  const auto has_same_key = [](const auto& left, const auto& right) { return left.first == right.first; };
-  have_children_changed_ |=
-      std::exchange(has_read_, true) && !std::ranges::equal(children_, previous, has_same_key);
+  const auto list_descendant_keys = [](const auto& children, const std::set<uint64_t>& excluded_keys) {
+    std::vector<uint64_t> keys;
+    for (const auto& [key, observer] : children) {
+      if (!excluded_keys.contains(key)) keys.push_back(key);
+    }
+    return keys;
+  };
+  if (std::exchange(has_read_, true)) {
+    have_children_changed_ |=
+        list_descendant_keys(children_, orphan_keys) != list_descendant_keys(previous, orphan_keys_);
+    have_orphans_changed_ |= orphan_keys != orphan_keys_;
+  }
+  orphan_keys_ = std::move(orphan_keys);
   return format_with_names(range, queries, mutex_, [reader = shared_from_this()](QueryContext& context) {
     return reader->finish_round(context);
   });
@@ -164,18 +197,21 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
 std::string EvidenceReader::finish_round(QueryContext& queries) {
   evidence::Evidence evidence = observer_.finish_round(queries);
   evidence.has_unobserved_work |= have_children_changed_;
+  evidence.has_unobserved_orphan_work = have_orphans_changed_;
   uint32_t index = 0;
   for (auto child = children_.begin(); child != children_.end(); ++child, ++index) {
+    const bool is_orphan = orphan_keys_.contains(child->first);
     // A child that cannot be read may be the one that works.
     std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
     if (child->second) {
       evidence::Evidence child_evidence = child->second->finish_round(queries);
-      evidence.has_unobserved_work |=
+      (is_orphan ? evidence.has_unobserved_orphan_work : evidence.has_unobserved_work) |=
           child_evidence.has_unobserved_work || child_evidence.traffic == evidence::Volume::kBulk;
       threads = std::move(child_evidence.threads);
     }
     for (evidence::Thread& thread : threads) {
       thread.child_index = index;
+      thread.is_orphan = is_orphan;
       evidence.threads.push_back(std::move(thread));
     }
   }

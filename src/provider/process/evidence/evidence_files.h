@@ -38,6 +38,8 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
   ProcessObserver observer_;
   bool has_read_ = false;
   bool have_children_changed_ = false;  // Since the first read.
+  bool have_orphans_changed_ = false;
+  std::set<uint64_t> orphan_keys_;  // Those of `children_` that are no descendants.
   // By process key, which is the order of their start. Null for one that could not be read.
   std::map<uint64_t, std::unique_ptr<ProcessObserver>> children_;
 };

@@ -88,7 +88,10 @@ struct LoopProbe::Breakpoints {
     }
     if (poll_functions.empty() || iteration_count == 0) return false;
     for (const FileDescriptor& event : function_events) {
-      if (read_hit_count(event) > 0) counts.poll_function = poll_functions.front().first;
+      if (const std::string_view name = poll_functions.front().first; read_hit_count(event) > 0) {
+        has_clock_call |= name.empty();
+        if (!name.empty()) counts.poll_function = name;
+      }
       poll_functions.erase(poll_functions.begin());
     }
     if (!counts.poll_function.empty()) poll_functions.clear();
@@ -98,7 +101,8 @@ struct LoopProbe::Breakpoints {
   std::mutex mutex;
   ProbeRequest request;
   std::vector<FileDescriptor> events;  // At `request.address`, and then at the functions.
-  Functions poll_functions;            // That the loop may still turn out to call.
+  Functions poll_functions;  // That the loop may still turn out to call. The call of a clock has no name.
+  bool has_clock_call = false;
   LoopCounts counts;
   // It precedes `events`, which take all debug registers.
   std::optional<RegisterSampler> register_sampler;
@@ -108,8 +112,11 @@ struct LoopProbe::Breakpoints {
 LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id,
                                     const std::optional<ProbeRequest>& request) {
   const bool starts_sampler = request && request->needs_registers && !std::exchange(needs_registers_, true);
-  const bool is_new =
-      request && !counts_.is_refused && (!breakpoints_ || request->kind > kind_ || starts_sampler);
+  const bool has_new_calls =
+      request && clock_call_addresses_.empty() && !request->clock_call_addresses.empty();
+  if (has_new_calls) clock_call_addresses_ = request->clock_call_addresses;
+  const bool is_new = request && !counts_.is_refused &&
+                      (!breakpoints_ || request->kind > kind_ || starts_sampler || has_new_calls);
   if (is_new) {
     kind_ = request->kind;
     counts_ = {};
@@ -134,6 +141,8 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
         kind_ == Kind::kPossiblePoller
             ? find_functions(address_space, communication::is_mpi_library, kPollNames)
             : Functions();
+    for (const uint64_t address : clock_call_addresses_)
+      breakpoints.poll_functions.emplace(breakpoints.poll_functions.begin(), "", address);
   }
   if (is_new && starts_sampler && breakpoints.request.address != 0) {
     breakpoints.events.clear();
@@ -148,6 +157,8 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
   if (is_new || was_sampling || (!breakpoints.counts.is_refused && breakpoints.read_counts()))
     breakpoints.set_next(address_space, thread_id);
   if (breakpoints.counts.iteration_count >= counts_.iteration_count) counts_ = breakpoints.counts;
+  counts_.has_returned = kind_ == Kind::kCall && counts_.iteration_count > 0;
+  counts_.has_clock_call = breakpoints.has_clock_call;
   counts_.register_change = breakpoints.register_change;
   return counts_;
 }

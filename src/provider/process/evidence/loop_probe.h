@@ -20,6 +20,8 @@ struct LoopCounts {
   uint64_t clock_read_count = 0;
   std::string_view poll_function;  // An MPI function that the loop has called to test for a message.
   RegisterChange register_change = RegisterChange::kPending;  // After a request with `needs_registers`.
+  bool has_returned = false;                                  // From the call of a request of the kind kCall.
+  bool has_clock_call = false;  // It has executed one of `clock_call_addresses`.
 };
 
 struct ProbeRequest {
@@ -29,6 +31,7 @@ struct ProbeRequest {
   uint64_t address =
       0;  // Of an instruction that runs once in each iteration, such as a call's return address.
   bool needs_registers = false;
+  std::vector<uint64_t> clock_call_addresses;  // Of the program's own calls of a clock.
 };
 
 class LoopProbe {
@@ -43,6 +46,7 @@ class LoopProbe {
   std::shared_ptr<Breakpoints> breakpoints_;
   ProbeRequest::Kind kind_ = ProbeRequest::Kind::kCall;
   bool needs_registers_ = false;
+  std::vector<uint64_t> clock_call_addresses_;
   LoopCounts counts_;
 };
 

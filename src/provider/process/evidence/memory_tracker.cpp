@@ -169,7 +169,7 @@ uint64_t MemoryVerifier::digest_block(RemoteMemory& memory, const MemoryBlock& b
     // Zeros must equal untouched memory, because khugepaged populates it without an action of the process.
     if (std::ranges::all_of(std::span(words).last((end - start) / sizeof(uint64_t)), std::logical_not()))
       continue;
-    sum += digester_ ? digester_->digest_range(words) : digest_values(std::span(words)) * (start | 1);
+    sum += digester_ ? digester_->digest_range(words, start) : digest_values(std::span(words)) * (start | 1);
   }
   return sum;
 }
@@ -225,7 +225,7 @@ std::vector<StateWord> MemoryVerifier::read_volatile_words(RemoteMemory& memory)
     std::vector<uint64_t> buffer = read_resident_words(memory, block.start - prefix_bytes, block.end);
     const std::span values = std::span(buffer).subspan(prefix_bytes / sizeof(uint64_t));
     // An interpreter's small objects move between its pools, so only the sum of their digests recurs.
-    if (const uint64_t digest = digester_ ? digester_->digest_range(buffer) : 0;
+    if (const uint64_t digest = digester_ ? digester_->digest_range(buffer, block.start) : 0;
         digester_ && (digest != digest_values(values) || words.size() > kMaxVolatileWordCount)) {
       words.front().value += digest;
       continue;

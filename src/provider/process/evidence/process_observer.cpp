@@ -149,8 +149,10 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     has_new_thread_ |= round_count_ > 0 && !threads_.contains(thread_id);
     ObservedThread& observed = threads_[thread_id];
     observed.pending_counters = read_thread_counters(process, thread_id, may_have_timer);
-    observed.pending_counters.loop =
-        observed.probe.update_counts(*address_space, thread_id, observed.tracker.make_probe_request());
+    auto request = observed.tracker.make_probe_request();
+    if (request && observed.clock_reads && observed.tracker.has_unattributed_clock_reads())
+      request->clock_call_addresses = observed.clock_reads->call_addresses;
+    observed.pending_counters.loop = observed.probe.update_counts(*address_space, thread_id, request);
   }
   auto samples = sampler.sample_threads(verifier_.get(), queries.get_times().deadline);
   if (!samples) {
@@ -163,9 +165,10 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   for (ThreadSample& sample : *samples) {
     name_frames(sample, queries);
     ObservedThread& observed = threads_[sample.thread_id];
-    if (!observed.can_reach_clock_read.has_value() && observed.tracker.needs_memory_verification())
-      observed.can_reach_clock_read = can_reach_clock_read(*address_space, sample);
-    observed.pending_counters.can_reach_clock_read = observed.can_reach_clock_read.value_or(false);
+    if (!observed.clock_reads && observed.tracker.needs_memory_verification())
+      observed.clock_reads = find_clock_reads(*address_space, sample);
+    observed.pending_counters.can_reach_clock_read =
+        observed.clock_reads && observed.clock_reads->has_uncounted_read;
     observed.pending_samples.push_back(std::move(sample));
   }
   std::erase_if(threads_, [](const auto& entry) { return entry.second.pending_samples.empty(); });
@@ -184,6 +187,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   if (pages_) pages_->add_round(memory);
   if (!pages_ && has_run) pages_.emplace(memory, list_writable_memory(process, thread_memory_));
   sockets_ = list_descriptors(main_thread_id_);
+  if (verifier_) descriptor_state_.add_round(sockets_);
   std::erase_if(sockets_, [](const auto& entry) { return !entry.first.starts_with("socket:"); });
   return {};
 }
@@ -256,6 +260,12 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   evidence::Thread thread = observed.tracker.describe_thread(is_only_writer);
   if (verifier_ && verifier_->has_overflowed() && observed.tracker.needs_memory_verification())
     thread.memory_change = MemoryChange::kOther;
+  if (thread.activity != Activity::kIdle && observed.tracker.needs_memory_verification()) {
+    thread.may_have_deadline |= descriptor_state_.has_armed_timer();
+    // /proc/PID/io counts neither `splice` nor `send` and `recv`.
+    if (descriptor_state_.has_advanced() || (socket_traffic_ == Volume::kBulk && is_only_writer))
+      thread.moved_data = std::max(thread.moved_data, Volume::kLittle);
+  }
   thread.may_await_shared_memory = observed.may_await_shared_memory;
   if (!pages_) return thread;
   if (thread.is_busy &&

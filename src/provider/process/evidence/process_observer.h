@@ -2,6 +2,8 @@
 #pragma once
 
 #include "base/common/memory_budget.h"
+#include "provider/process/evidence/clock_scan.h"
+#include "provider/process/evidence/descriptor_state.h"
 #include "provider/process/evidence/exited_work.h"
 #include "provider/process/evidence/socket_timeout.h"
 #include "provider/process/evidence/thread_sampler.h"
@@ -26,7 +28,7 @@ class ProcessObserver {
     SocketTimeoutReader socket_timeouts;
     std::vector<ThreadSample> pending_samples;
     ThreadCounters pending_counters;
-    std::optional<bool> can_reach_clock_read;  // Empty until its loop needs a proof.
+    std::optional<ClockReads> clock_reads;  // Empty until its loop needs a proof.
     bool may_await_shared_memory = false;
   };
 
@@ -53,6 +55,7 @@ class ProcessObserver {
   uint32_t round_count_ = 0;
   TimePoint first_round_time_;
   DescriptorTable sockets_;
+  DescriptorStateTracker descriptor_state_;  // From the rounds with `verifier_`.
   uint64_t min_socket_byte_count_ = UINT64_MAX;
   evidence::Volume socket_traffic_ = evidence::Volume::kNone;
   bool exceeds_heartbeat_rate_ = false;  // On its sockets.

@@ -78,10 +78,9 @@ std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t progr
   return std::ranges::any_of(frames, is_callback) ? std::nullopt : call;
 }
 
-// Whether the timeout of the sample's communication call only guards against a hang. The program can handle
-// the expiry of a call that it has made itself, except in Gloo, which then closes all its connections.
+// Whether a long timeout of the sample's communication call only guards against a hang. The program can
+// handle the expiry of a call that it has made itself, except in Gloo, which then closes all its connections.
 bool is_guard_timeout(const ThreadSample& sample) {
-  if (sample.wait.timeout_ms <= kMaxCallTimeoutMs) return false;
   const auto caller =
       std::ranges::find_if(sample.frames.rbegin(), sample.frames.rend(), &FrameSample::is_interpreted);
   return (caller != sample.frames.rend() && caller->origin == CodeOrigin::kInstalled) ||
@@ -240,9 +239,9 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
                                  counters.read_byte_count == counters_.read_byte_count &&
                                  counters.written_byte_count == counters_.written_byte_count &&
                                  (wait.kind != WaitKind::kSocket || wait.byte_count == 0);
-  // A signal restarts the call, which only a socket's own calls do not count.
+  // A signal restarts the call, which only `open` and a socket's own calls do not count.
   const bool may_have_no_data =
-      counters.transfer_call_count != counters_.transfer_call_count ||
+      counters.transfer_call_count != counters_.transfer_call_count || wait.system_call.starts_with("open") ||
       (counters.may_have_timer && wait.kind == WaitKind::kSocket) ||
       (counters.is_throttled && counters.storage_byte_count == counters_.storage_byte_count);
   if (is_transfer && evidence::Wait(wait) == last_wait_) {
@@ -301,8 +300,12 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     const WaitKind kind = thread.wait.kind;
     if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock)
       thread.wait = {};
-    if (!is_poll && sample.wait.timeout_ms > kMaxPollingSleepMs && !is_guard_timeout(sample))
+    if (!is_poll && sample.wait.timeout_ms > kMaxPollingSleepMs &&
+        (sample.wait.timeout_ms <= kMaxCallTimeoutMs || !is_guard_timeout(sample)))
       thread.wait.timeout_ms = sample.wait.timeout_ms;
+    // Unlike MPI's calls, PyTorch's have a timeout, which the sleep between two attempts does not show.
+    has_unknown_call_timeout_ |=
+        kind == WaitKind::kSleep && call->name.starts_with("c10d::") && !is_guard_timeout(sample);
   }
 
   const size_t own_frame_count =
@@ -371,7 +374,8 @@ Change ThreadTracker::get_change(const StateHistory& history) const {
 
 bool ThreadTracker::may_have_deadline() const {
   const LoopCounts& loop = counters_.loop;
-  if (counters_.can_reach_clock_read || counters_.may_have_cpu_timer || (has_read_clock_ && is_busy()))
+  if (counters_.can_reach_clock_read || loop.has_clock_call || counters_.may_have_cpu_timer ||
+      (has_read_clock_ && is_busy()))
     return true;
   if (loop.is_refused) return has_read_clock_ || mostly_sleeps();
   // These waits read the clock themselves, and so does a polled library in some of its calls.
@@ -380,7 +384,8 @@ bool ThreadTracker::may_have_deadline() const {
   };
   double reads_per_iteration = shown_thread_.wait.timeout_ms && is_interpreting_ ? 1.05 : 0;
   if (std::ranges::any_of(shown_thread_.frames, is_timed_condition)) reads_per_iteration = 2.05;
-  if (has_polled()) reads_per_iteration += 0.75;
+  // An interpreter's calls of a clock have no breakpoints, so any read may be the program's.
+  if (has_polled() && !evidence::is_python_frame(shown_thread_.location)) reads_per_iteration += 0.75;
   return static_cast<double>(loop.clock_read_count) >
          reads_per_iteration * static_cast<double>(loop.iteration_count);
 }
@@ -397,7 +402,8 @@ Activity ThreadTracker::classify_activity(bool is_alone) const {
   if (!has_run() && !has_other_position_) return Activity::kIdle;
   const Change change = get_recent_change(frame_history_);
   if (blocking_call_count_ > 0 && has_other_position_)
-    return change <= Change::kClocks ? Activity::kChanges : Activity::kAdvances;
+    return change <= Change::kClocks && !counters_.loop.has_returned ? Activity::kChanges
+                                                                     : Activity::kAdvances;
   if (is_in_call() && counters_.loop.iteration_count > 0) return Activity::kAdvances;
   // Only an event ends such a wait, so a counter around it counts events and not retries.
   const bool awaits_event = is_in_call() || (!is_busy() && !shown_thread_.wait.system_call.empty() &&
@@ -420,17 +426,23 @@ bool ThreadTracker::needs_memory_verification() const {
   const Activity activity = classify_activity(true);
   // Without a breakpoint, only the memory tells one call from a loop of equal calls.
   const bool may_repeat_call = activity == Activity::kIdle && is_in_call() && counters_.loop.is_refused;
+  // The standard library keeps each new deadline on the heap, so only the frames can be compared for a
+  // package that does no more than check its peer every few seconds.
+  const WaitKind kind = shown_thread_.wait.kind;
+  const bool only_checks_peer = (kind == WaitKind::kPipe || kind == WaitKind::kSocket) &&
+                                shown_thread_.wait.timeout_ms > kMaxPollingSleepMs && !has_used_cpu_;
   const bool renews_wait =
       activity == Activity::kIdle && is_in_library_wait_ && mostly_sleeps() && has_run() && !is_in_call();
   return !shown_thread_.location.empty() &&
          (activity == Activity::kRepeats || (activity == Activity::kChanges && is_polling()) ||
-          may_repeat_call || renews_wait);
+          may_repeat_call || (renews_wait && !only_checks_peer));
 }
 
 std::optional<ProbeRequest> ThreadTracker::make_probe_request() const {
   using Kind = ProbeRequest::Kind;
   if (!has_run() || stopped_count_ > 0 || shown_thread_.location.empty()) return std::nullopt;
-  if (is_in_call()) return ProbeRequest{Kind::kCall, return_address_};
+  if (is_in_call() || (blocking_call_count_ > 0 && has_other_position_ && !has_polled()))
+    return ProbeRequest{Kind::kCall, return_address_};
   const bool may_poll = !has_polled() && shown_thread_.index == 0 &&
                         shown_thread_.wait.kind == WaitKind::kSleep &&
                         shown_thread_.wait.timeout_ms <= kMaxPollingSleepMs;
@@ -490,6 +502,7 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   thread.may_have_deadline =
       is_interruptible && (counters_.may_have_timer || last_wait_.has_unknown_timeout ||
                            last_wait_.socket_option || (has_guessed_wait_ && !has_run()));
+  thread.may_have_deadline |= has_unknown_call_timeout_;
   // A mutex that its owner locks again can serve as a semaphore, which the handler of a timer unlocks.
   thread.may_have_deadline |= counters_.may_have_timer && kind == WaitKind::kMutex &&
                               thread.wait.peer == evidence::Peer{evidence::Peer::Kind::kThread, thread.index};

@@ -86,6 +86,10 @@ class ThreadTracker {
   std::optional<ProbeRequest> make_probe_request() const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool is_spinning_in_call() const { return is_in_call() && running_count_ > 0; }
+  // Whether it polls and reads a clock, which both the program and the library may do.
+  bool has_unattributed_clock_reads() const {
+    return has_polled() && counters_.loop.clock_read_count > 0 && !may_have_deadline();
+  }
   bool is_spinning_in_loop() const {
     return !is_in_call() && !has_polled() && !mostly_sleeps() && needs_memory_verification();
   }
@@ -163,6 +167,7 @@ class ThreadTracker {
   bool is_interpreting_ = false;  // In its last sample.
   bool has_used_cpu_ = false;     // In one round, more than its stops cost.
   bool has_read_clock_ = false;
+  bool has_unknown_call_timeout_ = false;
   bool has_guessed_wait_ = false;
   bool has_counter_ = false;  // Beside the index of its inner loop.
   bool has_unknown_registers_ = false;
