@@ -17,7 +17,7 @@ constexpr Duration kPassCheckDelay = std::chrono::milliseconds(3);
 constexpr size_t kMaxCallsPerDevice = 256;
 
 tl::unexpected<Error> make_device_busy_error() {
-  return make_error(kNotStartedCode, "waited for other writes to its file system until the deadline");
+  return make_error(kNotStartedCode, "waited for other calls on its file system until the deadline");
 }
 
 tl::unexpected<Error> make_not_started_error() {

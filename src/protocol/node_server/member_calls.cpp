@@ -22,7 +22,7 @@ uint64_t MemberCalls::get_ordering_key(size_t index) const {
 // The buffers of reads limit their number.
 uint64_t MemberCalls::get_device_id(size_t index) const {
   if (!std::holds_alternative<WriteRequest>(access_)) return 0;
-  return (*members_)[index]->get_version().value_or(FileVersion()).device_id;
+  return (*members_)[index]->get_device_id();
 }
 
 Result<Bytes> MemberCalls::run_call(size_t index, Blocking blocking) {

@@ -14,6 +14,8 @@ class PinCalls final : public CallBatch {
 
   size_t get_count() const override { return members_->size(); }
   uint64_t get_ordering_key(size_t index) const override;
+  // Lookups have their own limit, so that none waits for a write.
+  uint64_t get_device_id(size_t index) const override { return -(*members_)[index]->get_device_id(); }
   Result<Bytes> run_call(size_t index, Blocking blocking) override;
 
   // Returns one entry for each member. That of a failed lookup returns its error from every call.

@@ -63,6 +63,8 @@ class Entry {
   virtual std::optional<uint64_t> get_size() const { return std::nullopt; }
   // As get_size. Empty also for a file that has yet to be created.
   virtual std::optional<FileVersion> get_version() const { return std::nullopt; }
+  // Identifies the file system of an exported entry on this node, also before its creation. Otherwise 0.
+  virtual uint64_t get_device_id() const { return 0; }
   // Whether this is a file of a process that keeps nothing between calls, so that several opens can share it.
   virtual bool is_shareable() const { return false; }
 

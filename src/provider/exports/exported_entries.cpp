@@ -25,6 +25,11 @@ struct TreeSettings {
   bool is_followed() const { return make_file == make_followed_file; }
 };
 
+uint64_t find_device_id(const Location& location) {
+  if (location.inode) return location.inode->get_status().st_dev;
+  return location.parent ? find_device_id(*location.parent) : 0;
+}
+
 // A link that is not followed. It is an entry, so that a group names it as a failed member.
 class RefusedLink final : public Entry {
  public:
@@ -50,6 +55,7 @@ class ExportedDirectory final : public Entry {
   ExportedDirectory(TreeSettings settings, LocationPointer location)
       : settings_(std::move(settings)), location_(std::move(location)) {}
 
+  uint64_t get_device_id() const override { return find_device_id(*location_); }
   Attributes get_attributes() const override { return {FileType::kDirectory, settings_.is_writable}; }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
@@ -191,6 +197,8 @@ class ExportsDirectory final : public Directory {
 };
 
 }  // namespace
+
+uint64_t ExportedEntry::get_device_id() const { return lookup_.target ? find_device_id(*lookup_.target) : 0; }
 
 uint64_t ExportedEntry::get_ordering_key() const {
   constexpr uint64_t kFileKeyBit = uint64_t{1} << 63;  // Keeps these keys apart from those of processes.

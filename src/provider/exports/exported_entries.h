@@ -30,6 +30,7 @@ class ExportedEntry : public Entry {
   Attributes get_attributes() const override { return {FileType::kFile, lookup_.is_writable}; }
   // Depends on the file's directory and name, because a replacement changes its inode.
   uint64_t get_ordering_key() const override;
+  uint64_t get_device_id() const override;
 
  protected:
   const FileLookup& get_lookup() const { return lookup_; }

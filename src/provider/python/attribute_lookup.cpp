@@ -58,9 +58,9 @@ bool has_visible_storage(ObjectReader& reader, const TypeInfo& type) {
   const auto is_usual = [&](uint64_t base) { return read_lookup(base) == read_lookup(classes.back()); };
   // `__getattr__` replaces the slot too, but is called only after the usual lookup has failed.
   const auto has_only_fallback = [&] {
-    return find_class_attribute(reader, type.address, "__getattribute__") == 0 &&
-           std::ranges::all_of(classes,
-                               [&](uint64_t base) { return !is_built_in(reader, base) || is_usual(base); });
+    return std::ranges::all_of(classes, [&](uint64_t base) {
+      return is_built_in(reader, base) ? is_usual(base) : find_class_attribute(reader, base, "__getattribute__") == 0;
+    });
   };
   return !classes.empty() && (is_usual(type.address) || has_only_fallback()) &&
          (reader.read_value<int64_t>(type.address + layout.type_dict_offset) >= 0 ||

@@ -23,6 +23,16 @@ bool has_discarded_section(Dwarf_Die scope, int depth = 0) {
          });
 }
 
+bool is_symbol_of(std::string_view symbol, Dwarf_Die storage) {
+  // Optimizations and versions append suffixes.
+  const auto get_stem = [](std::string_view text) { return text.substr(0, text.find_first_of(".@")); };
+  if (get_stem(symbol) == get_stem(get_linkage_name(storage))) return true;
+  // A static variable of C++ or Fortran may lack its linkage name.
+  const std::string_view name = find_string(storage, DW_AT_name);
+  if (symbol.starts_with("_Z")) return symbol.find(fmt::format("{}{}", name.size(), name)) != std::string_view::npos;
+  return is_fortran(storage) && symbol.find(name) != std::string_view::npos;
+}
+
 }  // namespace
 
 bool is_gold_symbol_section(const ElfFile& file, const Section& section) {
@@ -30,7 +40,7 @@ bool is_gold_symbol_section(const ElfFile& file, const Section& section) {
          std::ranges::count(file.get_sections(), ".note.gnu.gold-version", &Section::name) != 0;
 }
 
-bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry) {
+bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die storage) {
   const std::span<const char> symbols = file.find_section(".symtab");
   const std::span<const char> strings = file.find_section(".strtab");
   const VariableLocation location = read_location(entry, nullptr, 0);
@@ -38,8 +48,6 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry) {
   if (symbols.empty() || location.kind != VariableLocation::Kind::kAddress || operations.empty() ||
       operations.front().atom != DW_OP_addr)
     return false;
-  const auto blocks = list_named_scopes(entry, [](int tag) { return tag == DW_TAG_common_block; });
-  const Dwarf_Die storage = blocks.empty() ? entry : blocks.back();
   bool has_local_symbols = false;
   bool has_other_symbol = false;
   Elf64_Sym symbol{};
@@ -51,9 +59,7 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry) {
       continue;
     const auto rest = strings.subspan(symbol.st_name);
     const std::string_view name(rest.begin(), std::ranges::find(rest, '\0'));
-    for (const std::string_view part : {find_string(storage, DW_AT_name), get_linkage_name(storage)}) {
-      if (name.find(part) != std::string_view::npos) return false;
-    }
+    if (is_symbol_of(name, storage)) return false;
     has_other_symbol = true;
   }
   Dwarf_Die unit;

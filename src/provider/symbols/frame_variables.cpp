@@ -1,5 +1,6 @@
 #include "provider/symbols/frame_variables.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <dwarf.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
+#include "provider/symbols/queried_rules.h"
 #include "provider/symbols/variable_tables.h"
 #include "provider/symbols/variable_value.h"
 
@@ -43,6 +45,28 @@ void add_pushed_size(VariableLocation& location, int64_t pushed_size) {
   if (base.atom == DW_OP_breg0 + int{unwind::kStackPointer}) base.number += pushed_size;
 }
 
+// Returns the state after the instruction that follows the first realignment from `address` on, which allocates
+// the frame. The frame pointer is set shortly before.
+std::optional<unwind::StackState> find_realigned_state(unwind::CodeMap& code_map, const unwind::LoadedFilePointer& file, uint64_t entry, uint64_t address) {
+  constexpr uint64_t kMaxPrologueBytes = 40;
+  constexpr int64_t kProbeIntervalBytes = 4096;
+  while (true) {
+    const auto rules = code_map.find_rules(file, file->load_bias + address);
+    if (!rules->compiled || rules->row_end <= address) return std::nullopt;
+    if (rules->compiled->base_register != unwind::kStackPointer) break;
+    address = rules->row_end;
+  }
+  std::optional<int64_t> aligned_height;
+  for (uint64_t offset = 0; offset < kMaxPrologueBytes; ++offset) {
+    const auto state = code_map.find_path(file->load_bias + entry, file->load_bias + address + offset).state;
+    if (!state || state->alignment_slack == 0) continue;
+    if (!aligned_height) aligned_height = state->height;
+    // Stack probes allocate a large frame in several steps.
+    if (state->height != *aligned_height) return state->height - *aligned_height == kProbeIntervalBytes ? std::nullopt : state;
+  }
+  return std::nullopt;
+}
+
 // The rules of a realigned frame use the frame pointer, so only the code shows how the stack pointer moves.
 void correct_realigned_base(unwind::CodeMap& code_map, const unwind::Frame& frame,
                             VariableLocation& location) {
@@ -50,19 +74,26 @@ void correct_realigned_base(unwind::CodeMap& code_map, const unwind::Frame& fram
       !frame.function_start)
     return;
   const uint64_t bias = frame.file->load_bias;
-  const auto body = code_map.find_path(bias + *frame.function_start, bias + location.body_address).state;
+  auto body = code_map.find_path(bias + *frame.function_start, bias + location.body_address).state;
   const auto current = code_map.find_path(bias + *frame.function_start, bias + frame.address).state;
-  if (!body || !current || body->is_dynamic || current->is_dynamic || body->alignment_slack == 0) return;
+  if (!body || !current || body->is_dynamic || current->is_dynamic) return;
+  if (body->alignment_slack == 0) {
+    if (current->alignment_slack == 0) return;
+    body = find_realigned_state(code_map, frame.file, *frame.function_start, location.body_address);
+  }
   add_pushed_size(location,
-                  current->alignment_slack == body->alignment_slack ? current->height - body->height : -1);
+                  body && current->alignment_slack == body->alignment_slack ? current->height - body->height : -1);
 }
 
 // Compilers ignore that the stack pointer moves for the arguments of a call, and that an epilogue removes the
 // frame.
-void correct_frame_base(unwind::CodeMap& code_map, const unwind::Frame& frame, VariableLocation& location) {
+void correct_frame_base(unwind::CodeMap& code_map, QueriedRules& file_rules, const unwind::Frame& frame, VariableLocation& location) {
   if (location.body_address == 0 || location.expression.operations.empty()) return;
-  const auto body_rules = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address);
   const auto rules = code_map.find_rules(frame.file, frame.file->load_bias + frame.address);
+  if (!rules->is_defined()) return;
+  code_map.set_file_rule_source(&file_rules);
+  const absl::Cleanup reset_source = [&code_map] { code_map.set_file_rule_source(nullptr); };
+  const auto body_rules = code_map.find_rules(frame.file, frame.file->load_bias + location.body_address);
   // GCC stores the address of a realigned frame in that frame, and loads it in the epilogue.
   if (body_rules->frame_address.size() > 1 && rules->frame_address.size() == 1)
     location.kind = VariableLocation::Kind::kUnsupported;
@@ -97,6 +128,7 @@ std::string format_frame_variables(const InterpretedVariables& interpreted,
   const auto mark = std::ranges::find(frames, kInferredCallersFrame, &unwind::Frame::text);
   const auto first_proven = mark == frames.end() ? frames.begin() : mark + 1;
   const unwind::Registers no_registers;
+  QueriedRules file_rules(queries);
   std::set<std::string_view> unread_files;
   std::string text = interpreted.text;
   bool has_omissions = interpreted.has_omissions;
@@ -117,7 +149,7 @@ std::string format_frame_variables(const InterpretedVariables& interpreted,
          has_frame_address ? std::optional(frame->frame_address) : std::nullopt},
         frame + 1 == frames.end() ? vector_registers : std::span<const uint64_t>()};
     for (Variable& variable : variables.value_or(std::vector<Variable>())) {
-      correct_frame_base(code_map, *frame, variable.location);
+      correct_frame_base(code_map, file_rules, *frame, variable.location);
       binder.bind_location(*frame->file, variable.location);
       append_line(variable.name, format_value(variable, context));
     }

@@ -22,11 +22,10 @@ uint64_t compute_key(std::string_view name) {
   return compute_digest(absl::AsciiStrToLower(std::string(name))).low;
 }
 
-// Returns the linker's name for the storage of `entry`, or an empty string for a static variable.
-std::string_view find_symbol_name(Dwarf_Die entry) {
-  const auto blocks = list_named_scopes(entry, [](int tag) { return tag == DW_TAG_common_block; });
-  if (blocks.empty() && dwarf_hasattr_integrate(&entry, DW_AT_external) == 0) return {};
-  return get_linkage_name(blocks.empty() ? entry : blocks.back());
+// Returns the linker's name for a variable or COMMON block, or an empty string for a static variable.
+std::string_view find_symbol_name(Dwarf_Die storage) {
+  if (dwarf_tag(&storage) != DW_TAG_common_block && dwarf_hasattr_integrate(&storage, DW_AT_external) == 0) return {};
+  return get_linkage_name(storage);
 }
 
 // Returns the symbol of an external variable of C or C++ with the qualified name of `entry`.
@@ -133,7 +132,7 @@ class GlobalSearch {
   void add_variable(Dwarf_Die entry, Names member_names) {
     add_members(
         {entry, index_.locate_variable(entry)}, member_names,
-        {.symbol = std::string(find_symbol_name(entry)), .hiding_symbol = make_external_symbol(entry)});
+        {.symbol = std::string(find_symbol_name(index_.find_storage(entry))), .hiding_symbol = make_external_symbol(entry)});
   }
 
   void add_static_member(Dwarf_Die member, Names member_names) {
@@ -194,8 +193,13 @@ GlobalIndex::GlobalIndex(const DwarfFile* file) : file_(file) {
   }
 }
 
+Dwarf_Die GlobalIndex::find_storage(Dwarf_Die entry) const {
+  const auto block = common_blocks_.find(entry.addr);
+  return block == common_blocks_.end() ? entry : block->second;
+}
+
 VariableLocation GlobalIndex::locate_variable(Dwarf_Die entry) const {
-  return is_discarded_variable(*file_, entry) ? VariableLocation() : read_location(entry, nullptr, 0);
+  return is_discarded_variable(*file_, entry, find_storage(entry)) ? VariableLocation() : read_location(entry, nullptr, 0);
 }
 
 std::vector<Dwarf_Die> GlobalIndex::find_candidates(std::string_view name) const {
@@ -212,6 +216,7 @@ void GlobalIndex::add_scope(Dwarf_Die scope, bool has_common_blocks, int depth) 
     const int tag = dwarf_tag(&child);
     if (tag == DW_TAG_variable && is_variable(child) && dwarf_tag(&scope) != DW_TAG_subprogram) {
       entries_.emplace_back(compute_key(find_string(child, DW_AT_name)), child);
+      if (dwarf_tag(&scope) == DW_TAG_common_block) common_blocks_.emplace(child.addr, scope);
     }
     const bool has_globals = tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_common_block ||
                              (tag == DW_TAG_subprogram && has_common_blocks);

@@ -13,6 +13,8 @@ class GlobalIndex {
   // `file` may be null.
   explicit GlobalIndex(const DwarfFile* file);
 
+  // Returns the COMMON block of the variable `entry`, or else `entry`.
+  Dwarf_Die find_storage(Dwarf_Die entry) const;
   VariableLocation locate_variable(Dwarf_Die entry) const;
   std::vector<Dwarf_Die> find_candidates(std::string_view name) const;
   // A constant member of a class may have only its declaration, which is not indexed.
@@ -23,6 +25,7 @@ class GlobalIndex {
 
   const DwarfFile* file_;
   std::vector<std::pair<uint64_t, Dwarf_Die>> entries_;
+  std::map<const void*, Dwarf_Die> common_blocks_;  // By variable. libdw does not list them as scopes.
   std::vector<Dwarf_Die> cpp_units_;
 };
 

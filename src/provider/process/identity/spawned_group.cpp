@@ -12,7 +12,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr uint64_t kMaxDataBytes = 16 << 20;
-const re2::LazyRE2 kLibraryName{R"(libmpi(ch)?\.so.*)"};
+const re2::LazyRE2 kLibraryName{R"(libmpi(ch|_abi)?\.so.*)"};
 // The key-value space of a group is named after the PID of mpiexec and the group's number.
 const re2::LazyRE2 kSpaceName{R"(^kvs_\d+_(\d+)_\d+_)"};
 
