@@ -35,7 +35,7 @@ constexpr size_t kMaxIdleBufferBytes = size_t{2} << 20;
 
 constexpr Duration kBlockedExitTimeout = std::chrono::milliseconds(200);
 
-// The start of a larger file has its build ID.
+// Of a file with a build ID.
 constexpr size_t kMaxDigestedBytes = 64 << 10;
 
 PluginBuild read_build(const std::string& path) {
@@ -45,7 +45,10 @@ PluginBuild read_build(const std::string& path) {
   if (size <= 0) return {};
   Elf64_Ehdr header{};
   bytes.copy(reinterpret_cast<char*>(&header), sizeof header);
-  return {compute_digest(std::string_view(bytes).substr(0, size)).low, header.e_machine};
+  bytes.resize(size);
+  constexpr std::string_view kBuildIdNote("\3\0\0\0GNU\0", 8);  // Its type and name.
+  if (bytes.find(kBuildIdNote) == std::string::npos) bytes = read_file(path).value_or(bytes);
+  return {compute_digest(bytes).low, header.e_machine};
 }
 
 // Answers requests until the daemon closes `socket`. SIGALRM ends a plug-in that exceeds its time.

@@ -432,10 +432,17 @@ Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path&
     append_runs(missing, *expected);
   }
   // No selector implies a rank that the path names literally.
-  for (const auto& [cause, affected] : absent_ranks_) {
-    if (has_scope(is_job)) break;
-    append_runs(missing, NameTable(excluded_).find_missing(members.find_missing(affected.names)));
+  if (absent_ranks_.empty() || has_scope(is_job)) return missing;
+  std::vector<NameRun> present_runs = excluded_;
+  for (const NameRun& run : claimed_ranks_) {
+    for (uint32_t index = 0; index < run.count; ++index) {
+      if (const std::string claim = get_name(run, index); claim.size() > 2)
+        append_name(present_runs, claim.substr(1, claim.size() - 2));
+    }
   }
+  const NameTable present_names(std::move(present_runs));
+  for (const auto& [cause, affected] : absent_ranks_)
+    append_runs(missing, present_names.find_missing(members.find_missing(affected.names)));
   return missing;
 }
 

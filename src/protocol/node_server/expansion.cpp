@@ -84,7 +84,8 @@ class PathWalker {
       auto child = find_child(*entry, component.text, depth);
       if (!child && selector_index_ == 0) return ignore_absence(child.error());
       if (!child)
-        return *job ? add_missing_rank(**job, depth, child.error()) : add_failed_lookup(child.error());
+        return *job ? add_missing_rank(*entry, **job, depth, child.error())
+                    : add_failed_lookup(child.error());
       if (*job) add_claim(depth, prefix_);
       parent = std::exchange(entry, std::move(*child));
     }
@@ -92,18 +93,19 @@ class PathWalker {
   }
 
   // For a literal rank of a selected job. The front end ignores the absence if another node has the rank.
-  Status add_missing_rank(const JobRanks& job, size_t depth, const Error& error) {
+  Status add_missing_rank(Entry& directory, const JobRanks& job, size_t depth, const Error& error) {
     if (is_merged_ && error.code == ENOTUNIQ) return {};  // `add_absent_ranks` has recorded it.
+    if (!is_merged_ || !ignore_absence(error)) return ignore_absence(error);
+    const auto ranks = job.size > 0 ? std::vector<DirectoryEntry>() : directory.list_children(blocking_);
+    if (!ranks) return ignore_absence(ranks.error());
     const auto rank = parse_numeric_name(path_.components[depth].text);
-    const bool has_one_match =
-        selector_index_ == path_.get_selector_count() && !has_literal_component(path_, depth + 1, "children");
-    if (is_merged_ && has_one_match && rank < job.size &&
+    if (rank < estimate_job_size(job, *ranks) &&
         std::ranges::count(job.absent_ranks, rank, &AbsentRank::rank) == 0) {
       const Error cause{ESRCH, fmt::format("rank {} of the job was not found", path_.components[depth].text)};
       append_name(expansion_.record.absent_ranks.emplace_back(Absence{.cause = cause}).names,
                   get_match_name());
     }
-    return ignore_absence(error);
+    return {};
   }
 
   Status visit_file(const EntryPointer& entry, Entry& parent, size_t depth) {
@@ -144,10 +146,12 @@ class PathWalker {
   }
 
   // Two claimants of the rank at `depth` can have different children, so the matches need not show the
-  // conflict.
+  // conflict. A claim also cancels the reports of `add_missing_rank`.
   void add_claim(size_t depth, const std::string& prefix) {
-    if (is_merged_ && depth + 2 < path_.components.size() &&
-        (path_.components[depth + 1].matches_name("children") || path_.components.back().is_selector))
+    const bool is_literal_rank = selector_index_ > 0 && !path_.components[depth].is_selector;
+    if (is_merged_ && (is_literal_rank || (depth + 2 < path_.components.size() &&
+                                           (path_.components[depth + 1].matches_name("children") ||
+                                            path_.components.back().is_selector))))
       append_name(expansion_.record.claimed_ranks, '/' + prefix);
   }
 
@@ -181,7 +185,9 @@ class PathWalker {
 
   Status visit_selected(const EntryPointer& directory, const std::optional<JobRanks>& job, size_t depth) {
     const auto children = directory->list_children(blocking_);
-    if (!children) return ignore_absence(children.error());
+    if (!children)
+      return selector_index_ > 0 && !job ? add_failed_lookup(children.error())
+                                         : ignore_absence(children.error());
     MemoryReservation listing_memory(tree_.budget);
     if (Status status = listing_memory.resize(count_listing_bytes(*children)); !status) return status;
     add_scope(job, *children);

@@ -59,7 +59,8 @@ bool has_visible_storage(ObjectReader& reader, const TypeInfo& type) {
   // `__getattr__` replaces the slot too, but is called only after the usual lookup has failed.
   const auto has_only_fallback = [&] {
     return std::ranges::all_of(classes, [&](uint64_t base) {
-      return is_built_in(reader, base) ? is_usual(base) : find_class_attribute(reader, base, "__getattribute__") == 0;
+      return is_built_in(reader, base) ? is_usual(base)
+                                       : find_class_attribute(reader, base, "__getattribute__") == 0;
     });
   };
   return !classes.empty() && (is_usual(type.address) || has_only_fallback()) &&

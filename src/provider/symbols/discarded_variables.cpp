@@ -29,8 +29,10 @@ bool is_symbol_of(std::string_view symbol, Dwarf_Die storage) {
   if (get_stem(symbol) == get_stem(get_linkage_name(storage))) return true;
   // A static variable of C++ or Fortran may lack its linkage name.
   const std::string_view name = find_string(storage, DW_AT_name);
-  if (symbol.starts_with("_Z")) return symbol.find(fmt::format("{}{}", name.size(), name)) != std::string_view::npos;
-  return is_fortran(storage) && symbol.find(name) != std::string_view::npos;
+  if (symbol.starts_with("_Z"))
+    return symbol.find(fmt::format("{}{}", name.size(), name)) != std::string_view::npos;
+  // Clang names a static local of C `FUNCTION.NAME`.
+  return symbol.find(fmt::format("{}{}", is_fortran(storage) ? "" : ".", name)) != std::string_view::npos;
 }
 
 }  // namespace

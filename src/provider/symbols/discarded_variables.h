@@ -7,8 +7,8 @@ namespace tgfs::symbols {
 
 // Whether `is_discarded_variable` needs `section` of `file` in its DwarfFile.
 bool is_gold_symbol_section(const ElfFile& file, const Section& section);
-// Whether the symbol table of `file` contradicts the address of the global variable `entry`. `storage` is its COMMON
-// block, or else `entry`.
+// Whether the symbol table of `file` contradicts the address of the global variable `entry`. `storage` is its
+// COMMON block, or else `entry`.
 bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die storage);
 
 }  // namespace tgfs::symbols

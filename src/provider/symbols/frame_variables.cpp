@@ -45,9 +45,11 @@ void add_pushed_size(VariableLocation& location, int64_t pushed_size) {
   if (base.atom == DW_OP_breg0 + int{unwind::kStackPointer}) base.number += pushed_size;
 }
 
-// Returns the state after the instruction that follows the first realignment from `address` on, which allocates
-// the frame. The frame pointer is set shortly before.
-std::optional<unwind::StackState> find_realigned_state(unwind::CodeMap& code_map, const unwind::LoadedFilePointer& file, uint64_t entry, uint64_t address) {
+// Returns the state after the instruction that follows the first realignment from `address` on, which
+// allocates the frame. The frame pointer is set shortly before.
+std::optional<unwind::StackState> find_realigned_state(unwind::CodeMap& code_map,
+                                                       const unwind::LoadedFilePointer& file, uint64_t entry,
+                                                       uint64_t address) {
   constexpr uint64_t kMaxPrologueBytes = 40;
   constexpr int64_t kProbeIntervalBytes = 4096;
   while (true) {
@@ -62,7 +64,8 @@ std::optional<unwind::StackState> find_realigned_state(unwind::CodeMap& code_map
     if (!state || state->alignment_slack == 0) continue;
     if (!aligned_height) aligned_height = state->height;
     // Stack probes allocate a large frame in several steps.
-    if (state->height != *aligned_height) return state->height - *aligned_height == kProbeIntervalBytes ? std::nullopt : state;
+    if (state->height != *aligned_height)
+      return state->height - *aligned_height == kProbeIntervalBytes ? std::nullopt : state;
   }
   return std::nullopt;
 }
@@ -81,13 +84,15 @@ void correct_realigned_base(unwind::CodeMap& code_map, const unwind::Frame& fram
     if (current->alignment_slack == 0) return;
     body = find_realigned_state(code_map, frame.file, *frame.function_start, location.body_address);
   }
-  add_pushed_size(location,
-                  body && current->alignment_slack == body->alignment_slack ? current->height - body->height : -1);
+  add_pushed_size(location, body && current->alignment_slack == body->alignment_slack
+                                ? current->height - body->height
+                                : -1);
 }
 
 // Compilers ignore that the stack pointer moves for the arguments of a call, and that an epilogue removes the
 // frame.
-void correct_frame_base(unwind::CodeMap& code_map, QueriedRules& file_rules, const unwind::Frame& frame, VariableLocation& location) {
+void correct_frame_base(unwind::CodeMap& code_map, QueriedRules& file_rules, const unwind::Frame& frame,
+                        VariableLocation& location) {
   if (location.body_address == 0 || location.expression.operations.empty()) return;
   const auto rules = code_map.find_rules(frame.file, frame.file->load_bias + frame.address);
   if (!rules->is_defined()) return;

@@ -24,7 +24,8 @@ uint64_t compute_key(std::string_view name) {
 
 // Returns the linker's name for a variable or COMMON block, or an empty string for a static variable.
 std::string_view find_symbol_name(Dwarf_Die storage) {
-  if (dwarf_tag(&storage) != DW_TAG_common_block && dwarf_hasattr_integrate(&storage, DW_AT_external) == 0) return {};
+  if (dwarf_tag(&storage) != DW_TAG_common_block && dwarf_hasattr_integrate(&storage, DW_AT_external) == 0)
+    return {};
   return get_linkage_name(storage);
 }
 
@@ -130,9 +131,9 @@ class GlobalSearch {
 
  private:
   void add_variable(Dwarf_Die entry, Names member_names) {
-    add_members(
-        {entry, index_.locate_variable(entry)}, member_names,
-        {.symbol = std::string(find_symbol_name(index_.find_storage(entry))), .hiding_symbol = make_external_symbol(entry)});
+    add_members({entry, index_.locate_variable(entry)}, member_names,
+                {.symbol = std::string(find_symbol_name(index_.find_storage(entry))),
+                 .hiding_symbol = make_external_symbol(entry)});
   }
 
   void add_static_member(Dwarf_Die member, Names member_names) {
@@ -199,7 +200,8 @@ Dwarf_Die GlobalIndex::find_storage(Dwarf_Die entry) const {
 }
 
 VariableLocation GlobalIndex::locate_variable(Dwarf_Die entry) const {
-  return is_discarded_variable(*file_, entry, find_storage(entry)) ? VariableLocation() : read_location(entry, nullptr, 0);
+  return is_discarded_variable(*file_, entry, find_storage(entry)) ? VariableLocation()
+                                                                   : read_location(entry, nullptr, 0);
 }
 
 std::vector<Dwarf_Die> GlobalIndex::find_candidates(std::string_view name) const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "provider/symbols/debug_units.h"
+#include "provider/symbols/discarded_variables.h"
 #include "provider/symbols/entries.h"
 #include "provider/symbols/global_search.h"
 #include "provider/symbols/variable_entries.h"
@@ -34,8 +35,10 @@ std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
 // function or inlined call that has `inner_scopes` around `address`.
 bool is_declared_later(Dwarf_Die variable, std::span<Dwarf_Die> inner_scopes, const LineRows& rows,
                        uint64_t address) {
+  // With -flto, the declaration is in another unit, whose files have other indexes.
+  const bool has_other_indexes = find_declaration(variable).cu != variable.cu;
   const auto is_later = [&](std::optional<uint64_t> file_index, uint64_t line_number) {
-    return line_number != 0 && find_number(variable, DW_AT_decl_file) == file_index &&
+    return line_number != 0 && (has_other_indexes || find_number(variable, DW_AT_decl_file) == file_index) &&
            find_number(variable, DW_AT_decl_line) > line_number;
   };
   for (Dwarf_Die& scope : inner_scopes) {
@@ -85,6 +88,8 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
       if (name.empty() || name.starts_with("__") || name.find('.') != std::string_view::npos) continue;
       if (variables.size() == kMaxFrameVariableCount) continue;
       Variable variable = describe_variable({entry, read_frame_location(entry, function, parts, address)});
+      if (!is_fortran(entry) && is_discarded_variable(*units.get_file(), entry, entry))
+        variable.location = {};
       variable.name = prefix + std::string(name);
       const std::span outer_variables = std::span(variables).subspan(first_index, outer_count - first_index);
       if (const auto outer = std::ranges::find(outer_variables, variable.name, &Variable::name);

@@ -5,7 +5,7 @@
 . "$CASE_COMMON"
 trigger=1
 options=(-g -fuse-ld=gold -fdata-sections)
-((!trigger)) || options+=(-Wl,--gc-sections)
+((!trigger)) || options+=('-Wl,--gc-sections')
 cat > model.f90 << 'END'
 module ice
   integer :: layers = 4, unused_level = 9
