@@ -21,8 +21,8 @@ struct Timing {
   Duration rejoin_timeout = std::chrono::seconds(8);
   // A daemon whose join through a connected relay is unanswered for this long joins directly. Direct joins
   // delay the front end's other replies, so a short timeout makes a whole launch fall back
-  // (journal/join-handshakes.md).
-  Duration relayed_join_timeout = std::chrono::seconds(15);
+  // (journal/join-handshakes.md). The direct join starts at the next attempt, at most 13.5 s after the first.
+  Duration relayed_join_timeout = std::chrono::seconds(11);
   // A daemon that has reached neither a parent nor the front end for this long exits.
   Duration orphan_timeout = std::chrono::minutes(10);
   // The most links that a daemon opens to bypass relays, besides those to its own children.

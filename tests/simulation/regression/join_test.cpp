@@ -68,10 +68,28 @@ TEST_F(JoinTest, JoinsThroughRelaysOpenNoLinkToTheFrontEnd) {
   cluster_.get_daemon(kFrontEndHost).take_usage();
   start_nodes();
   cluster_.wait_until_healthy(1s);
+  DaemonProcess& front_end = cluster_.get_daemon(kFrontEndHost);
+  EXPECT_EQ(front_end.take_usage().new_link_count, 0);
   cluster_.crash_daemon(kNode0);
   cluster_.start_daemon(kNode0);  // A replacement takes two trips.
   cluster_.wait_until_healthy(1s);
-  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().accepted_link_count, 0);
+  const Usage usage = front_end.take_usage();
+  EXPECT_EQ(usage.accepted_link_count, 0);
+  // The front end confirms the crash. The replacement has the old address, and resets each of these links.
+  EXPECT_LE(usage.new_link_count, 5);
+  cluster_.crash_daemon(kNode0);
+  scheduler_.run_for(5s);
+  front_end.take_usage();
+  cluster_.start_daemon(kNode0);
+  cluster_.wait_until_healthy(1s);
+  EXPECT_EQ(front_end.take_usage().new_link_count, 0);
+}
+
+TEST_F(JoinTest, NodesWhoseJoinsAHungRelayLosesAreUpWithin15Seconds) {
+  cluster_.get_daemon(kUpperRelay).pause();
+  start_nodes();
+  scheduler_.run_for(15s);
+  EXPECT_EQ(count_up_nodes(), 8);
 }
 
 TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "race_fixture.h"
 #include "simulator/fault_injector.h"
 #include "simulator/random_run.h"
@@ -80,6 +82,24 @@ TEST_F(RaceTest, RankThatMovesDuringAnOpenIsAmbiguous) {
   EXPECT_EQ(get_outcomes(recorder_.write_group(recorder_.open_subgroup(group, {}))), "ok=1-3");
   EXPECT_EQ(get_outcomes(recorder_.write_group(recorder_.open_subgroup(group, {.ranks = {0, 3}}))), "ok=1-2");
   EXPECT_TRUE(get_process(0).writes.empty());
+}
+
+TEST_F(RaceTest, RankThatMovedDuringAnOpenIsAMemberWhileItsOldNodeIsMissing) {
+  pause_daemon(kNode1);
+  const Operation& open = recorder_.open_group({});
+  scheduler_.run_for(50ms);
+  model_.spawn_process(1, 0);
+  resume_daemon(kNode1);
+  wait_for_result(open);
+  pause_daemon(kNode0);
+  // A known issue: the front end cannot tell the move from a second process with that rank.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_outcomes(recorder_.read_group(open_group())), "ok=0,2-15"),
+                          "ok=2-15");
+  resume_daemon(kNode0);
+  scheduler_.run_for(3s);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(open_group())), "ok=0-15");
+  pause_daemon(kNode0);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(open_group())), "ok=0,2-15");
 }
 
 // Counted once.

@@ -47,7 +47,8 @@ std::multiset<std::string> get_ok_members(const Operation& operation) {
 
 }  // namespace
 
-void Checker::check_open(const Operation& operation, const Result<std::string>& folded_members) {
+void Checker::check_open(const Operation& operation, const Result<std::string>& folded_members,
+                         const Undecided& undecided) {
   Group& group = *operation.group;
   std::set<const ModelProcess*> included;
   for (const std::string& member : expand_names(folded_members.value_or(""))) {
@@ -61,12 +62,13 @@ void Checker::check_open(const Operation& operation, const Result<std::string>& 
     scheduler_.check(!candidates.empty() && group.spec.selects_rank(parse_rank(member)),
                      "promise 3: member {} of open {} is not a selected process", member, operation.index);
   }
+  const std::set<uint32_t> unresolved_ranks = update_ambiguous_ranks(operation, undecided);
   if (!has_time_to_complete(operation)) return;
   for (uint32_t rank = 0; rank < model_.get_options().rank_count; ++rank) {
     const ModelProcess& process = model_.get_latest_process(rank);
     const bool is_expected = group.spec.selects_rank(rank) && process.start_step < operation.issue_step &&
                              process.exit_step == kNoStep && is_node_healthy(process.node, operation);
-    scheduler_.check(!is_expected || included.contains(&process) || has_unresolved_claim(process, operation),
+    scheduler_.check(!is_expected || included.contains(&process) || unresolved_ranks.contains(rank),
                      "liveness: open {} lacks healthy rank {}", operation.index, rank);
   }
 }
@@ -256,15 +258,28 @@ void Checker::check_healthy_members(const Operation& operation) {
 }
 
 // An open during which a rank moves can see it on both nodes. It stays ambiguous until the first one answers.
-bool Checker::has_unresolved_claim(const ModelProcess& process, const Operation& open) const {
-  return std::ranges::any_of(model_.get_processes(process.rank), [&](const ModelProcess* earlier) {
-    const auto spans_exit = [&](const Operation& other) {
-      return other.kind == OperationKind::kOpen && other.issue_step < earlier->exit_step &&
-             earlier->exit_step < other.return_step;
-    };
-    return earlier->node != process.node && !is_node_healthy(earlier->node, open) &&
-           std::ranges::any_of(history_.operations, spans_exit);
-  });
+std::set<uint32_t> Checker::update_ambiguous_ranks(const Operation& open, const Undecided& undecided) {
+  std::set<uint32_t> unresolved_ranks;
+  if (!open.group->spec.selects_nodes) {
+    for (const std::string& member : open.group->members) claiming_nodes_.erase(parse_rank(member));
+  }
+  for (const ErrorRecord& cause : undecided.causes) {
+    if (cause.error.code != ENOTUNIQ) continue;
+    const std::vector<std::string> node_names = expand_names(cause.nodes);
+    const bool is_earlier_claim = cause.error.message.starts_with("ambiguous: a missing node");
+    for (const std::string& member : expand_names(cause.members)) {
+      const uint32_t rank = parse_rank(member);
+      for (const ModelProcess* process : model_.get_processes(rank)) {
+        if (std::ranges::count(node_names, get_node_name(process->node)) == 0) continue;
+        if (!is_earlier_claim && process->exit_step > open.issue_step)
+          claiming_nodes_[rank].insert(process->node);
+        if (is_earlier_claim && claiming_nodes_[rank].contains(process->node) &&
+            !is_node_healthy(process->node, open))
+          unresolved_ranks.insert(rank);
+      }
+    }
+  }
+  return unresolved_ranks;
 }
 
 bool Checker::is_ordered(const Operation& read, const ModelProcess& process, Step read_step) const {

@@ -14,7 +14,8 @@ class Checker {
       : scheduler_(scheduler), model_(model), history_(history) {}
 
   // Each records the result in `operation` or its group, and checks it.
-  void check_open(const Operation& operation, const Result<std::string>& folded_members);
+  void check_open(const Operation& operation, const Result<std::string>& folded_members,
+                  const Undecided& undecided);
   void check_subgroup(Group& subgroup, const Group& parent, const Result<std::string>& folded_members);
   void check_report(Operation& operation, const Result<Report>& report);
 
@@ -30,8 +31,9 @@ class Checker {
   void check_content(const Operation& read, const std::string& member, const std::string& content);
   void check_sum(const Operation& read, int64_t sum);
   void check_healthy_members(const Operation& operation);
+  // Returns the ranks that `open` rightly leaves undecided because of an earlier ambiguity.
+  std::set<uint32_t> update_ambiguous_ranks(const Operation& open, const Undecided& undecided);
 
-  bool has_unresolved_claim(const ModelProcess& process, const Operation& open) const;
   bool is_ordered(const Operation& read, const ModelProcess& process, Step read_step) const;
   bool has_time_to_complete(const Operation& operation) const;
   bool is_node_healthy(uint32_t node, const Operation& operation) const;
@@ -39,6 +41,8 @@ class Checker {
   Scheduler& scheduler_;
   const Model& model_;
   const History& history_;
+  // By rank: the nodes of the last open that reported it as ambiguous.
+  std::map<uint32_t, std::set<uint32_t>> claiming_nodes_;
 };
 
 }  // namespace tgfs::simulation

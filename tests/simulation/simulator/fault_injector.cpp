@@ -57,14 +57,16 @@ void FaultInjector::crash_daemon(HostIndex host) {
 void FaultInjector::restart_daemon(HostIndex host) {
   if (cluster_.get_daemon(host).is_alive()) return;
   const ClusterOptions& options = cluster_.get_options();
-  const bool should_join_directly =
-      host == kFrontEndHost || !options.has_relayed_joins || scheduler_.draw_percent(70);
+  const bool has_short_timeout = options.timing.relayed_join_timeout < kRecoveryTime;
+  const bool should_join_directly = host == kFrontEndHost || !options.has_relayed_joins ||
+                                    (!has_short_timeout && scheduler_.draw_percent(70));
   cluster_.start_daemon(host, should_join_directly);
-  if (!should_join_directly) {
-    // The relay may have failed. The daemon checks its timeout at each attempt to join.
-    const Duration duration = options.timing.relayed_join_timeout + options.timing.rejoin_timeout;
-    join_deadline_ = scheduler_.get_time() + duration;
-    record_impairment(host, duration);
+  if (!should_join_directly && !has_short_timeout) {
+    // Only a fault of a relay or of the front end can lose the join, and make the daemon join again.
+    scheduler_.schedule_after(kRecoveryTime, [this, host, start_time = scheduler_.get_time()] {
+      if (std::max(relays_impaired_until_, history_.impaired_until) >= start_time)
+        record_impairment(host, kRejoinTime - 2 * kRecoveryTime);
+    });
   }
   // A front end that cannot save its roster refuses a new daemon, which its supervisor then starts again.
   cluster_.get_daemon(host).set_exit_handler([this, host](const Status& status) {
@@ -169,6 +171,7 @@ void FaultInjector::delay_requests() {
   const Duration duration = draw_fault_duration();
   block_route(parent, node, duration);
   record_impairment(node, duration);
+  record_impairment(parent, duration);
   DaemonProcess& relay = cluster_.get_daemon(parent);
   scheduler_.schedule_after(duration / 4, [&relay] { relay.pause(); });
   scheduler_.schedule_after(duration, [&relay] { relay.resume(); });
@@ -250,6 +253,8 @@ void FaultInjector::record_impairment(HostIndex host, Duration duration) {
   } else if (cluster_.get_role(host) == Role::kNode) {
     TimePoint& impaired_until = history_.node_faults[host - cluster_.get_node_host(0)].impaired_until;
     impaired_until = std::max(impaired_until, end_time + kRecoveryTime);
+  } else {
+    relays_impaired_until_ = std::max(relays_impaired_until_, end_time + kRecoveryTime);
   }
 }
 

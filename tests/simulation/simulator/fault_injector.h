@@ -18,8 +18,6 @@ class FaultInjector {
   FaultInjector(Scheduler& scheduler, Cluster& cluster, History& history);
 
   void inject_fault();
-  // Returns when the last join through a relay has fallen back to the front end.
-  TimePoint get_join_deadline() const { return join_deadline_; }
 
  private:
   void crash_daemon(HostIndex host);
@@ -50,7 +48,7 @@ class FaultInjector {
   History& history_;
   std::vector<std::function<void()>> faults_;
   std::optional<Cluster::SessionDirectory> old_directory_;
-  TimePoint join_deadline_;
+  TimePoint relays_impaired_until_;
 };
 
 }  // namespace tgfs::simulation

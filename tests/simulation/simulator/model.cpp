@@ -106,7 +106,7 @@ int64_t ModelProcess::get_weight() const { return static_cast<int64_t>(hash_inte
 std::string get_node_name(uint32_t node) { return fmt::format("sim{}", node); }
 
 Model::Model(Scheduler& scheduler, const ModelOptions& options)
-    : job_ranks{options.rank_count},
+    : job_ranks{.size = options.rank_count, .name = "sim"},
       scheduler_(scheduler),
       options_(options),
       symbols_(scheduler, options.node_count),

@@ -6,7 +6,7 @@
 namespace tgfs::simulation {
 namespace {
 
-ClusterOptions draw_cluster_options(Scheduler& scheduler) {
+ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
   ClusterOptions options;
   options.model.node_count = 1 + scheduler.draw_below(scheduler.draw_percent(10) ? 48 : 12);
   options.model.rank_count = 1 + scheduler.draw_below(size_t{3} * options.model.node_count);
@@ -19,6 +19,8 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler) {
   options.has_preferred_parents = scheduler.draw_percent(50);
   options.model.has_symbols = scheduler.draw_percent(50);
   options.has_relayed_joins = scheduler.draw_percent(50);
+  // With a short `--join-timeout`, a join that a relay has lost must still finish within kRecoveryTime.
+  if (seed % 4 == 3) options.timing.relayed_join_timeout = kRecoveryTime / 2;
   options.timing.max_bypass_link_count = scheduler.draw_one<size_t>({0, 4, Timing{}.max_bypass_link_count});
   return options;
 }
@@ -74,7 +76,7 @@ void check_recovery(Scheduler& scheduler, Cluster& cluster, Recorder& recorder) 
 
 RunResult run_seed(uint64_t seed, bool is_tracing) {
   Scheduler scheduler(seed, is_tracing);
-  Cluster cluster(scheduler, draw_cluster_options(scheduler));
+  Cluster cluster(scheduler, draw_cluster_options(scheduler, seed));
   Recorder recorder(scheduler, cluster);
   FaultInjector injector(scheduler, cluster, recorder.get_history());
   std::vector<RandomClient> clients(1 + scheduler.draw_below(3), RandomClient(scheduler, cluster, recorder));
@@ -85,7 +87,6 @@ RunResult run_seed(uint64_t seed, bool is_tracing) {
   try {
     cluster.launch();
     run_fault_phase(scheduler, cluster.get_model(), injector, clients);
-    scheduler.run_for(std::max(injector.get_join_deadline() - scheduler.get_time(), Duration{}));
     check_recovery(scheduler, cluster, recorder);
   } catch (const std::exception& error) {
     scheduler.check(false, "exception: {}", error.what());

@@ -38,7 +38,8 @@ Operation& Recorder::open_group(const GroupSpec& spec) {
   get_service().open_group(parsed_path, get_open_mode(spec),
                            [this, &operation](const Result<GroupHandle>& handle) {
                              record_return(operation);
-                             checker_.check_open(operation, record_handle(*operation.group, handle));
+                             checker_.check_open(operation, record_handle(*operation.group, handle),
+                                                 handle ? get_service().get_undecided(*handle) : Undecided{});
                            });
   return operation;
 }
