@@ -10,8 +10,9 @@ install(TARGETS filter_plugin EXPORT tgfs INCLUDES DESTINATION ${CMAKE_INSTALL_I
 install(DIRECTORY ../include/tgfs TYPE INCLUDE)
 set(python_directory lib/python3/dist-packages)
 install(DIRECTORY ../python/tgfs DESTINATION ${python_directory} PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY ../docs ../examples TYPE DOC PATTERN __pycache__ EXCLUDE)
-install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+# The manual, with every file that it links to.
+install(DIRECTORY ../docs ../examples ../include TYPE DOC PATTERN __pycache__ EXCLUDE)
+install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md ../LICENSE TYPE DOC)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tgfs)
 

@@ -4,12 +4,9 @@ import re
 from collections import Counter
 
 from tgfs_testing import SOURCE_DIRECTORY
+from tgfs_testing.docs import list_links, read_prose
 
 PAGES = [page for name in (".", "docs", "journal") for page in sorted((SOURCE_DIRECTORY / name).glob("*.md"))]
-
-
-def read_prose(page):
-    return re.sub(r"(?ms)^```.*?^```", "", page.read_text())
 
 
 def list_anchors(page):
@@ -17,13 +14,6 @@ def list_anchors(page):
     headings = re.findall(r"(?m)^#+ (.*)", read_prose(page))
     counts = Counter(re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings)
     return {f"{name}-{index}" if index else name for name, count in counts.items() for index in range(count)}
-
-
-def list_links(page):
-    """Return the file and the anchor, possibly empty, of each relative link of `page`."""
-    text = re.sub(r"`[^`\n]*`", "", read_prose(page))
-    links = re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", text)
-    return [((page.parent / name).resolve() if name else page, anchor) for name, anchor in links]
 
 
 def test_every_link_has_a_target():

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from tgfs_testing import BUILD_DIRECTORY, SOURCE_DIRECTORY, SimulatedCluster, generate_workload
+from tgfs_testing.docs import list_links
 from tgfs_testing.packages import (
     SYSTEM_ENVIRONMENT,
     build_package,
@@ -18,6 +19,7 @@ from tgfs_testing.packages import (
 )
 
 CLIENT_DIRECTORY = SOURCE_DIRECTORY / "tests/e2e/installed_client"
+PYTHON_CLIENT = "import sys, tgfs; sys.stdout.buffer.write(tgfs.Session().read_bytes(sys.argv[1]))"
 
 
 def install_with_cmake(directory):
@@ -50,11 +52,10 @@ def build_clients(prefix):
     )
     run_command("cc", CLIENT_DIRECTORY / "read_group.c", *flags, f"-Wl,-rpath,{config_directory.parent}")
     [module_path] = prefix.glob("**/tgfs/__init__.py")
-    script = "import sys, tgfs; sys.stdout.buffer.write(tgfs.Session().read_bytes(sys.argv[1]))"
     return [
         ["client/read_group"],
         ["./a.out"],
-        ["env", f"PYTHONPATH={module_path.parents[1]}", "python3", "-c", script],
+        ["env", f"PYTHONPATH={module_path.parents[1]}", "python3", "-c", PYTHON_CLIENT],
     ]
 
 
@@ -81,8 +82,26 @@ def test_installed_copy_runs_the_main_job(install, tmp_path, monkeypatch, regist
     for command in build_clients(prefix):
         output = run_command(*command, cluster.get_job_path("stack"), **cluster.environment)
         cluster.model.check_stacks(json.loads(output))
+    pages = list((prefix / "share/doc/tgfs").rglob("*.md"))
+    assert len(pages) > 20
+    assert [target for page in pages for target, _ in list_links(page) if not target.exists()] == []
     assert (prefix / "share/bash-completion/completions/tgfs").is_file()
     assert run_command("man", "--where", "tgfs", PATH=cluster.environment["PATH"]).startswith(str(prefix))
+
+
+def test_wheel_in_a_target_directory_serves_c_and_python_clients(tmp_path, monkeypatch, register_session):
+    """`pip install --target` discards a wheel's `lib/`, so clients use the library of the Python package."""
+    monkeypatch.chdir(tmp_path)
+    prefix = tmp_path / "target"
+    run_command("python3", "-m", "venv", "venv")
+    run_command("venv/bin/pip", "install", "--no-index", "--target", prefix, build_package("whl", tmp_path))
+    cluster = register_session(SimulatedCluster(generate_workload(), prefix / "bin/tgfs"))
+    cluster.start_workload(mount=False)
+    flags = [f"-I{prefix}/include", prefix / "tgfs/libtgfs.so.0", f"-Wl,-rpath,{prefix}/tgfs"]
+    run_command("cc", CLIENT_DIRECTORY / "read_group.c", *flags)
+    for command in (["./a.out"], ["env", f"PYTHONPATH={prefix}", "python3", "-c", PYTHON_CLIENT]):
+        output = run_command(*command, cluster.get_job_path("stack"), **cluster.environment)
+        cluster.model.check_stacks(json.loads(output))
 
 
 def test_make_dist_fails_without_micromamba(tmp_path):

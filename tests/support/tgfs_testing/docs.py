@@ -64,3 +64,14 @@ def run_docs_page(
     if exit_status != 0:
         raise CommandError(f"the commands of {page} exited with status {exit_status}:\n{output[-4000:]}")
     return output
+
+
+def read_prose(page: Path) -> str:
+    return re.sub(r"(?ms)^```.*?^```", "", page.read_text())
+
+
+def list_links(page: Path) -> list[tuple[Path, str]]:
+    """Return the file and the anchor, possibly empty, of each relative link of `page`."""
+    text = re.sub(r"`[^`\n]*`", "", read_prose(page))
+    links = re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", text)
+    return [((page.parent / name).resolve() if name else page, anchor) for name, anchor in links]
