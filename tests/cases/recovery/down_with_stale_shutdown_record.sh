@@ -19,11 +19,14 @@ start_node n2
 node_pid=$(get_daemon_pid n2)
 ((!trigger)) || kill -STOP "$node_pid"
 run_tgfs down
+expect_status $((trigger ? 3 : 0))
 ((!trigger)) || kill -KILL "$node_pid"
 start_front_end
 start_node n1
+node_pid=$(get_daemon_pid n1)
 run_tgfs write jobs/job/@all/ctl stop
 expect_output '1 of 1 members ok'
 kill -KILL "$(get_daemon_pid front_end)"
 run_tgfs down
 poll_until 5 has_states S "${rank_pids[0]}" || fail_case "the rank is still stopped after: $output"
+poll_until 10 test ! -e "/proc/$node_pid/exe" || fail_case "the node server still runs after: $output"
