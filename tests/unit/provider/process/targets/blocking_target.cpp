@@ -4,6 +4,7 @@
 #include <linux/io_uring.h>
 #include <pthread.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/select.h>
 #include <sys/sendfile.h>
@@ -91,7 +92,11 @@ int wait_for_timeout(std::string_view name) {
   const iovec segment{buffer.data(), buffer.size()};
   if (name == "preadv2") preadv2(sockets[0], &segment, 1, -1, 0);
   if (name == "pwritev2") pwritev2(sockets[0], &segment, 1, -1, 0);
-  if (name == "sendfile") sendfile(sockets[0], open("/proc/self/exe", O_RDONLY), nullptr, 1);
+  // With a file on a disk, the call could first sleep in its read.
+  if (const int file = memfd_create("source", 0); name == "sendfile" && write(file, "x", 1) == 1) {
+    off_t offset = 0;
+    sendfile(sockets[0], file, &offset, 1);
+  }
   if (name == "splice") splice(sockets[0], nullptr, pipe_ends[1], nullptr, 1, 0);
   if (name == "io_uring_enter") {
     io_uring_params parameters{};
