@@ -1,4 +1,6 @@
 // Decodes the input as each kind of value that one daemon sends to another, or saves.
+#include <set>
+
 #include "fuzz_target.h"
 #include "protocol/overlay/listing_merge.h"
 #include "protocol/overlay/messages.h"
@@ -24,6 +26,14 @@ uint64_t count_names(const std::vector<ListingEntry>& entries) {
   return name_count;
 }
 
+std::multiset<std::string> expand_names(const std::vector<ListingEntry>& entries) {
+  std::multiset<std::string> names;
+  for (const ListingEntry& entry : entries) {
+    for (uint32_t index = 0; index < entry.names.count; ++index) names.insert(get_name(entry.names, index));
+  }
+  return names;
+}
+
 }  // namespace
 
 void run_fuzz_input(std::string_view input) {
@@ -35,8 +45,12 @@ void run_fuzz_input(std::string_view input) {
                      "a route round-trips");
   }
   if (const auto listing = merge_listings(std::array{input, input})) {
-    require_property(count_names(merge_listings(std::array{input}).value()) == count_names(*listing),
-                     "equal listings merge");
+    constexpr uint64_t kMaxExpandedCount = 4096;
+    const auto single = merge_listings(std::array{input}).value();
+    require_property(
+        count_names(single) == count_names(*listing) &&
+            (count_names(single) > kMaxExpandedCount || expand_names(single) == expand_names(*listing)),
+        "equal listings merge");
   }
   // Only a roster that has changed has an update.
   const auto save_roster = [](Roster roster) {

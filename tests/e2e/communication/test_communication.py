@@ -82,7 +82,7 @@ def wait_for_classes(session, expected, reason=""):
     def is_matching():
         jobs = session.run("ls", "jobs").stdout.split()
         process = jobs and session.run(
-            "read", f"jobs/{jobs[0].rstrip('/')}/@all:format=json/communication", check=False
+            "read", f"jobs/{jobs[0].rstrip('/')}/@all:format=json:timeout=60s/communication", check=False
         )
         texts.clear()
         if process and process.returncode == 0:
@@ -97,6 +97,11 @@ def wait_for_classes(session, expected, reason=""):
 
     try:
         wait_until(is_matching, "the expected operations")
+        # The job has reached its final state, so every read must match, including a node server's first.
+        session.run("down")
+        session.start(mount=False)
+        for index in range(4):
+            assert is_matching(), f"read {index} of a new session differs"
     finally:
         print(
             *(

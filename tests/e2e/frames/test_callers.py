@@ -270,3 +270,18 @@ def test_maps_differs_only_for_another_library_version(session, tmp_path):
     names = {Path(line.split()[0]).name for line in contents[0]}
     loader = "ld-linux-aarch64.so.1" if IS_AARCH64 else "ld-linux-x86-64.so.2"
     assert names == {"program", "library.so", "libc.so.6", loader}
+
+
+def test_maps_is_partial_if_the_headers_of_a_file_are_unreadable(session, tmp_path):
+    session.start(mount=False)
+    library = compile_library(tmp_path / "library.so", "read_mesh")
+    script = f"""import mmap
+file = open("{library}", "r+b")
+code = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ | mmap.PROT_EXEC)
+file.truncate(0)
+print(flush=True)
+input()"""
+    with run_target("/usr/bin/python3", "-c", script) as process:
+        result = session.run_json("read", f"nodes/@all:format=json/proc/{process.pid}/maps")
+    assert result["status"] == "partial"
+    assert f"{library} unreadable\n" in result["result"][0]["content"]

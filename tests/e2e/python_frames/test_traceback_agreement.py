@@ -116,4 +116,4 @@ def test_stopped_thread(python_program, read_process_file, targets):
         elif "[no Python frames" not in stack:
             # On entry to the evaluation function, faulthandler can follow a stale frame pointer.
             assert remove_innermost_line(frames) in traced_stacks, (frames, expected)
-    assert agreement_count > 0.98 * len(samples)
+    assert agreement_count >= 0.997 * len(samples)

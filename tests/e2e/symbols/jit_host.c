@@ -1,5 +1,6 @@
 // A minimal JIT compiler. For each argument, it copies the code of that object file to the same address,
 // registers it through the GDB JIT interface behind other objects, and runs it until a line of input arrives.
+// With ALTERNATES in its environment, it keeps switching between two objects, without a page fault.
 
 #include <elf.h>
 #include <stdio.h>
@@ -24,6 +25,14 @@ void wait_for_input(void) {
   getchar();
 }
 
+void spin_in_ocean(void) {
+  for (volatile int count = 0; count < 100000; count = count + 1) continue;
+}
+
+void spin_in_cloud(void) {
+  for (volatile int count = 0; count < 100000; count = count + 1) continue;
+}
+
 int main(int argument_count, char** arguments) {
   static char object[65536];
   static struct entry entries[100];
@@ -34,13 +43,17 @@ int main(int argument_count, char** arguments) {
   }
   if (getenv("HAS_CYCLE")) entries[50].next = entries;
   __jit_debug_descriptor.first = entries;
-  for (int index = 1; index < argument_count; ++index) {
+  const int alternates = getenv("ALTERNATES") != NULL;
+  for (int count = 0; alternates || count + 1 < argument_count; ++count) {
+    FILE* file = fopen(arguments[1 + count % (argument_count - 1)], "r");
     entries[99].object = object;
-    entries[99].size = fread(object, 1, sizeof object, fopen(arguments[index], "r"));
+    entries[99].size = fread(object, 1, sizeof object, file);
+    fclose(file);
     Elf64_Shdr* text = (Elf64_Shdr*)(object + ((Elf64_Ehdr*)object)->e_shoff) + 1;
     text->sh_addr = (uint64_t)memcpy(code, object + text->sh_offset, text->sh_size);
     __builtin___clear_cache(code, code + text->sh_size);
-    ((void (*)(void (*)(void)))code)(wait_for_input);
+    void (*spin)(void) = count % 2 == 0 ? spin_in_ocean : spin_in_cloud;
+    ((void (*)(void (*)(void)))code)(!alternates || count == 0 ? wait_for_input : spin);
   }
   return 0;
 }

@@ -1,5 +1,6 @@
 """Names of generated code, from the GDB JIT interface."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -51,6 +52,18 @@ def test_replaced_code_has_its_new_name(session, tmp_path, options):
         host.stdin.write(b"\n")
         host.stdout.readline()
         assert "main;solve_cloud;wait_for_input" in read_frames(session, host)
+
+
+def test_running_thread_never_has_the_name_of_later_code(session, tmp_path):
+    session.start(mount=False)
+    with run_target("env", "ALTERNATES=1", *build_host(tmp_path)) as host:
+        host.stdin.write(b"\n")
+        for _ in range(40):
+            match = wait_until(
+                lambda: re.search(r"([^;]+);spin_in_(\w+)", read_frames(session, host)), "a spin"
+            )
+            # A sample has no name if the list is read while the host replaces its object.
+            assert match[1] in (f"solve_{match[2]}", "[anonymous]")
 
 
 def test_corrupt_list_costs_only_the_name(session, tmp_path):

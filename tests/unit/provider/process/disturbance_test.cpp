@@ -52,7 +52,7 @@ TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
 
 TEST_F(DisturbanceTest, ReadsAllRegistersInCallThatResumesExactly) {
   const Target target = start_target("sleep");
-  read_until_suffix(target.get_path("stack"), "pause\n");
+  read_settled_file(target, "stack", "pause\n");
   EXPECT_THAT(read_path(target.get_path("registers")), testing::ContainsRegex("\n(rbp|x29): 0x"));
 }
 
@@ -146,7 +146,7 @@ TEST_F(DisturbanceTest, ResumesAllThreadsWhileOneInspectionBlocks) {
   std::deque<AddressSpace> address_spaces;
   std::vector<StepTask<Status>> captures;
   for (const Target& target : targets) {
-    read_until_suffix(target.get_path("stack"), "spin_forever\n");
+    read_settled_file(target, "stack", "spin_forever\n");
     const Process& process = *processes.emplace_back(Process::open(target.get_pid()).value());
     captures.push_back(
         visit_threads(address_spaces.emplace_back(open_address_space(process, modules).value()),
@@ -164,7 +164,7 @@ TEST_F(DisturbanceTest, ResumesAllThreadsWhileOneInspectionBlocks) {
 
 TEST_F(DisturbanceTest, ServesConcurrentReadsOfOneThread) {
   const Target target = start_target("spin");
-  read_until_suffix(target.get_path("stack"), "spin_forever\n");
+  read_settled_file(target, "stack", "spin_forever\n");
   std::vector<std::jthread> readers;
   for (const char* name : {"stack", "thread_stacks", "native_stack"}) {
     readers.emplace_back([&, name] {

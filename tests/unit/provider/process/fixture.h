@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <map>
 
 #include "provider/process/polling.h"
 #include "provider/process/procfs.h"
@@ -50,6 +51,21 @@ class Target {
     return wait_until(kTestTimeout, [&] { return get_state() == state; });
   }
 
+  // A target writes its PID just before it is ready. Waits until each thread sleeps, has exited, or has since
+  // run for 3 clock ticks.
+  bool wait_until_settled() const {
+    std::map<pid_t, uint64_t> start_ticks;
+    const auto is_settled = [&](pid_t thread_id) {
+      const ProcessStat stat =
+          parse_process_stat(read_proc_file(fmt::format("task/{}/stat", thread_id))).value();
+      const uint64_t start = start_ticks.emplace(thread_id, stat.user_ticks).first->second;
+      return stat.state == 'S' || stat.state == 'Z' || stat.user_ticks >= start + 3;
+    };
+    return wait_until(kTestTimeout, [&] {
+      return std::ranges::all_of(list_ids(fmt::format("/proc/{}/task", pid_).c_str()).value(), is_settled);
+    });
+  }
+
   std::optional<int> read_number() {
     int number = 0;
     if (fscanf(output_, "%d", &number) == 1) return number;
@@ -90,11 +106,11 @@ class ProviderTest : public testing::Test {
     return bytes ? std::string(bytes->view) : format_error(bytes.error());
   }
 
-  // Reads until the content ends with `suffix`: a target reports that it is ready just before it is.
-  std::string read_until_suffix(std::string_view path, std::string_view suffix) {
-    std::string content;
-    EXPECT_TRUE(wait_until(kTestTimeout, [&] { return (content = read_path(path)).ends_with(suffix); }))
-        << content;
+  // Reads `file` once, after `target` has reached its wait or its loop. The content must end with `suffix`.
+  std::string read_settled_file(const Target& target, std::string_view file, std::string_view suffix) {
+    EXPECT_TRUE(target.wait_until_settled());
+    std::string content = read_path(target.get_path(file));
+    EXPECT_THAT(content, testing::EndsWith(std::string(suffix)));
     return content;
   }
 

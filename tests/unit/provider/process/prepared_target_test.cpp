@@ -72,7 +72,7 @@ TEST_F(PreparedTargetTest, ReadsPollingThreadOfProcessThatKeepsFaulting) {
 TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
   if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   const Target target = start_target("recurse 100");
-  const std::string expected = read_until_suffix(target.get_path("stack"), "spin_forever\n");
+  const std::string expected = read_settled_file(target, "stack", "spin_forever\n");
   const ProcessPointer process = Process::open(target.get_pid()).value();
   const uint64_t sleep_count = read_thread_status(*process, target.get_pid()).value().sleep_count;
   for (int index = 0; index < 50; ++index) ASSERT_EQ(read_path(target.get_path("stack")), expected);
@@ -83,7 +83,7 @@ TEST_F(PreparedTargetTest, ChargesDeepStackOnceForEqualProcesses) {
   const std::array targets = {start_target("recurse 10000"), start_target("recurse 10000")};
   std::vector<Bytes> contents;
   for (const Target& target : targets) {
-    read_until_suffix(target.get_path("stack"), "spin_forever\n");
+    read_settled_file(target, "stack", "spin_forever\n");
     contents.push_back(open_path(target.get_path("stack")).value()->read({}, Blocking::kAllowed).value());
   }
   EXPECT_EQ(contents[0].owner, contents[1].owner);

@@ -18,7 +18,7 @@ using testing::StartsWith;
 class StackTest : public ProviderTest {
  protected:
   std::string read_spinning_stack(const Target& target) {
-    return read_until_suffix(target.get_path("stack"), "spin_forever\n");
+    return read_settled_file(target, "stack", "spin_forever\n");
   }
 };
 
@@ -54,7 +54,7 @@ TEST_F(StackTest, ResolvesEqualFramesAtDifferentAddresses) {
 TEST_F(StackTest, DoesNotWakeSleepingThread) {
   const Target target = start_target("sleep");
   ASSERT_TRUE(target.wait_for_state('S'));
-  read_until_suffix(target.get_path("stack"), "pause\n");
+  read_settled_file(target, "stack", "pause\n");
   const auto read_switch_count = [&] {
     return std::string(find_field(target.read_proc_file("status"), "voluntary_ctxt_switches").value());
   };
@@ -88,8 +88,7 @@ TEST_F(StackTest, UnwindsThroughSignalFrameOnAlternateStack) {
 
 TEST_F(StackTest, UnwindsAssemblyWithoutCallFrameInformation) {
   const Target target = start_target("assembly");
-  EXPECT_THAT(read_until_suffix(target.get_path("stack"), "\nmain\nspin_in_assembly\n"),
-              StartsWith("_start\n"));
+  EXPECT_THAT(read_settled_file(target, "stack", "\nmain\nspin_in_assembly\n"), StartsWith("_start\n"));
 }
 
 TEST_F(StackTest, KeepsEveryFrameOfDeepRecursion) {
@@ -108,7 +107,7 @@ TEST_F(StackTest, KeepsBothEndsBeyondFrameLimit) {
 
 TEST_F(StackTest, NamesStrippedFramesByFile) {
   const Target target = start_copy("strip program && exec ./program sleep");
-  EXPECT_THAT(read_until_suffix(target.get_path("stack"), "pause\n"),
+  EXPECT_THAT(read_settled_file(target, "stack", "pause\n"),
               ContainsRegex("^\\[program\\+0x[0-9a-f]+\\]\n__libc_start_main\n"));
 }
 
@@ -127,7 +126,7 @@ TEST_F(StackTest, ReloadsProgramThatWasOverwrittenInPlace) {
       "objcopy -R .note.gnu.build-id --redefine-sym spin_forever=renamed program copy && cat copy > program "
       "&& "
       "exec ./program spin");
-  EXPECT_THAT(read_until_suffix(target.get_path("stack"), "main\nrenamed\n"), StartsWith("_start\n"));
+  EXPECT_THAT(read_settled_file(target, "stack", "main\nrenamed\n"), StartsWith("_start\n"));
 }
 
 // The two builds have one inode and equal headers.
@@ -139,7 +138,7 @@ TEST_F(StackTest, ReloadsProgramThatWasRebuiltInPlace) {
       "objcopy --update-section .note.gnu.build-id=note --redefine-sym spin_forever=spin_renamed program "
       "copy && "
       "cat copy > program && exec ./program spin");
-  EXPECT_THAT(read_until_suffix(target.get_path("stack"), "main\nspin_renamed\n"), StartsWith("_start\n"));
+  EXPECT_THAT(read_settled_file(target, "stack", "main\nspin_renamed\n"), StartsWith("_start\n"));
 }
 
 TEST_F(StackTest, ReadsDeletedProgramAndLibrary) {
@@ -190,15 +189,14 @@ TEST_F(StackTest, ParsesMapsOnKernelWithoutMappingQuery) {
 TEST_F(StackTest, ListsEveryThread) {
   const Target target = start_target("thread");
   ASSERT_TRUE(target.wait_for_state('S'));
-  EXPECT_THAT(read_until_suffix(target.get_path("thread_stacks"), "  spin_forever\n"),
+  EXPECT_THAT(read_settled_file(target, "thread_stacks", "  spin_forever\n"),
               ContainsRegex("^thread 0\n  _start\n.*  std::thread::join\\(\\)\n.*thread 1\n"));
 }
 
 TEST_F(StackTest, ListsOtherThreadsAfterMainThreadExits) {
   const Target target = start_target("exit-main-thread");
   ASSERT_TRUE(target.wait_for_state('Z'));
-  EXPECT_THAT(read_until_suffix(target.get_path("thread_stacks"), "  spin_forever\n"),
-              StartsWith("thread 1\n"));
+  EXPECT_THAT(read_settled_file(target, "thread_stacks", "  spin_forever\n"), StartsWith("thread 1\n"));
   EXPECT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
 }
 

@@ -1,0 +1,1 @@
+tgfs_add_unit_test(front_end tgfs_front_end)
