@@ -414,6 +414,7 @@ Result<bool> ProcessController::extend_stop(const ProcessPointer& process, Lease
           read_thread_status(*process, process->get_pid()).value_or(ThreadStatus()).tracer_id;
       if (tracer_id != 0 && is_debugger(tracer_id)) {
         external_stop.debugged_process = process;
+        external_stop.has_pending_resume = has_pending_signal(*process, SIGCONT);
         start_observation();
       }
     }
@@ -459,7 +460,7 @@ bool ProcessController::observe_stop(Stop& stop) {
   const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
   if (thread.state == 'T') confirm_stop(stop, read_confirmation(process));
   // Under a tracer such as strace, the state is `t` instead.
-  if (stop.signal_number == 0 && thread.state == 't' && !has_pending_stop(process))
+  if (stop.signal_number == 0 && thread.state == 't' && !has_pending_signal(process, SIGSTOP))
     stop.hold->confirm_delivery();
   if (stop.handler_deadline == kNever) return true;
   // The signal is blocked while its handler runs.
@@ -481,6 +482,9 @@ void ProcessController::adopt_late_stops() {
 bool ProcessController::observe_debugger(ExternalStop& external_stop) {
   const ProcessPointer process = external_stop.debugged_process;
   if (!process) return false;
+  const bool has_pending_resume = has_pending_signal(*process, SIGCONT);
+  if (!std::exchange(external_stop.has_pending_resume, has_pending_resume) && has_pending_resume)
+    external_stop.leases = {};
   const TimePoint expiry = external_stop.leases.get_expiry();
   const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
   if (expiry > Clock::now() && thread.tracer_id != 0) return true;
@@ -577,8 +581,10 @@ void ProcessController::leave_processes_stopped() {
     Stop& stop = stops_.begin()->second;
     const auto state_lock = lock_stop_state(stop.hold->get_process(), deadline);
     // The other session takes the pending signal for another program's, and so does not resume the process.
-    if (stop.is_permanent && stop.hold->has_other_holder() && !was_resumed(stop))
-      stop.hold->get_process().try_send_signal(SIGSTOP);
+    const bool is_held =
+        stop.hold->has_other_holder() ||
+        (stop_record_ && stop_record_->is_in_other_record(stops_.begin()->first, StopRecord::kMaxListingAge));
+    if (stop.is_permanent && is_held && !was_resumed(stop)) stop.hold->get_process().try_send_signal(SIGSTOP);
     stop.is_permanent ? remove_stop(stops_.begin()) : resume_process(stops_.begin(), "at shutdown");
   }
   while (!signaled_processes_.empty()) remove_signaled_process(signaled_processes_.begin()->first);

@@ -210,9 +210,9 @@ bool has_stopped_itself(const Process& process) {
   });
 }
 
-bool has_pending_stop(const Process& process) {
+bool has_pending_signal(const Process& process, int number) {
   const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
-  return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & (1U << (SIGSTOP - 1))) != 0;
+  return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & get_signal_bit(number)) != 0;
 }
 
 bool is_debugger(pid_t tracer_id) {
@@ -275,8 +275,8 @@ Result<StopState> read_stop_state(const Process& process) {
   if (states.empty()) return make_exited_error();
   if (states.find_first_not_of('T') == std::string::npos) return StopState::kStopped;
   if (states.find_first_not_of("Tt") == std::string::npos) return StopState::kDebugged;
-  return states.find('T') != std::string::npos || has_pending_stop(process) ? StopState::kStopping
-                                                                            : StopState::kRunning;
+  return states.find('T') != std::string::npos || has_pending_signal(process, SIGSTOP) ? StopState::kStopping
+                                                                                       : StopState::kRunning;
 }
 
 bool was_resumed_since(const Process& process, TimePoint time) {

@@ -53,10 +53,11 @@ IoCounters FileWriteCounter::read_counters(const Process& process, pid_t thread_
                                            later.written_byte_count - interruptible_byte_count_);
     if (growth.byte_count <= max_count + PIPE_BUF) byte_count = growth.byte_count;
     // `pwrite` moves no offset.
-    byte_count = std::max(
-        byte_count, later.dirtied_byte_count - std::exchange(dirtied_byte_count_, later.dirtied_byte_count));
-    file_byte_count_ =
-        std::min(file_byte_count_ + byte_count, later.written_byte_count - channel_byte_count_);
+    byte_count = std::min(std::max(byte_count, later.dirtied_byte_count - file_dirty_byte_count_),
+                          later.written_byte_count - channel_byte_count_ - file_byte_count_);
+    file_dirty_byte_count_ = std::clamp(file_dirty_byte_count_ + byte_count,
+                                        later.dirtied_byte_count - kMaxPageBytes, later.dirtied_byte_count);
+    file_byte_count_ += byte_count;
   }
   // An offset can be ahead of `counters`.
   counters.channel_byte_count = channel_byte_count_ =

@@ -38,8 +38,9 @@ class FileWriteCounter {
   std::mutex mutex_;
   std::map<std::string, int64_t> offsets_;  // The largest of each file, by link.
   std::map<uint64_t, bool> mounts_;         // Results of has_uninterruptible_writes.
-  int64_t update_byte_count_ = 0;   // The thread's written bytes before the last update of `offsets_`.
-  int64_t dirtied_byte_count_ = 0;  // After that update.
+  int64_t update_byte_count_ = 0;  // The thread's written bytes before the last update of `offsets_`.
+  // The dirtied bytes that `file_byte_count_` and `uninterruptible_byte_count_` have used up.
+  int64_t file_dirty_byte_count_ = 0;
   int64_t used_dirty_byte_count_ = 0;
   int64_t channel_byte_count_ = 0;
   int64_t interruptible_byte_count_ = 0;

@@ -37,6 +37,7 @@ constexpr Duration kFirstCheckDelay = 150us;
 constexpr Duration kStopTimeout = 5s;
 // For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
 constexpr Duration kDeliveryTimeout = 500ms;
+constexpr Duration kMaxResumptionCpuTime = 5ms;
 constexpr std::chrono::nanoseconds kPollInterval = 5ms;
 // The tracer shares the locks of the node server, so it blocks if that is paused while it holds one.
 constexpr timeval kStallCheckInterval{.tv_usec = 200'000};
@@ -108,18 +109,23 @@ class Tracee : private StopRequest {
     if (is_released) cancel_unless_pending();
     if (state == State::kWaiting && now >= deadline_) abandon();
     if (state == State::kStopped && (is_released || now >= deadline_)) detach();
-    // Linux passes the main thread over until it has a CPU again.
-    if (is_redirecting() &&
-        (now >= deadline_ || read_scheduler_counters(*process, thread_id) != stop_counters_ ||
-         !is_in_context(*process, thread_id, std::nullopt)))
-      stop_counters_.reset();
+    // Linux passes the main thread over until it runs again. A thread that was woken meanwhile takes the next
+    // signal too.
+    const bool has_resumed = finish_resumption(now >= deadline_);
     for (Tracee& redirector : redirectors_) {
+      if (has_resumed) redirector.await_resumption();
+      redirector.finish_resumption(now >= deadline_);
       if (redirector.state == State::kEnding) redirector.poll_stop();
     }
   }
 
   // Whether the tracer is still needed after the detach.
-  bool is_redirecting() const { return stop_counters_.has_value(); }
+  bool is_redirecting() const {
+    return resume_cpu_time_ ||
+           (deadline_ != kNever && std::ranges::any_of(redirectors_, [](const Tracee& redirector) {
+              return redirector.resume_cpu_time_.has_value();
+            }));
+  }
 
   void cancel_unless_pending() {
     if (state == State::kWaiting && deadline_ == kNever) cancel_stop();
@@ -180,13 +186,25 @@ class Tracee : private StopRequest {
     if (event == PTRACE_EVENT_STOP && !is_group_stop) repeat_shortened_read(*registers);
     if (redirected_signals != 0 && thread_id != process->get_pid() && event == 0) {
       ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{redirect_signal() ? 0 : intercepted_signal_});
-      return;
+      return await_resumption();
     }
     if (state == State::kEnding) return detach();
     result.registers = *registers;
     if (needs_vector_registers) result.vector_registers = arch::read_vector_registers(thread_id);
     deadline_ = Clock::now() + max_pause;
     state = State::kStopped;
+  }
+
+  void await_resumption() { resume_cpu_time_ = read_thread_cpu_time(*process, thread_id); }
+
+  // Returns true once, when the thread has left the kernel's delivery of signals.
+  bool finish_resumption(bool is_overdue) {
+    if (!resume_cpu_time_ ||
+        (!is_overdue && is_in_context(*process, thread_id, std::nullopt) &&
+         read_thread_cpu_time(*process, thread_id) - *resume_cpu_time_ < kMaxResumptionCpuTime))
+      return false;
+    resume_cpu_time_.reset();
+    return true;
   }
 
   // Returns whether the main thread gets the intercepted signal instead.
@@ -250,7 +268,7 @@ class Tracee : private StopRequest {
   void detach() {
     state = State::kEnding;
     if (!redirectors_.empty()) {
-      stop_counters_ = read_scheduler_counters(*process, thread_id);
+      await_resumption();
       deadline_ = Clock::now() + kDeliveryTimeout;
     }
     // Only the exit of the tracer detaches `redirectors_`.
@@ -262,8 +280,8 @@ class Tracee : private StopRequest {
   // interrupted system call or suppress the timer's signal.
   TimePoint deadline_ = kNever;
   int intercepted_signal_ = 0;
-  std::list<Tracee> redirectors_;                   // Of `redirecting_thread_ids`.
-  std::optional<SchedulerCounters> stop_counters_;  // From the detach until the thread has run.
+  std::list<Tracee> redirectors_;            // Of `redirecting_thread_ids`.
+  std::optional<Duration> resume_cpu_time_;  // Set until finish_resumption.
 };
 
 // The threads that one tracer stops together.
