@@ -8,4 +8,4 @@
 
 **Fix.** The main thread is not stopped beside such a call. It then lacks its register variables, also beside an MPI library's event loop. Delaying the detach would only narrow the race.
 
-**Test.** `tests/cases/read_effects/redirected_signal_interrupts_helper_thread.sh`.
+**Test.** `tests/cases/read_effects/child_exit_shortens_recv_of_redirecting_thread.sh`, `tests/cases/read_effects/redirected_signal_interrupts_helper_thread.sh`.

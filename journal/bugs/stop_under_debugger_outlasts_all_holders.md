@@ -1,0 +1,11 @@
+# Stop under debugger outlasts all holders
+
+**Found by** an independent tester (a model), on 0f7c1b3.
+
+**Symptom.** After a `stop` of a rank that rests in gdb, the rank can stay stopped without a holder, run during another session's confirmed lease, or lose another program's stop at `down`. The release 5760c04 does not have the first.
+
+**Cause.** From reading the code: `StopHold::end_hold` takes the other session's pending SIGSTOP for another program's, a lease joins a hold that `resume` has ended, and `has_own_pending_signal_` stays set after the delivery.
+
+**Fix.** None was tried.
+
+**Test.** `tests/cases/leases/stop_under_debugger_outlasts_all_holders.sh`, `tests/cases/leases/resumed_stop_voids_debugger_lease.sh`, `tests/cases/leases/down_resumes_external_stop_after_debugger.sh`.
