@@ -6,6 +6,7 @@
 
 **Cause:** The host answered probes, so the link counted as congested.
 
-**Fix:** As for `firewall_drops_one_connection`.
+**Fix:** As for `firewall_drops_one_connection`. That alone failed 78 of 80 runs on a later build: if the node also has
+unacknowledged data, its retransmissions renew `tcpi_last_ack_recv`. Four consecutive timeouts now replace the connection too.
 
 **Test:** `tests/cases/deadlines/dropped_connection_delays_every_read.sh`

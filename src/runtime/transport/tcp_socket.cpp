@@ -94,7 +94,8 @@ TcpStatus get_tcp_status(int socket) {
               info.tcpi_unacked > 0 || std::chrono::milliseconds(info.tcpi_last_data_sent) < kMaxPacingDelay,
           .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
           .receive_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
-          .acknowledgment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+          .acknowledgment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
+          .consecutive_timeout_count = info.tcpi_retransmits};
 }
 
 size_t get_send_queue_size(int socket) {

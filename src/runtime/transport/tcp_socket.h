@@ -30,6 +30,7 @@ struct TcpStatus {
   Duration round_trip_time{};
   Duration receive_idle_time{};
   Duration acknowledgment_idle_time{};
+  int consecutive_timeout_count = 0;
 };
 
 TcpStatus get_tcp_status(int socket);

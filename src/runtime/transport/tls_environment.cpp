@@ -23,6 +23,8 @@ constexpr size_t kMinBacklogBytes = 4096;
 // A peer whose message pauses for longer may itself be paused.
 constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
 constexpr Duration kMaxAcknowledgmentGap = std::chrono::seconds(3);
+// These take at least as long. The peer's own retransmissions count as acknowledgments, but of no new data.
+constexpr int kMaxTimeoutCount = 4;
 constexpr Duration kProbeRemovalInterval = std::chrono::seconds(1);
 
 class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
@@ -153,7 +155,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     if (!std::exchange(has_probes_, true)) probe_timer_->set_expiry(get_time() + kProbeRemovalInterval);
     if (!prober_.has_answered(address, config_.listen_address, get_time())) return false;
     // A firewall may have lost the state of this connection. Its owner opens a new one.
-    if (status.is_established && status.acknowledgment_idle_time >= kMaxAcknowledgmentGap)
+    if (status.is_established && (status.acknowledgment_idle_time >= kMaxAcknowledgmentGap ||
+                                  status.consecutive_timeout_count >= kMaxTimeoutCount))
       links_.at(id)->schedule_failure({ECONNRESET, "the connection is stalled, although its host answers"});
     return true;
   }
