@@ -143,7 +143,10 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     for (const pid_t id : list_threads()) takers.try_emplace(id, target, id, CaptureOptions());
     return takers.size();
   };
-  for (int attempt = 0; attempt < kMaxPauseCount && (attempt == 0 || Clock::now() < deadline); ++attempt) {
+  // Only the deadline limits the attempts that a thread's wake-up has ended: brief sleeps end most.
+  int pause_count = 0;
+  for (int attempt = 0; pause_count < kMaxPauseCount && (attempt == 0 || Clock::now() < deadline);
+       ++attempt) {
     std::vector<SnapshotTaker*> paused;
     const auto pause_thread = [&](size_t index) -> StepTask<Status> {
       SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;
@@ -155,11 +158,12 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     const size_t count = add_threads();
     // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
     Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : 1, pause_thread).take_result();
-    const bool is_final = !status || (add_threads() == count && read() &&
-                                      std::ranges::all_of(paused, &SnapshotTaker::is_still_paused));
+    const bool is_consistent = status && add_threads() == count && read();
+    const bool is_paused = status && std::ranges::all_of(paused, &SnapshotTaker::is_still_paused);
+    pause_count += is_paused ? 1 : 0;
     for (SnapshotTaker* taker : paused) taker->advance_release();
     for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });
-    if (is_final) return status;
+    if (!status || (is_consistent && is_paused)) return status;
   }
   return make_error(EAGAIN, "the process changed the values during each attempt to read them");
 }
