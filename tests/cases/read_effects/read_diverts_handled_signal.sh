@@ -16,7 +16,11 @@ void handle_signal(int number, siginfo_t* info, void* context) {
   dprintf(1, gettid() == getpid() && info->si_pid == sender_pid ? "delivered\n" : "diverted\n");
   write(replies[1], "", 1);
 }
-void* run_helper(void* argument) { for (;;) pause(); }
+// A new thread takes a pending signal when it unblocks its signals, so the sender waits for this reply.
+void* run_helper(void* argument) {
+  write(replies[1], "", 1);
+  for (;;) pause();
+}
 int is_sleeping(pid_t pid) {
   char path[64], state = 0;
   sprintf(path, "/proc/%d/stat", pid);
@@ -30,13 +34,14 @@ int main(void) {
   char reply;
   pipe(replies);
   sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = handle_signal, .sa_flags = SA_SIGINFO | SA_NODEFER}, 0);
-  for (sender_pid = fork(); sender_pid == 0; read(replies[0], &reply, 1)) {
+  for (sender_pid = fork(); sender_pid == 0;) {
+    read(replies[0], &reply, 1);
     while (!is_sleeping(getppid())) usleep(100);
     usleep(rand() % 8000);
     kill(getppid(), SIGUSR1);
   }
   pthread_create(&helper, 0, run_helper, 0);
-  run_helper(0);
+  for (;;) pause();
 }
 END
 start_job 1 ./program > log
