@@ -6,6 +6,6 @@
 
 **Cause.** Linux woke the helper, but the resumed main thread took the signal first. The helper had no stop at which the tracer could restart its call.
 
-**Fix.** The main thread is not stopped beside such a call. It then lacks its register variables, also beside an MPI library's event loop. Delaying the detach would only narrow the race.
+**Fix.** The [redirection of signals](samples_show_only_sleep_without_perf_events.md) was undone. A sleeping main thread is not stopped if another thread could get its handled signal, and then lacks its register variables.
 
 **Test.** `tests/cases/read_effects/child_exit_shortens_recv_of_redirecting_thread.sh`, `tests/cases/read_effects/redirected_signal_interrupts_helper_thread.sh`.

@@ -8,6 +8,6 @@
 
 **Fix.** `FileWriteCounter` discounts the bytes that the offsets of regular files explain, and beside a pipe or socket only those whose pages the thread has dirtied. The bias remains for writes to pipes, sockets, FUSE and Lustre, and to files that are closed at once.
 
-During the stop of a main thread, the tracer also seizes the other threads, without stopping them, and passes their signals on. Timer signals still prevent the stop, because their `siginfo_t` does not show whether they were sent to one thread.
+The register variables are not fixed. An attempt let the tracer seize the other threads during the main thread's stop, and pass their signals on. It was undone, because it still moved signals: `read_diverts_handled_signal` failed 21 of 240 runs, even with the other threads traced until they had resumed. It also [ended their calls](redirected_signal_interrupts_helper_thread.md).
 
 **Test.** `tests/cases/read_effects/read_diverts_handled_signal.sh`, `tests/cases/read_effects/samples_show_only_sleep_without_perf_events.sh`, `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`.

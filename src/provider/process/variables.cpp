@@ -52,7 +52,6 @@ class FrameVariableRead {
     auto threads = capture_threads(address_space_, ThreadSelection::kMain, hook,
                                    {.thread_id = read_.process->get_pid(),
                                     .keeps_registers = true,
-                                    .redirects_signals = true,
                                     .deadline = queries.get_times().deadline});
     address_space_.set_file_rule_source(nullptr);
     missing_rules_ = rules.take_missing_addresses();

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank's main thread sleeps, beside a helper thread. Another process keeps sending SIGUSR1, which Linux gives to the main
-# thread. That also holds, with the sender's PID, while tgfs reads all `registers`. With trigger=0 there is one read.
+# thread. That also holds, with the sender's PID, while tgfs reads `registers`. With trigger=0 there is no read.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -48,10 +48,8 @@ start_job 1 ./program > log
 wait_until has_lines 1 log
 start_session
 run_command python3 -c 'import sys, time, tgfs
-session, deadline, stop_count = tgfs.Session(), time.monotonic() + int(sys.argv[1]), 0
-while time.monotonic() < deadline or stop_count == 0:
-    text = session.read_bytes("jobs/job/0/registers").decode()
-    stop_count += "eflags" in text or "pstate" in text
-print(stop_count)' $((trigger ? 3 : 0))
+session, deadline = tgfs.Session(), time.monotonic() + int(sys.argv[1])
+while time.monotonic() < deadline:
+    session.read_bytes("jobs/job/0/registers")' $((trigger ? 3 : 0))
 expect_status 0
 expect_equal "diverted signals of $(wc -l < log)" 0 "$(grep -c diverted log)"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank has a SIGTERM handler for checkpoints and a helper thread, as every MPI rank has. Its main thread sleeps. `variables`
 # shows its step, which is in a callee-saved register. With trigger=0 there is no handler.
+# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -DHAS_HANDLER=$trigger << 'END'

@@ -87,7 +87,7 @@ bool may_divert_signal(const Process& process, pid_t thread_id, const ThreadStat
 }
 
 bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadStatus& thread,
-                         const BlockedContext& context, uint64_t redirected_signals) {
+                         const BlockedContext& context) {
   std::array<uint64_t, 6> arguments{};
   std::ranges::transform(arch::kArgumentRegisters, arguments.begin(),
                          [&](size_t number) { return context.registers[number].value_or(0); });
@@ -121,23 +121,7 @@ bool can_interrupt_sleep(const Process& process, pid_t thread_id, const ThreadSt
         return would_end_call(process, other_id, other, ignored_signals);
       }))
     return false;
-  return !may_divert_signal(process, thread_id, thread,
-                            ~(redirected_signals | (has_timeout ? kRuntimeSignals : 0)));
-}
-
-std::vector<pid_t> list_redirecting_threads(const Process& process, const ThreadStatus& main_thread) {
-  // A timer's signal does not show its target.
-  if (!process.read_file("timers").value_or("").empty()) return {};
-  const uint64_t signals = kRedirectableSignals & main_thread.caught_signals & ~main_thread.blocked_signals;
-  std::vector<pid_t> thread_ids;
-  const auto add_thread = [&](pid_t thread_id, const ThreadStatus& thread) {
-    if (thread.has_exited() || (signals & ~thread.blocked_signals) == 0) return false;
-    thread_ids.push_back(thread_id);
-    // If the main thread takes the signal first, this one is woken without a stop.
-    return would_end_call(process, thread_id, thread, signals);
-  };
-  if (has_other_thread(process, process.get_pid(), add_thread)) thread_ids.clear();
-  return thread_ids;
+  return !may_divert_signal(process, thread_id, thread, has_timeout ? ~kRuntimeSignals : UINT64_MAX);
 }
 
 bool is_memory_device(std::string_view link) {

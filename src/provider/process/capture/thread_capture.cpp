@@ -170,8 +170,7 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
 
 Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline) {
   const pid_t thread_id = target.process->get_pid();
-  SnapshotTaker taker(target, thread_id,
-                      {.needs_all_registers = true, .redirects_signals = true, .deadline = deadline});
+  SnapshotTaker taker(target, thread_id, {.needs_all_registers = true, .deadline = deadline});
   const Status status = taker.take_snapshot().take_result();
   run_steps([&] { return taker.advance_release(); });
   if (!status) return forward_error(status);

@@ -34,8 +34,6 @@ constexpr Duration kMaxPause = 500ms;
 constexpr Duration kSampleDelay = 150us;
 constexpr Duration kSamplePollInterval = 60us;
 constexpr Duration kMaxYoungChildDelay = 150ms;
-// How long to wait until no other thread has a tracer.
-constexpr Duration kRedirectionTimeout = 500ms;
 // A call that was seen within this time may still be in progress.
 constexpr Duration kCallMemoryTime = 2s;
 // How often a running thread's signal mask is read before the timer first sends it a signal.
@@ -137,7 +135,6 @@ bool SnapshotTaker::is_still_paused() {
 Result<bool> SnapshotTaker::start_attempt() {
   const bool is_first_attempt = std::exchange(snapshot, {thread_id_}).thread_id == 0;
   user_registers.reset();
-  redirecting_thread_ids_.clear();
   thread.state = 'R';
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
   if (record->was_sampled && request_sample()) return false;
@@ -181,13 +178,7 @@ Result<bool> SnapshotTaker::start_attempt() {
 std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
   if (!options.needs_all_registers || !can_get_all_registers()) return false;
   if (thread.state == 'T' || options.forbids_stop) return true;
-  if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) {
-    if (options.redirects_signals &&
-        attempt_time - start_time_ < std::min(kRedirectionTimeout, (options.deadline - start_time_) / 2) &&
-        can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context, kRedirectableSignals))
-      redirecting_thread_ids_ = list_redirecting_threads(process_, thread);
-    if (redirecting_thread_ids_.empty()) return false;
-  }
+  if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) return false;
   const TimePoint interrupt_time =
       std::max(update_interrupt_time(thread_id_, thread), find_child_safe_time());
   const TimePoint now = Clock::now();
@@ -314,11 +305,7 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
   stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
                             snapshot.blocked_context, options.keeps_registers,
-                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause),
-                            redirecting_thread_ids_,
-                            redirecting_thread_ids_.empty()
-                                ? 0
-                                : kRedirectableSignals & thread.caught_signals & ~thread.blocked_signals});
+                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause)});
   return false;
 }
 

@@ -32,8 +32,6 @@ struct CaptureOptions {
   bool needs_stop = false;
   // Also stops a thread that sleeps in a call which the kernel resumes exactly.
   bool needs_all_registers = false;
-  // Allows that stop of a main thread with signal handlers. No other thread can be captured during it.
-  bool redirects_signals = false;
   bool forbids_stop = false;    // Fails with ECANCELED instead.
   bool defers_release = false;  // Stopped threads may resume just after the capture has finished.
   TimePoint deadline = kNever;
@@ -101,9 +99,8 @@ class SnapshotTaker {
   TimePoint start_time_;  // Of the first attempt at this snapshot.
   TimePoint retry_time_;
   bool was_running_ = false;
-  bool may_be_in_transfer_ = false;            // That has prevented an interrupt.
-  bool expects_child_exit_ = false;            // That has prevented a stop.
-  std::vector<pid_t> redirecting_thread_ids_;  // For the stop of this attempt.
+  bool may_be_in_transfer_ = false;  // That has prevented an interrupt.
+  bool expects_child_exit_ = false;  // That has prevented a stop.
   std::unique_ptr<UserModeTimer> timer_;
   std::unique_ptr<UserModeTimer> mask_timer_;  // Sends no signal. Fires once the thread has run.
   std::optional<ThreadStop> stop_;

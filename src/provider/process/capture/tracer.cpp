@@ -10,7 +10,6 @@
 #include <atomic>
 #include <csignal>
 #include <deque>
-#include <list>
 #include <mutex>
 
 #include "base/common/event_count.h"
@@ -37,7 +36,6 @@ constexpr Duration kFirstCheckDelay = 150us;
 constexpr Duration kStopTimeout = 5s;
 // For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
 constexpr Duration kDeliveryTimeout = 500ms;
-constexpr Duration kMaxResumptionCpuTime = 5ms;
 constexpr std::chrono::nanoseconds kPollInterval = 5ms;
 // The tracer shares the locks of the node server, so it blocks if that is paused while it holds one.
 constexpr timeval kStallCheckInterval{.tv_usec = 200'000};
@@ -70,21 +68,13 @@ bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
 // One thread of a round. The methods are for its tracer.
 class Tracee : private StopRequest {
  public:
-  explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {
-    for (const pid_t other_id : redirecting_thread_ids)
-      redirectors_.emplace_back(
-          StopRequest{.process = process, .thread_id = other_id, .redirected_signals = redirected_signals});
-  }
+  explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {}
 
   // `previous` is the thread before this one. If both wait for the same execve, only that one times out.
   void seize(const Tracee& previous) {
     if (previous.process == process && previous.result.error_code == EINTR) return fail(EINTR);
     if (is_released) return fail(0);
-    if (const int error_code = seize_thread(thread_id, expected_context.has_value())) return fail(error_code);
-    for (Tracee& redirector : redirectors_) {
-      if (seize_thread(redirector.thread_id, /*is_sleeping=*/false) != 0) return abandon();
-      redirector.state = State::kEnding;
-    }
+    if (const int error_code = seize_thread(thread_id, expected_context.has_value())) fail(error_code);
   }
 
   void fail(int error_code) {
@@ -109,22 +99,6 @@ class Tracee : private StopRequest {
     if (is_released) cancel_unless_pending();
     if (state == State::kWaiting && now >= deadline_) abandon();
     if (state == State::kStopped && (is_released || now >= deadline_)) detach();
-    // Linux passes the main thread over until it runs again. A thread that was woken meanwhile takes the next
-    // signal too.
-    const bool has_resumed = finish_resumption(now >= deadline_);
-    for (Tracee& redirector : redirectors_) {
-      if (has_resumed) redirector.await_resumption();
-      redirector.finish_resumption(now >= deadline_);
-      if (redirector.state == State::kEnding) redirector.poll_stop();
-    }
-  }
-
-  // Whether the tracer is still needed after the detach.
-  bool is_redirecting() const {
-    return resume_cpu_time_ ||
-           (deadline_ != kNever && std::ranges::any_of(redirectors_, [](const Tracee& redirector) {
-              return redirector.resume_cpu_time_.has_value();
-            }));
   }
 
   void cancel_unless_pending() {
@@ -134,7 +108,6 @@ class Tracee : private StopRequest {
   // For a signal handler, which may have interrupted any other method. Ends a stop without a lock or
   // allocation.
   void force_detach() {
-    std::ranges::for_each(redirectors_, &Tracee::force_detach);
     siginfo_t info{};
     if (syscall(SYS_ptrace, PTRACE_GETSIGINFO, thread_id, nullptr, &info) != 0) return;
     was_detached = true;
@@ -184,41 +157,11 @@ class Tracee : private StopRequest {
     record_trace_stop(*process, thread_id, is_group_stop);
     if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
     if (event == PTRACE_EVENT_STOP && !is_group_stop) repeat_shortened_read(*registers);
-    if (redirected_signals != 0 && thread_id != process->get_pid() && event == 0) {
-      ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{redirect_signal() ? 0 : intercepted_signal_});
-      return await_resumption();
-    }
     if (state == State::kEnding) return detach();
     result.registers = *registers;
     if (needs_vector_registers) result.vector_registers = arch::read_vector_registers(thread_id);
     deadline_ = Clock::now() + max_pause;
     state = State::kStopped;
-  }
-
-  void await_resumption() { resume_cpu_time_ = read_thread_cpu_time(*process, thread_id); }
-
-  // Returns true once, when the thread has left the kernel's delivery of signals.
-  bool finish_resumption(bool is_overdue) {
-    if (!resume_cpu_time_ ||
-        (!is_overdue && is_in_context(*process, thread_id, std::nullopt) &&
-         read_thread_cpu_time(*process, thread_id) - *resume_cpu_time_ < kMaxResumptionCpuTime))
-      return false;
-    resume_cpu_time_.reset();
-    return true;
-  }
-
-  // Returns whether the main thread gets the intercepted signal instead.
-  bool redirect_signal() {
-    siginfo_t info{};
-    if ((redirected_signals & get_signal_bit(intercepted_signal_)) == 0 ||
-        ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) != 0)
-      return false;
-    const pid_t pid = process->get_pid();
-    const bool is_for_process =
-        info.si_code == SI_USER || info.si_code == SI_KERNEL ||
-        (info.si_code == SI_QUEUE && info.si_pid != pid && !process->is_in_other_pid_namespace());
-    info.si_code = SI_QUEUE;  // The kernel accepts the other two only from the receiver itself.
-    return is_for_process && syscall(SYS_rt_tgsigqueueinfo, pid, pid, intercepted_signal_, &info) == 0;
   }
 
   // Random bytes and zeros can be read again from the start.
@@ -267,21 +210,13 @@ class Tracee : private StopRequest {
   // Abandons the thread if SIGKILL has ended its stop.
   void detach() {
     state = State::kEnding;
-    if (!redirectors_.empty()) {
-      await_resumption();
-      deadline_ = Clock::now() + kDeliveryTimeout;
-    }
-    // Only the exit of the tracer detaches `redirectors_`.
-    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{intercepted_signal_}) == 0 && redirectors_.empty())
-      state = State::kEnded;
+    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{intercepted_signal_}) == 0) state = State::kEnded;
   }
 
   // Of the pause. Before that, it is set once a stop is pending. That stop is awaited, to repair an
   // interrupted system call or suppress the timer's signal.
   TimePoint deadline_ = kNever;
   int intercepted_signal_ = 0;
-  std::list<Tracee> redirectors_;            // Of `redirecting_thread_ids`.
-  std::optional<Duration> resume_cpu_time_;  // Set until finish_resumption.
 };
 
 // The threads that one tracer stops together.
@@ -381,14 +316,12 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       if (is_check_due && count_tracees(State::kEnding) > 0)
         std::ranges::for_each(tracees_, &Tracee::cancel_unless_pending);
       const size_t waiting_count = count_tracees(State::kWaiting);
-      const bool is_redirecting = std::ranges::any_of(tracees_, &Tracee::is_redirecting);
-      if (waiting_count + count_tracees(State::kStopped) == 0 && !is_redirecting) return;
+      if (waiting_count + count_tracees(State::kStopped) == 0) return;
       if ((waiting_count == 0 || is_check_due) &&
           std::exchange(reported_count, waiting_count) != waiting_count)
         end_polling_rounds();
       // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
-      const Duration delay =
-          waiting_count > 0 || is_redirecting ? std::clamp<Duration>(interval, 20us, 500us) : kPollInterval;
+      const Duration delay = waiting_count > 0 ? std::clamp<Duration>(interval, 20us, 500us) : kPollInterval;
       releases.wait_for_event(release_count, Clock::now() + delay);
     }
   }

@@ -19,10 +19,6 @@ struct StopRequest {
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
   bool needs_vector_registers = false;
   Duration max_pause{};
-  // During the stop of a main thread, Linux gives the process's signals to its other threads. These are
-  // traced without a stop, and pass `redirected_signals` on.
-  std::vector<pid_t> redirecting_thread_ids;
-  uint64_t redirected_signals = 0;
 };
 
 struct StopResult {
