@@ -27,4 +27,9 @@ void ModuleCache::remove_exited_targets() {
   targets_.erase_values([](const CaptureTarget& target) { return target.process->has_exited(); });
 }
 
+void ModuleCache::remove_all_targets() {
+  const std::lock_guard lock(removal_mutex_);
+  targets_.erase_values([](const CaptureTarget& /*target*/) { return true; });
+}
+
 }  // namespace tgfs::process

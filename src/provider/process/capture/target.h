@@ -76,6 +76,7 @@ class ModuleCache {
   std::shared_ptr<CaptureTarget> get_target(const Process& process);
   // Closes their descriptors.
   void remove_exited_targets();
+  void remove_all_targets();
 
   LruCache<Digest, unwind::CodeFile> files{1024};  // By identity.
   // By device, inode number and path.
@@ -83,6 +84,7 @@ class ModuleCache {
   python::InstallationFinder python_installations;
 
  private:
+  std::mutex removal_mutex_;  // Makes remove_all_targets wait for the closes of a concurrent call.
   // By process key. Each keeps about 8 descriptors.
   LruCache<uint64_t, CaptureTarget> targets_{std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 32, 1, 1024)};
 };
