@@ -1,0 +1,11 @@
+# Tail repeats log after mount over old mount
+
+**Found by** an independent tester (a model), on cb99d73.
+
+**Symptom.** `tgfs tail -f` repeats lines after the file system is mounted again over its old mount. 5760c04 did not.
+
+**Cause.** Since 951502c, two device numbers are one file system only if the old mount is detached.
+
+**Fix.** None attempted yet.
+
+**Test.** `tests/cases/log_following/tail_repeats_log_after_mount_over_old_mount.sh`, an expected failure.
