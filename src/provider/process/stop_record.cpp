@@ -13,6 +13,19 @@ namespace tgfs::process {
 namespace {
 
 constexpr uint64_t kResumedFlag = uint64_t{1} << 63U;
+// Starts an entry that names the writer's PID namespace, outside which its keys mean other processes.
+constexpr uint64_t kNamespacePrefix = uint64_t{UINT32_MAX} << 32U;
+
+uint64_t get_namespace_entry() {
+  struct stat status {};
+  return kNamespacePrefix | (stat("/proc/self/ns/pid", &status) == 0 ? status.st_ino : 0);
+}
+
+// A record of release 0.3.0 names no namespace.
+bool is_from_other_namespace(std::vector<uint64_t> entries) {
+  std::erase_if(entries, [](uint64_t entry) { return entry < kNamespacePrefix; });
+  return !entries.empty() && std::ranges::count(entries, get_namespace_entry()) == 0;
+}
 
 std::string get_path_prefix() { return fmt::format("/tmp/tgfs-stopped-{}-", geteuid()); }
 
@@ -84,7 +97,8 @@ std::optional<StopRecord> StopRecord::find_record(uint64_t incarnation) {
 std::vector<StopRecord> StopRecord::find_other_records(uint64_t key, Duration max_age) const {
   std::vector<StopRecord> records = list_records(max_age);
   std::erase_if(records, [&](const StopRecord& other) {
-    return other.path_ == path_ || !other.load_keys().contains(key);
+    return other.path_ == path_ || !other.load_keys().contains(key) ||
+           is_from_other_namespace(other.load_entries());
   });
   return records;
 }
@@ -107,9 +121,11 @@ Status StopRecord::adopt_record(const StopRecord& previous) const {
 }
 
 Status StopRecord::save_key(uint64_t key, bool is_stopped) const {
-  // To load_keys, the incarnation is the removal of a key that no process has.
-  const std::array entries = {is_stopped ? key : key | kResumedFlag, incarnation_ | kResumedFlag};
-  const ssize_t size = is_stopped && incarnation_ != 0 ? sizeof entries : sizeof entries[0];
+  // To load_keys, the namespace and the incarnation are removals of keys that no process has.
+  const std::array entries = {is_stopped ? key : key | kResumedFlag, get_namespace_entry(),
+                              incarnation_ | kResumedFlag};
+  const size_t stop_size = sizeof entries - (incarnation_ != 0 ? 0 : sizeof entries[0]);
+  const auto size = static_cast<ssize_t>(is_stopped ? stop_size : sizeof entries[0]);
   const FileDescriptor file = open_file(O_WRONLY | O_APPEND | (is_stopped ? O_CREAT : 0));
   if (file && ::write(file.get(), entries.data(), size) == size) return {};
   return make_system_error("'stop' needs a record, unlike 'stop_for': cannot write " + path_);

@@ -28,7 +28,8 @@ class StopRecord {
 
   const std::string& get_path() const { return path_; }
   std::set<uint64_t> load_keys() const;
-  // Whether the record of another node server has `key`. May miss one that was created within `max_age`.
+  // Whether the record of another node server in this PID namespace has `key`. May miss one that was created
+  // within `max_age`.
   bool is_in_other_record(uint64_t key, Duration max_age = {}) const;
   // For a process that was running: the stops that those records have of it are over.
   void remove_from_other_records(uint64_t key) const;
