@@ -35,6 +35,11 @@ std::string find_slurm_job(const WatchOptions& options, const std::string& defau
   return default_job;
 }
 
+Status make_requeue_error(const std::string& job) {
+  return make_error(EIO, "Slurm job {} was requeued, which ended its node servers: watch its next run again",
+                    job);
+}
+
 // Node servers end with their Slurm job, and so cannot report its end. Returns ESHUTDOWN if it has ended, and
 // EIO if it runs again without them. No node has answered since `answer_time`.
 Status check_slurm_job(const WatchOptions& options, const std::string& job, TimePoint answer_time) {
@@ -45,14 +50,34 @@ Status check_slurm_job(const WatchOptions& options, const std::string& job, Time
   if (state ? RE2::FullMatch(*state, *final_state) : state.error().code == ENOENT)
     return make_error(ESHUTDOWN, "Slurm job {} has ended", job);
   if (state && (*state == "PENDING" || *state == "SPECIAL_EXIT" || state->starts_with("REQUEUE")))
-    return make_error(
-        EIO, "Slurm job {} was requeued, which ended its node servers: watch its next run again", job);
+    return make_requeue_error(job);
   const Duration timeout = std::max(options.hang_timeout, kMinNodeTimeout);
   if (state == "RUNNING" && Clock::now() > answer_time + timeout)
     return make_error(EIO,
                       "Slurm job {} is running, but no node server has answered for {}, as after a requeue",
                       job, format_duration(timeout));
   return {};
+}
+
+// Returns an empty string unless the Slurm job `job` is running.
+std::string query_start_time(const std::string& job) {
+  if (job.empty()) return "";
+  const Result<SlurmJob> run = query_slurm_job(job, kStateQueryTimeout);
+  return run ? run->start_time : "";
+}
+
+// The ranks have exited. Returns EIO if a requeue of the Slurm job `job`, whose watched run began at
+// `start_time`, has ended them. A job is COMPLETING both after its end and after a requeue.
+Result<ExitStatus> confirm_job_end(const WatchOptions& options, const std::string& job,
+                                   const std::string& start_time) {
+  if (job.empty()) return ExitStatus::kComplete;
+  while (query_job_state(job) == "COMPLETING")
+    std::this_thread::sleep_for(get_sample_interval(options.hang_timeout));
+  const Status status = check_slurm_job(options, job, Clock::now());
+  if (!status && status.error().code != ESHUTDOWN) return forward_error(status);
+  const std::string current_start_time = status && !start_time.empty() ? query_start_time(job) : "";
+  if (current_start_time.empty() || current_start_time == start_time) return ExitStatus::kComplete;
+  return forward_error(make_requeue_error(job));
 }
 
 Result<ExitStatus> report_hang(client::Session& session, const std::string& session_directory,
@@ -91,6 +116,10 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
   // A batch script can run further steps, and its end also ends this command.
   const bool awaits_later_jobs = requested_job.empty() && variable != nullptr && !is_allocation_stale;
   bool has_seen_job = false;
+  std::string slurm_start_time;
+  const auto get_slurm_job = [&] {
+    return find_slurm_job(options, is_allocation_stale && has_seen_job ? "" : allocation);
+  };
   const Duration interval = get_sample_interval(options.hang_timeout);
   std::optional<HangMonitor> monitor;
   std::string last_summary;
@@ -132,9 +161,7 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     const auto nodes = file.and_then(tools::read_report);
     if (!silence_start_time || (nodes && !nodes->get_members("ok").empty()))
       silence_start_time = Clock::now();
-    const std::string slurm_job =
-        find_slurm_job(options, is_allocation_stale && has_seen_job ? "" : allocation);
-    return check_slurm_job(options, slurm_job, *silence_start_time);
+    return check_slurm_job(options, get_slurm_job(), *silence_start_time);
   };
   const auto log_summary = [&](const std::string& prefix, const std::string& summary) {
     if (std::exchange(last_summary, summary) != summary) print_diagnostic(prefix + ": " + summary);
@@ -148,7 +175,7 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     }
     auto diagnosis = job.and_then([&](const std::string& name) {
       options.job = name;
-      has_seen_job = true;
+      if (!std::exchange(has_seen_job, true)) slurm_start_time = query_start_time(get_slurm_job());
       if (requested_job.empty() && !awaits_later_jobs) requested_job = name;
       if (!monitor || monitor->get_job() != name) monitor.emplace(session, options, options.hang_timeout);
       return monitor->observe_window(rank_names, check_job);
@@ -164,10 +191,12 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
       if (code == ENOTUNIQ) log_summary("undetermined", diagnosis.error().message);
       // The membership of a group is fixed, so no restart can follow the exit of its members.
       if (code == ENOENT && options.group) {
-        if (session.read_file(options.group->path + "/members")) return ExitStatus::kComplete;
+        if (session.read_file(options.group->path + "/members"))
+          return confirm_job_end(options, get_slurm_job(), slurm_start_time);
         return make_error(ENOENT, "{} was removed during the watch", options.group->path);
       }
-      if (code == ENOENT && !job && has_seen_job && !awaits_later_jobs) return ExitStatus::kComplete;
+      if (code == ENOENT && !job && has_seen_job && !awaits_later_jobs)
+        return confirm_job_end(options, get_slurm_job(), slurm_start_time);
       std::this_thread::sleep_for(interval);
       continue;
     }
