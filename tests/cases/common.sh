@@ -311,6 +311,14 @@ END
 is_slurm_ready() { [[ $(timeout 2 sinfo --noheader --responding --states=idle --format=%D 2> /dev/null) == 3 ]]; }
 # Usage: submit_job OPTION_OF_SBATCH... Prints the job's ID.
 submit_job() { "${as_user[@]}" sbatch --parsable "$@"; }
+is_job_pending() { [[ $(squeue --noheader --jobs "$1" --format %T) == PENDING ]]; }
+# Usage: start_requeued_job JOB_ID. Skips Slurm's delay of 2 minutes. slurmd fails a job with "Job credential revoked"
+# unless its new credential is from a later second than the requeue. Slurm's time(2) can lag by a clock tick.
+start_requeued_job() {
+  wait_until is_job_pending "$1"
+  wait_until eval "((\$(get_time_ms) >= $(($(get_time_ms) / 1000 * 1000 + 1100))))"
+  scontrol update JobId="$1" StartTime=now
+}
 
 # Builds `task`, which creates the file ready.JOB_ID.RANK and waits. It ignores SIGUSR1 and SIGUSR2.
 compile_slurm_task() {

@@ -18,13 +18,11 @@ int main(void) {
 END
 job_id=$(submit_job --nodes 2 --ntasks 2 --wrap 'srun ./solver')
 wait_until test -e ready
-is_job_pending() { [[ $(squeue --noheader --format=%T) == PENDING ]]; }
 (
   sleep 4
   if ((trigger)); then
     scontrol requeue "$job_id"
-    wait_until is_job_pending
-    scontrol update JobId="$job_id" StartTime=now
+    start_requeued_job "$job_id"
   fi
   touch should_hang
 ) &

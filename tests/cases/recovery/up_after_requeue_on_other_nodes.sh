@@ -13,9 +13,7 @@ start_session --slurm-job "$job_id" --network 127.0.0.0/8
 rm ready.*
 scontrol requeue "$job_id"
 ((!trigger)) || scontrol update nodename=n1 state=drain reason=test
-is_job_pending() { [[ $(squeue --noheader --jobs "$job_id" --format %T) == PENDING ]]; }
-wait_until is_job_pending
-scontrol update jobid="$job_id" starttime=now
+start_requeued_job "$job_id"
 wait_until has_files 2 'ready.*'
 run_tgfs down
 run_tgfs up --slurm-job "$job_id" --network 127.0.0.0/8
