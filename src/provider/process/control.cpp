@@ -163,11 +163,15 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   // A process that another program stopped is not recorded, so it stays stopped after the session.
   Result<StopState> state = read_stop_state(*process);
   const bool is_debugged_lease = state == StopState::kDebugged && lease_expiry != kNever;
-  if (state && (!needs_signal(*state) || is_debugged_lease)) {
+  // A stop that preceded the debugger outlasts it. A second signal would stay pending, and the other holders
+  // would take it for another program's.
+  const bool joins_debugged_stop = state == StopState::kDebugged && signal_number == SIGSTOP &&
+                                   process->read_stat().value_or(ProcessStat()).has_stop_signal();
+  if (state && (!needs_signal(*state) || is_debugged_lease || joins_debugged_stop)) {
     const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, *state, !needs_signal(*state));
     if (!is_extended) return forward_error(is_extended);
     if (*is_extended && is_debugged_lease) return {};
-    if (*is_extended && *state == StopState::kStopped)
+    if (*is_extended && (*state == StopState::kStopped || joins_debugged_stop))
       return wait_until_stopped(*process, std::move(state_lock));
     if (!*is_extended) state = read_stop_state(*process);  // A lease may have expired after the first check.
   }

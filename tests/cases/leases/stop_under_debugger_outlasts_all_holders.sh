@@ -1,8 +1,7 @@
 #!/bin/bash
 # A rank has a lease, and gdb attaches. A second session issues `stop` and ends. After the release and the detach, no holder is
-# left, so the rank runs. With trigger=0 there is no `stop`.
+# left, so the rank runs. While its session lasts, such a `stop` outlasts both. With trigger=0 the second session has no `stop`.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600
@@ -22,3 +21,11 @@ TGFS_SESSION=$PWD/second run_tgfs down
 write_command first release
 detach_debugger
 poll_until 3 has_states S "${rank_pids[0]}" || fail_case 'the rank is stopped without a holder'
+write_command first 'stop_for 1h'
+attach_debugger
+write_command first stop
+write_command first release
+detach_debugger
+poll_until 3 has_states T "${rank_pids[0]}" || fail_case 'the rank is not in the state T'
+TGFS_SESSION=$PWD/first run_tgfs down
+poll_until 3 has_states S "${rank_pids[0]}" || fail_case 'the rank is not in the state S'
