@@ -111,6 +111,14 @@ PageSample::PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions) {
   std::erase_if(regions, [](const MemoryBlock& region) { return region.owner == Owner::kLibrary; });
   // Small regions, such as the program's variables, are taken whole, and large ones share what remains.
   std::ranges::stable_sort(regions, {}, [](const MemoryBlock& region) { return region.end - region.start; });
+  add_pages(memory, regions, kSampledPageCount);
+  std::ranges::copy_if(regions, std::back_inserter(shared_regions_),
+                       [](const MemoryBlock& region) { return region.owner == Owner::kShared; });
+}
+
+void PageSample::add_pages(RemoteMemory& memory, std::span<const MemoryBlock> regions, size_t max_count) {
+  std::set<uint64_t> sampled_addresses;
+  for (const Page& page : pages_) sampled_addresses.insert(page.start);
   for (size_t index = 0; index < regions.size(); ++index) {
     const MemoryBlock& region = regions[index];
     const uint64_t stride = (1 + (region.end - region.start) / kChunkBytes / 64) * kChunkBytes;
@@ -124,8 +132,8 @@ PageSample::PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions) {
           address += std::max(kPageBytes, memory.count_untouched_bytes(address, end - address));
       }
     }
-    const size_t count =
-        std::min(addresses.size(), (kSampledPageCount - pages_.size()) / (regions.size() - index));
+    std::erase_if(addresses, [&](uint64_t address) { return sampled_addresses.contains(address); });
+    const size_t count = std::min(addresses.size(), (max_count - pages_.size()) / (regions.size() - index));
     for (size_t number = 0; number < count; ++number) {
       const uint64_t address = addresses[number * addresses.size() / count];
       Page& page =
@@ -150,6 +158,8 @@ void PageSample::add_round(RemoteMemory& memory) {
     return page.owner != Owner::kShared && page.digest != page.first_digest;
   });
   if (shared_count > 0) ++shared_round_count;
+  // After its first messages to a peer, Open MPI sends through pages that were not resident before.
+  if (has_shared_change && shared_round_count <= 1) add_pages(memory, shared_regions_, 2 * kSampledPageCount);
 }
 
 uint64_t MemoryVerifier::get_min_block_bytes() const {

@@ -47,7 +47,9 @@ class PageSample {
   PageSample(RemoteMemory& memory, std::vector<MemoryBlock> regions);
 
   void add_round(RemoteMemory& memory);
-  size_t count_bytes() const { return pages_.capacity() * sizeof(Page); }
+  size_t count_bytes() const {
+    return pages_.capacity() * sizeof(Page) + shared_regions_.size() * sizeof(MemoryBlock);
+  }
 
   size_t computed_page_count = 0;   // The most private pages that got a new content in one round.
   size_t changed_page_count = 0;    // The private pages that differ from the first round.
@@ -59,7 +61,11 @@ class PageSample {
     uint64_t first_digest = 0;
   };
 
+  // Adds resident pages of `regions`, which are sorted by size, until the sample has `max_count` at most.
+  void add_pages(RemoteMemory& memory, std::span<const MemoryBlock> regions, size_t max_count);
+
   std::vector<Page> pages_;
+  std::vector<MemoryBlock> shared_regions_;
 };
 
 // Compares all writable memory in successive passes. The few blocks that change become volatile: they are

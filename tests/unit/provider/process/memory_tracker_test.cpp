@@ -53,6 +53,26 @@ TEST_F(MemoryVerifierTest, ChangeOfManyPagesOverflows) {
   EXPECT_TRUE(verifier_.has_overflowed());
 }
 
+using PageSampleTest = MemoryVerifierTest;
+
+TEST_F(PageSampleTest, FollowsTrafficToPagesThatBecomeResident) {
+  const size_t page_bytes = getpagesize();
+  void* mapping = mmap(nullptr, 2 * page_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  const auto start = reinterpret_cast<uint64_t>(mapping);
+  auto* bytes = static_cast<volatile char*>(mapping);
+  bytes[0] = 1;
+  PageSample sample(address_space_.get_memory(),
+                    {{start, start + 2 * page_bytes, MemoryBlock::Owner::kShared}});
+  bytes[0] = 2;
+  for (char value = 1; value <= 4; ++value) {
+    bytes[page_bytes] = value;
+    sample.add_round(address_space_.get_memory());
+  }
+  EXPECT_EQ(sample.shared_round_count, 2);
+  munmap(mapping, 2 * page_bytes);
+}
+
 // khugepaged populates the untouched pages of a process that does not run.
 TEST_F(MemoryVerifierTest, PopulatedZeroPagesAreNoChange) {
   constexpr size_t kByteCount = 2 << 20;
