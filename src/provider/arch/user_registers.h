@@ -10,6 +10,13 @@
 
 #include "provider/arch/abi.h"
 
+// For a signal handler that can interrupt ThreadSanitizer's runtime, which is not reentrant.
+#if __has_attribute(disable_sanitizer_instrumentation)
+#define TGFS_UNINSTRUMENTED __attribute__((disable_sanitizer_instrumentation))
+#else
+#define TGFS_UNINSTRUMENTED
+#endif
+
 namespace tgfs::arch {
 
 struct UserRegisters {
@@ -51,6 +58,6 @@ void repeat_system_call(pid_t thread_id);
 
 // For a signal handler. If its return would start or restart `system_call`, the call fails with EINTR
 // instead.
-void cancel_system_call(ucontext_t& context, int system_call);
+TGFS_UNINSTRUMENTED void cancel_system_call(ucontext_t& context, int system_call);
 
 }  // namespace tgfs::arch

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import gzip
+import shutil
 import time
 
 import psutil
@@ -50,6 +51,7 @@ def record_stop_scenario(options: RecorderOptions) -> None:
             processes[rank].suspend()
         wait_for_stopped_ranks()
         session.start(mount=False)
+        stack.callback(shutil.copytree, session.session_directory / "logs", options.output_directory / "logs")
         with run_clients(
             dataclasses.replace(options, session=session.session_directory, job=job), StopClient
         ):

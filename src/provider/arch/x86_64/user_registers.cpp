@@ -117,7 +117,8 @@ void repeat_system_call(pid_t thread_id) {
 
 void cancel_system_call(ucontext_t& context, int system_call) {
   greg_t* registers = context.uc_mcontext.gregs;
-  const auto* code = std::bit_cast<const uint8_t*>(registers[REG_RIP]);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): std::bit_cast is instrumented.
+  const auto* code = reinterpret_cast<const uint8_t*>(registers[REG_RIP]);
   if (registers[REG_RAX] != system_call || code[0] != 0x0f || code[1] != 0x05) return;  // syscall
   registers[REG_RIP] += 2;
   registers[REG_RAX] = -EINTR;

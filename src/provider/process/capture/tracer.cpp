@@ -46,14 +46,16 @@ ThreadPool& get_tracers() {
   return tracers;
 }
 
+TGFS_UNINSTRUMENTED void cancel_seizure(int /*signal_number*/, siginfo_t* /*info*/, void* context) {
+  arch::cancel_system_call(*static_cast<ucontext_t*>(context), SYS_ptrace);
+}
+
 // PTRACE_SEIZE waits for an execve of the process, which may wait for a hung file system, or for this tracer
 // to collect the threads that it has killed. `timer` ends that wait of the calling thread with EINTR.
 bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
   struct sigaction action {};
   action.sa_flags = SA_SIGINFO | SA_RESTART;
-  action.sa_sigaction = [](int /*signal_number*/, siginfo_t* /*info*/, void* context) {
-    arch::cancel_system_call(*static_cast<ucontext_t*>(context), SYS_ptrace);
-  };
+  action.sa_sigaction = cancel_seizure;
   sigevent event{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un = {._tid = thread_id}};
   const itimerspec period{{0, kPollInterval.count()}, {0, kPollInterval.count()}};
   sigset_t signals{};
