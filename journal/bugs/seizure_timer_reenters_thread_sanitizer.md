@@ -11,5 +11,6 @@ sanitizer's runtime while the interrupted code was in it. Other builds are not a
 
 **Test.** `test_promises_hold_under_faults[stop_states]` under ThreadSanitizer, which now keeps the daemons' logs.
 
-**A lead.** 8 of 10 concurrent runs in separate PID namespaces with equal PIDs, one `/tmp` and one network namespace left ranks
-stopped without a write. With distinct PIDs, none did. The holds of a stop are probably named without the PID namespace.
+**An open lead.** In five batches of 10 to 14 concurrent runs under ThreadSanitizer, each in its own PID namespace, 8, 0, 0, 5 and 5 runs
+had ranks that were stopped without a write from the start ([output](../failures/stop-states-concurrent-runs.txt)). The first two batches
+preceded this fix. Equal PIDs are not the cause. With the release build, 0 of 42 shorter runs failed.
