@@ -78,6 +78,14 @@ std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t progr
   return std::ranges::any_of(frames, is_callback) ? std::nullopt : call;
 }
 
+// Whether `sample` is in a poll, and `location` is in the poll's caller.
+bool is_poll_near_location(const ThreadSample& sample, std::string_view location) {
+  const auto call = find_call(sample, count_program_lines(sample));
+  if (!call || call->kind != CallKind::kPoll || call->frame_index == 0) return false;
+  const std::string_view name = evidence::get_function_name(location);
+  return name == evidence::get_function_name(sample.lines[call->frame_index - 1]);
+}
+
 // Whether a long timeout of the sample's communication call only guards against a hang. The program can
 // handle the expiry of a call that it has made itself, except in Gloo, which then closes all its connections.
 bool is_guard_timeout(const ThreadSample& sample) {
@@ -180,6 +188,12 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   if (round_count_ == 1 && computing_count_ == sample_count_ && !last_sample.wait.system_call.empty() &&
       counters.schedule.cpu_time < counters_.schedule.cpu_time + kMinIterationCpuTime)
     *this = {};
+  // Or on one instruction between two polls, to which no later sample is comparable.
+  if (round_count_ == 1 && computing_count_ == sample_count_ &&
+      is_poll_near_location(samples.front(), shown_thread_.location)) {
+    frame_history_ = {};
+    sample_count_ = running_count_ = computing_count_ = copying_count_ = 0;
+  }
   if (round_count_++ == 0) {
     first_counters_ = counters_ = counters;
     first_time_ = last_sample.time;

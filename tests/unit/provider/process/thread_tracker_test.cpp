@@ -41,6 +41,21 @@ TEST(ThreadTrackerTest, SamplesAtAnotherPollAreNoMemoryChange) {
   EXPECT_EQ(add_round(kSecondCallSite, 0.1), MemoryChange::kOther);
 }
 
+TEST(ThreadTrackerTest, FirstRoundBetweenPollsIsNoProgress) {
+  const auto get_activity = [](const std::string& first_function) {
+    ThreadSample sample{.lines = {first_function}, .frame_indexes = {0}, .is_complete = true};
+    sample.frames = {{.instruction = kSecondCallSite}};
+    sample.registers.resize(unwind::kRegisterCount);
+    ThreadTracker tracker;
+    tracker.add_round(0, std::vector{sample}, {}, std::nullopt);
+    for (uint32_t round = 1; round < 10; ++round)
+      tracker.add_round(round, std::vector{make_poll_sample(kFirstCallSite, 0)}, {}, std::nullopt);
+    return tracker.describe_thread(true).activity;
+  };
+  EXPECT_EQ(get_activity("main"), evidence::Activity::kRepeats);
+  EXPECT_EQ(get_activity("compute_step"), evidence::Activity::kAdvances);
+}
+
 TEST(ThreadTrackerTest, SampleAtTheBreakpointHidesNoReturn) {
   ThreadSample in_call = make_poll_sample(kFirstCallSite, 0);
   in_call.lines.back() = "MPI_Barrier";
