@@ -191,8 +191,8 @@ def test_pending_writes_wait_within_the_budget(start_cluster, tmp_path, has_paus
 
 
 @contextlib.contextmanager
-def expect_peak_growth_below(cluster, max_mebibytes):
-    daemons = cluster.get_topology().values()
+def expect_peak_growth_below(cluster, max_mebibytes, role=None):
+    daemons = cluster.get_daemons(role) if role else cluster.get_topology().values()
     initial_peaks = [get_peak_mebibytes(daemon) for daemon in daemons]
     yield
     for daemon, initial_peak in zip(daemons, initial_peaks, strict=True):
@@ -256,6 +256,19 @@ def test_large_listing_of_many_nodes_is_refused_within_the_budgets(start_cluster
         process = cluster.run("ls", "nodes/@all:timeout=60s/files/data", check=False)
     assert (process.returncode, "memory budget" in process.stderr) == (1, True)
     cluster.model.check_stacks(cluster.read_job_file("stack"))
+
+
+def test_large_listing_beside_small_ones_stays_within_the_relays_budget(start_cluster, tmp_path):
+    for node in range(8):
+        (tmp_path / f"sim{node}").mkdir()
+        (tmp_path / f"sim{node}/target").touch()
+    for index in range(12000):
+        os.link(tmp_path / "sim0/target", f"{tmp_path}/sim0/{index:0250}x0")
+    options = ("--fan-out", 4, "--memory-budget", 18, "--export", f"data={tmp_path}/{{node}}")
+    cluster = start_cluster(generate_workload(8, 1), *options, mount=False)
+    with expect_peak_growth_below(cluster, 18, role="relay"):
+        process = cluster.run("ls", "nodes/@all:timeout=60s/files/data", check=False)
+    assert (process.returncode, "memory budget of the front end" in process.stderr) == (1, True)
 
 
 def test_request_is_charged_for_each_link(start_cluster):

@@ -96,6 +96,8 @@ void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet&
   if (!declined.empty()) send_message(get_environment(), request.link, Reply{request.attempt, {}, declined});
   size_t state_bytes = result.state ? result.state->size() : 0;
   if (result.first_read && result.first_read->state) state_bytes += result.first_read->state->size();
+  // A merge takes several times the size of its states outside the budget, so a large result travels alone.
+  if (state_bytes >= kMaxBufferedBytes) flush_results(gather, request);
   // A result that the budget cannot hold is passed on at once.
   const bool can_buffer = request.memory->grow(state_bytes).has_value();
   if (can_buffer) request.buffered_bytes += state_bytes;
