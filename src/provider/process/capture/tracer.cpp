@@ -282,7 +282,8 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     const itimerval period{kStallCheckInterval, kStallCheckInterval};
     sigset_t signals{};
     sigaddset(&signals, SIGALRM);
-    set_immediate_handler(SIGALRM, &action, nullptr);
+    // The handler is instrumented, so ThreadSanitizer must delay it until the tracer is outside its runtime.
+    sigaction(SIGALRM, &action, nullptr);
     pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
     setitimer(ITIMER_REAL, &period, nullptr);
   }

@@ -2,6 +2,8 @@
 
 #include <sys/syscall.h>
 
+#include <csignal>
+
 #include "base/common/polling_round.h"
 #include "fixture.h"
 
@@ -23,6 +25,29 @@ TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
     ASSERT_EQ(stop.get_result().error_code, 0);
     ASSERT_EQ(read_thread_status(*process, target.get_pid()).value().tracer_id, 0) << "in round " << index;
   }
+}
+
+// The stall timer can expire at any instruction of the tracer, also in the runtime of ThreadSanitizer.
+TEST(TracerTest, StallTimerDoesNotBlockTheTracer) {
+  const Target target = start_target("sleep");
+  const auto process = Process::open(target.get_pid()).value();
+  ASSERT_TRUE(process->try_send_signal(SIGSTOP));
+  ASSERT_TRUE(target.wait_for_state('T'));
+  std::optional<BlockedContext> context;
+  ASSERT_TRUE(wait_until(kTestTimeout, [&] {
+    return (context = read_blocked_context(*process, target.get_pid())).has_value();
+  }));
+  ThreadStop stop({.process = process,
+                   .thread_id = target.get_pid(),
+                   .expected_context = context,
+                   .max_pause = std::chrono::hours(1)});
+  ASSERT_TRUE(wait_until(kTestTimeout, [&] { return stop.poll_state() == ThreadStop::State::kStopped; }));
+  const pid_t tracer_id = read_thread_status(*process, target.get_pid()).value().tracer_id;
+  const auto tracer = Process::open_directory(tracer_id).value();
+  for (const TimePoint end_time = Clock::now() + std::chrono::milliseconds(500); Clock::now() < end_time;)
+    ASSERT_TRUE(tracer->try_send_signal(SIGALRM) && read_thread_status(*tracer, tracer_id));
+  stop.release();
+  EXPECT_TRUE(wait_until(kTestTimeout, [&] { return stop.poll_state() == ThreadStop::State::kEnded; }));
 }
 
 // A running thread can enter any call just before its interrupt.
