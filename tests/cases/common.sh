@@ -362,3 +362,11 @@ int main(void) {
 }
 END
 }
+
+# Makes each later `squeue` create the file `queried` when it ends.
+record_squeue_calls() {
+  mkdir bin
+  printf '#!/bin/bash\ntrap "touch /tmp/case/queried" EXIT\n%s "$@"\n' "$(command -v squeue)" > bin/squeue
+  chmod +x bin/squeue
+  PATH=$PWD/bin:$PATH
+}

@@ -4,7 +4,9 @@
 #include <csignal>
 #include <thread>
 
+#include "base/common/parsing.h"
 #include "runtime/session/private_file.h"
+#include "tgfs/launch/launch_plan.h"
 #include "tgfs/launch/srun_launcher.h"
 #include "tgfs/stacks/elastic_launcher.h"
 #include "tgfs/stacks/group_selection.h"
@@ -19,6 +21,7 @@ namespace tgfs::stacks {
 namespace {
 
 constexpr Duration kMinNodeTimeout = std::chrono::seconds(20);
+constexpr Duration kMinSlurmTimeout = std::chrono::minutes(1);
 
 struct WatchOptions : Options {
   Duration hang_timeout = std::chrono::minutes(10);
@@ -40,17 +43,23 @@ Status make_requeue_error(const std::string& job) {
                     job);
 }
 
-// Node servers end with their Slurm job, and so cannot report its end. Returns ESHUTDOWN if it has ended, and
-// EIO if it runs again without them. No node has answered since `answer_time`.
-Status check_slurm_job(const WatchOptions& options, const std::string& job, TimePoint answer_time) {
+// Returns ESHUTDOWN if `state` says that the Slurm job `job` has ended, and EIO if it was requeued.
+Status check_job_state(const std::string& job, const Result<std::string>& state) {
   static const re2::LazyRE2 final_state{
       "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"};
-  if (job.empty()) return {};
-  const auto state = query_job_state(job);
   if (state ? RE2::FullMatch(*state, *final_state) : state.error().code == ENOENT)
     return make_error(ESHUTDOWN, "Slurm job {} has ended", job);
   if (state && (*state == "PENDING" || *state == "SPECIAL_EXIT" || state->starts_with("REQUEUE")))
     return make_requeue_error(job);
+  return {};
+}
+
+// Node servers end with their Slurm job, and so cannot report its end. Returns ESHUTDOWN if it has ended, and
+// EIO if it runs again without them. No node has answered since `answer_time`.
+Status check_slurm_job(const WatchOptions& options, const std::string& job, TimePoint answer_time) {
+  if (job.empty()) return {};
+  const auto state = query_job_state(job);
+  if (Status status = check_job_state(job, state); !status) return status;
   const Duration timeout = std::max(options.hang_timeout, kMinNodeTimeout);
   if (state == "RUNNING" && Clock::now() > answer_time + timeout)
     return make_error(EIO,
@@ -71,13 +80,46 @@ std::string query_start_time(const std::string& job) {
 Result<ExitStatus> confirm_job_end(const WatchOptions& options, const std::string& job,
                                    const std::string& start_time) {
   if (job.empty()) return ExitStatus::kComplete;
-  while (query_job_state(job) == "COMPLETING")
+  const Duration timeout = std::max(options.hang_timeout, kMinSlurmTimeout);
+  for (TimePoint answer_time = Clock::now();;) {
+    const Result<std::string> state = query_job_state(job);
+    if (const Status status = check_job_state(job, state); !status) {
+      if (status.error().code == ESHUTDOWN) return ExitStatus::kComplete;
+      return forward_error(status);
+    }
+    if (state == "RUNNING" && !start_time.empty()) {
+      const std::string current_start_time = query_start_time(job);
+      if (current_start_time == start_time) return ExitStatus::kComplete;
+      if (!current_start_time.empty()) return forward_error(make_requeue_error(job));
+    } else if (state == "COMPLETING") {
+      answer_time = Clock::now();
+    } else if (state || start_time.empty()) {  // Without `start_time`, this host may have no Slurm client.
+      return ExitStatus::kComplete;
+    }
+    if (Clock::now() > answer_time + timeout) {
+      return make_error(EIO,
+                        "the ranks have exited, and Slurm has not said for {} whether it requeued job {}",
+                        format_duration(timeout), job);
+    }
     std::this_thread::sleep_for(get_sample_interval(options.hang_timeout));
-  const Status status = check_slurm_job(options, job, Clock::now());
-  if (!status && status.error().code != ESHUTDOWN) return forward_error(status);
-  const std::string current_start_time = status && !start_time.empty() ? query_start_time(job) : "";
-  if (current_start_time.empty() || current_start_time == start_time) return ExitStatus::kComplete;
-  return forward_error(make_requeue_error(job));
+  }
+}
+
+// Returns the `--slurm-job` of the session, or an empty string.
+std::string load_session_job(const std::string& session_directory) {
+  const Result<SessionDirectory> directory = SessionDirectory::open(session_directory);
+  const std::optional<LaunchPlan> plan = directory ? load_plan(*directory) : std::nullopt;
+  return plan ? plan->remote.slurm_job : "";
+}
+
+// The name of mpirun's job does not have the Slurm job's ID, which is an alias. Returns whether `id` is that
+// alias of a job, rather than its name.
+bool is_slurm_alias(client::Session& session, const std::string& id) {
+  if (!parse_unsigned<uint32_t>(id)) return false;
+  const auto listing = session.list_directory("jobs");
+  if (!listing || std::ranges::count(listing->entries, id, &DirectoryEntry::name) > 0) return false;
+  const auto attributes = session.stat_path("jobs/" + id);
+  return attributes || attributes.error().code == ENOTUNIQ;
 }
 
 Result<ExitStatus> report_hang(client::Session& session, const std::string& session_directory,
@@ -117,7 +159,9 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
   const bool awaits_later_jobs = requested_job.empty() && variable != nullptr && !is_allocation_stale;
   bool has_seen_job = false;
   std::string slurm_start_time;
+  std::string slurm_alias;
   const auto get_slurm_job = [&] {
+    if (!slurm_alias.empty()) return find_slurm_job(options, slurm_alias);
     return find_slurm_job(options, is_allocation_stale && has_seen_job ? "" : allocation);
   };
   const Duration interval = get_sample_interval(options.hang_timeout);
@@ -175,7 +219,14 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     }
     auto diagnosis = job.and_then([&](const std::string& name) {
       options.job = name;
-      if (!std::exchange(has_seen_job, true)) slurm_start_time = query_start_time(get_slurm_job());
+      if (!std::exchange(has_seen_job, true)) {
+        for (const std::string& id : {load_session_job(session_directory), name}) {
+          if (is_slurm_alias(session, id)) slurm_alias = id;
+        }
+        slurm_start_time = query_start_time(get_slurm_job());
+        if (slurm_start_time.empty() && slurm_alias == name)
+          slurm_alias.clear();  // Another launcher's number.
+      }
       if (requested_job.empty() && !awaits_later_jobs) requested_job = name;
       if (!monitor || monitor->get_job() != name) monitor.emplace(session, options, options.hang_timeout);
       return monitor->observe_window(rank_names, check_job);
