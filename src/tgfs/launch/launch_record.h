@@ -15,8 +15,11 @@ struct LaunchRecord {
   std::string slurm_start_time;      // As SlurmJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
   std::string agent_tag;             // As AgentRequest::session_tag.
+  // An earlier release may have stopped processes on these, although no node server of theirs is on the
+  // roster.
+  std::vector<std::string> inherited_hosts;
 
-  TGFS_FIELDS(session_tag, slurm_start_time, aliases, agent_tag)
+  TGFS_FIELDS(session_tag, slurm_start_time, aliases, agent_tag, inherited_hosts)
 };
 
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record);

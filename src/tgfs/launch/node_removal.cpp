@@ -5,6 +5,7 @@
 #include "base/common/parsing.h"
 #include "base/sets/name_set.h"
 #include "client/admin_client.h"
+#include "tgfs/launch/launch_record.h"
 #include "tgfs/launch/shutdown_record.h"
 
 namespace tgfs {
@@ -36,9 +37,11 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
   const Result<std::string> previous_lines = session.load_state(SavedState::kRemovedNodes);
   if (!previous_lines) return forward_error(previous_lines);
   std::string lines = *previous_lines;
+  const bool has_inherited_hosts = !load_launch_record(session).inherited_hosts.empty();
   for (const DaemonStatus& status : *topology) {
     const DaemonIdentity& daemon = status.identity;
-    if (daemon.role != Role::kFrontEnd && daemon.incarnation != 0 && removed_names->contains(daemon.name)) {
+    if (daemon.role != Role::kFrontEnd && (daemon.incarnation != 0 || has_inherited_hosts) &&
+        removed_names->contains(daemon.name)) {
       lines += fmt::format("{}\t{}\t{}\t{}\n", daemon.name, get_role_name(daemon.role), daemon.address,
                            daemon.incarnation);
     }
@@ -47,13 +50,6 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
   // count as removed.
   return session.save_state(SavedState::kRemovedNodes, lines).and_then([&] {
     return client->remove_daemons(names);
-  });
-}
-
-Status add_removed_nodes(const SessionDirectory& session, const std::vector<std::string>& names) {
-  return session.load_state(SavedState::kRemovedNodes).and_then([&](std::string lines) {
-    for (const std::string& name : names) lines += name + '\n';
-    return session.save_state(SavedState::kRemovedNodes, lines);
   });
 }
 

@@ -15,7 +15,5 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
 
 // Returns the name, role, address and incarnation of each removed daemon that had joined.
 std::vector<DaemonIdentity> load_removed_daemons(const SessionDirectory& session);
-// Makes `load_removed_daemons` also return these nodes, without an address.
-Status add_removed_nodes(const SessionDirectory& session, const std::vector<std::string>& names);
 
 }  // namespace tgfs

@@ -1,5 +1,7 @@
 #include "tgfs/launch/session_start.h"
 
+#include <set>
+
 #include "base/common/thread_pool.h"
 #include "client/client.h"
 #include "provider/process/capture/user_mode_timer.h"
@@ -132,6 +134,13 @@ Status check_same_options(const SessionDirectory& session, const LaunchPlan& sav
                           const StartRequest& request) {
   LaunchPlan requested = request.plan;
   for (const std::string& alias : load_launch_record(session).aliases) std::erase(requested.hosts, alias);
+  // Slurm takes a failed node out of a `--no-kill` job.
+  const auto is_given = [&](const char* name) { return std::ranges::count(request.given_options, name) > 0; };
+  const std::set<std::string> saved_hosts(saved.hosts.begin(), saved.hosts.end());
+  if (!requested.remote.slurm_job.empty() && !is_given("--hosts") && !is_given("--hostfile") &&
+      std::ranges::all_of(requested.hosts,
+                          [&](const std::string& host) { return saved_hosts.contains(host); }))
+    requested.hosts = saved.hosts;
   std::vector<std::string_view> options = find_changed_options(saved, requested, request.given_options);
   const Result<SessionKey> key = load_key(session.find_key_file());
   if (request.key && key && *key != *request.key) options.emplace_back("--key-file");
@@ -174,15 +183,21 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
       .and_then([&](const RemoteStart& started) { return report_recovery(started.failures); });
 }
 
+Status restore_missing_key(const SessionDirectory& session, const StartRequest& request) {
+  if (!request.key || load_key(session.find_key_file())) return {};
+  return write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
+}
+
 // Takes back the daemons of a crashed front end. Returns EHOSTUNREACH if no node server answers.
 Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan plan,
                                    const StartRequest& request) {
   Status checked = check_same_options(session, plan, request);
-  if (checked && request.key && !load_key(session.find_key_file()))
-    checked = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
-  // The new roster does not say where the old release has stopped processes, so `down` must log in to each
-  // host.
-  if (checked && has_incompatible_roster(session)) checked = add_removed_nodes(session, plan.hosts);
+  if (checked) checked = restore_missing_key(session, request);
+  if (checked && has_incompatible_roster(session)) {
+    LaunchRecord record = load_launch_record(session);
+    record.inherited_hosts = plan.hosts;
+    checked = save_launch_record(session, record);
+  }
   if (!checked) return forward_error(checked);
   // The plan lacks the mount of a front end that was started with `tgfsd`.
   if (plan.mount_point.empty()) plan.mount_point = session.load_state(SavedState::kMountPoint).value_or("");
@@ -249,7 +264,7 @@ Status check_no_front_end(const SessionDirectory& session) {
   return {};
 }
 
-Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request) {
+Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest request) {
   const auto lock = session.acquire_launch_lock(Duration::zero());
   if (!lock) return forward_error(lock);
   const Status is_free = check_no_front_end(session).and_then([&] { return remove_stale_mount(session); });
@@ -264,11 +279,19 @@ Result<ExitStatus> start_session(const SessionDirectory& session, const StartReq
 
   if (previous_plan) {
     if (can_recover(session, *previous_plan)) {
+      const bool is_upgrade = has_incompatible_roster(session);
       Result<ExitStatus> status = recover_session(session, *previous_plan, request);
       if (status || status.error().code != EHOSTUNREACH || !previous_plan->is_single_host()) return status;
+      // The recovery itself has ended the node server, so its successor gets the saved options.
+      if (is_upgrade && previous_plan->kind == SessionKind::kLocal) {
+        const std::string mount_point = std::exchange(request.plan, *previous_plan).mount_point;
+        if (!mount_point.empty()) request.plan.mount_point = mount_point;
+      }
     }
-    if (const Status ended = end_previous_session(session, *previous_plan); !ended)
-      return forward_error(ended);
+    const Status ended = restore_missing_key(session, request).and_then([&] {
+      return end_previous_session(session, *previous_plan);
+    });
+    if (!ended) return forward_error(ended);
   }
 
   Result<ExitStatus> status = start_daemons(session, request).and_then([&](const MessagesByName& failures) {

@@ -23,6 +23,6 @@ struct StartRequest {
 Status check_no_front_end(const SessionDirectory& session);
 
 // Prints a summary, and names the daemons that are not up. After an error, nothing that it started remains.
-Result<ExitStatus> start_session(const SessionDirectory& session, const StartRequest& request);
+Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest request);
 
 }  // namespace tgfs

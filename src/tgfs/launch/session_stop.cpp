@@ -5,6 +5,7 @@
 
 #include "base/common/host_name.h"
 #include "base/sets/name_set.h"
+#include "protocol/overlay/roster.h"
 #include "provider/process/stop_record.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/command/command.h"
@@ -72,7 +73,7 @@ class SessionShutdown {
       } else if (const Status replaced = shut_down_with_new_front_end(); !replaced && !is_new_session_) {
         print_diagnostic("cannot end the session through a front end: " + replaced.error().message);
         unconfirmed_nodes_.insert(plan_.hosts.begin(), plan_.hosts.end());
-        if (plan_.kind == SessionKind::kFrontEndOnly) unconfirmed_nodes_ = {kUnknownNodes};
+        if (plan_.kind == SessionKind::kFrontEndOnly) add_saved_daemons();
       }
     }
     // A host that never joined is probably dead, and would cost a timeout. But a saved roster can be
@@ -80,6 +81,7 @@ class SessionShutdown {
     if (!status || !is_launch_finished(session_)) login_hosts_.insert(plan_.hosts.begin(), plan_.hosts.end());
     if (!has_saved_address()) login_hosts_.clear();
     add_removed_daemons();
+    add_inherited_hosts();
     return {};
   }
 
@@ -134,6 +136,17 @@ class SessionShutdown {
     return request_shutdown(/*should_wait=*/true);
   }
 
+  // Without a front end, as on a full disk, the daemons of the saved roster get their exits directly. Only a
+  // front end can tell whether that roster is complete.
+  void add_saved_daemons() {
+    unconfirmed_nodes_ = {kUnknownNodes};
+    Roster roster;
+    if (!key_ || !roster.restore_daemons(session_.load_state(SavedState::kRoster).value_or(""))) return;
+    for (const RosterEntry& entry : roster.get_entries()) {
+      if (entry.has_joined()) unconfirmed_daemons_.push_back(entry.identity);
+    }
+  }
+
   // A removed node cannot confirm the shutdown, and may have stopped processes before it became silent.
   void add_removed_daemons() {
     for (DaemonIdentity& daemon : load_removed_daemons(session_)) {
@@ -142,6 +155,12 @@ class SessionShutdown {
       if (!daemon.address.empty()) unconfirmed_daemons_.push_back(std::move(daemon));
     }
     unconfirmed_nodes_.insert(removed_nodes_.begin(), removed_nodes_.end());
+  }
+
+  void add_inherited_hosts() {
+    for (const std::string& host : load_launch_record(session_).inherited_hosts) {
+      if (!joined_daemons_.contains(host)) unconfirmed_nodes_.insert(host);
+    }
   }
 
   // Returns false if the tree has yet to be shut down.

@@ -76,7 +76,7 @@ class SrunLauncher {
             ? ""
             : session_.get_log_path(fmt::format("srun-up{}{}", ++step_count_,
                                                 component_ ? fmt::format("+{}", *component_) : ""));
-    const Result<SessionKey> secret = export_step_secret(deadline_);
+    const Result<SessionKey> secret = export_step_secret(deadline_, should_use_munge_);
     if (!secret) return forward_error(secret);
     secret_ = *secret;
     std::vector<std::string> arguments = {"srun",
@@ -110,7 +110,13 @@ class SrunLauncher {
   Result<bool> collect_greetings() {
     std::set<std::string> silent_hosts = pending_hosts_;
     agent_keys_.clear();
+    bool needs_plain_secret = false;
     const auto handle_line = [&](const std::string& line) {
+      // This host can run a munged that the cluster does not use, as after an installation of Debian's Slurm.
+      needs_plain_secret = should_use_munge_ && line.find(kDecodeErrorPrefix) != std::string::npos &&
+                           !std::exchange(has_queried_authentication_, true) &&
+                           has_other_authentication(deadline_);
+      if (needs_plain_secret) return true;
       const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
       if (silent_hosts.erase(fields.first) == 0) {
         record_output(line);
@@ -129,6 +135,10 @@ class SrunLauncher {
     };
     const Status status = process_->read_lines_until(deadline_ - (deadline_ - Clock::now()) / 2, handle_line);
     if (!status) return forward_error(status);
+    if (needs_plain_secret) {
+      should_use_munge_ = false;
+      return false;
+    }
     fail_hosts(silent_hosts);
     return silent_hosts.empty();
   }
@@ -209,6 +219,8 @@ class SrunLauncher {
   std::vector<PublicKey> agent_keys_;  // Of the current step.
   SessionKey secret_{};                // Of the current step.
   std::unique_ptr<Subprocess> process_;
+  bool should_use_munge_ = true;
+  bool has_queried_authentication_ = false;
   int step_count_ = 0;
   std::string srun_message_;
 };

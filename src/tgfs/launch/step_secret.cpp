@@ -24,7 +24,7 @@ std::optional<SessionKey> compute_hmac(const SessionKey& secret, std::string_vie
 
 }  // namespace
 
-Result<SessionKey> export_step_secret(TimePoint deadline) {
+Result<SessionKey> export_step_secret(TimePoint deadline, bool should_use_munge) {
   Result<SessionKey> secret = generate_key();
   if (!secret) return secret;
   const auto munge = Subprocess::start(
@@ -33,7 +33,7 @@ Result<SessionKey> export_step_secret(TimePoint deadline) {
   (*munge)->send_input(format_key(*secret));
   std::string value(trim_text(format_key(*secret)));
   const Status status = (*munge)->read_lines_until(deadline, [&](const std::string& line) {
-    if (line.starts_with("MUNGE:")) value = line;
+    if (should_use_munge && line.starts_with("MUNGE:")) value = line;
     return false;
   });
   if (!status) return forward_error(status);
@@ -41,12 +41,23 @@ Result<SessionKey> export_step_secret(TimePoint deadline) {
   return secret;
 }
 
+bool has_other_authentication(TimePoint deadline) {
+  const auto process = Subprocess::start({.arguments = {"scontrol", "show", "config"}});
+  if (!process) return false;
+  bool has_other_type = false;
+  std::ignore = (*process)->read_lines_until(deadline, [&](const std::string& line) {
+    if (line.starts_with("AuthType ")) has_other_type = line.find("munge") == std::string::npos;
+    return false;
+  });
+  return has_other_type;
+}
+
 Result<std::optional<SessionKey>> take_step_secret() {
   const char* value = std::getenv(kSecretVariable);
   if (value == nullptr) return std::nullopt;
   const Result<SessionKey> secret = parse_key(value);
   unsetenv(kSecretVariable);
-  if (!secret) return make_error(EACCES, "`unmunge` did not decode {}; use --launcher ssh", kSecretVariable);
+  if (!secret) return make_error(EACCES, "{} {}; use --launcher ssh", kDecodeErrorPrefix, kSecretVariable);
   return *secret;
 }
 

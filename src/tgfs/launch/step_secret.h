@@ -17,8 +17,12 @@ inline constexpr std::string_view kDecodeSecretCommand =
     "case $TGFS_STEP_SECRET in MUNGE:*) TGFS_STEP_SECRET=$(printenv TGFS_STEP_SECRET | unmunge -m "
     "/dev/null);; esac";
 
+inline constexpr std::string_view kDecodeErrorPrefix = "`unmunge` did not decode";
+
 // Generates a secret, and puts it into the environment that srun inherits.
-Result<SessionKey> export_step_secret(TimePoint deadline);
+Result<SessionKey> export_step_secret(TimePoint deadline, bool should_use_munge);
+// Whether Slurm states that it authenticates without MUNGE.
+bool has_other_authentication(TimePoint deadline);
 // Removes the secret from the environment. Returns nothing outside a step of tgfs.
 Result<std::optional<SessionKey>> take_step_secret();
 
