@@ -6,6 +6,6 @@
 
 **Cause.** The check of the open file's version and the open have separate timeouts.
 
-**Fix.** None attempted yet.
+**Fix.** Both run concurrently, and one timeout bounds them and the comparison.
 
-**Test.** `tests/cases/deadlines/reopen_exceeds_timeout.sh`, an expected failure.
+**Test.** `tests/cases/deadlines/reopen_exceeds_timeout.sh`.

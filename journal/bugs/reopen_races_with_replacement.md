@@ -6,6 +6,6 @@
 
 **Cause.** The path is checked first, and opened afterwards.
 
-**Fix.** None attempted yet.
+**Fix.** The path is opened first, and the two pinned files are compared.
 
-**Test.** `tests/cases/file_reads/reopen_races_with_replacement.sh`, an expected failure.
+**Test.** `tests/cases/file_reads/reopen_races_with_replacement.sh`.

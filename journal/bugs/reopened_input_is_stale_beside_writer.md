@@ -6,6 +6,6 @@
 
 **Cause.** Only the latest handle is considered.
 
-**Fix.** None attempted yet.
+**Fix.** A reader shares the latest read-only handle.
 
-**Test.** `tests/cases/file_reads/reopened_input_is_stale_beside_writer.sh`, an expected failure.
+**Test.** `tests/cases/file_reads/reopened_input_is_stale_beside_writer.sh`.

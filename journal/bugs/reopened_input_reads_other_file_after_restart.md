@@ -6,6 +6,6 @@
 
 **Cause.** Each error of `read_version` counts as proof that the open file still has its path.
 
-**Fix.** None attempted yet.
+**Fix.** As in reopened_output_truncates_other_file_after_restart.md.
 
-**Test.** `tests/cases/file_reads/reopened_input_reads_other_file_after_restart.sh`, an expected failure.
+**Test.** `tests/cases/file_reads/reopened_input_reads_other_file_after_restart.sh`.

@@ -5,9 +5,9 @@
 **Symptom.** After a rotation and a restart of the node server, `> /dev/stderr` on a descriptor of the old file empties the
 new one.
 
-**Cause.** Each error of `read_version` counts as proof that the open file still has its path. Only `EINVAL` should, but
-`bound_file_shares_stale_open` then needs a comparison with `stat_path`.
+**Cause.** Each error of `read_version` counted as proof that the open file still had its path.
 
-**Fix.** None attempted yet.
+**Fix.** The open pins the file at the path, compares it with the pinned one, and only then applies `O_TRUNC`. If the
+pinned file does not answer, its last known version stands for it.
 
-**Test.** `tests/cases/file_writes/reopened_output_truncates_other_file_after_restart.sh`, an expected failure.
+**Test.** `tests/cases/file_writes/reopened_output_truncates_other_file_after_restart.sh`.

@@ -5,8 +5,9 @@
 **Symptom.** After another host's rotation on a shared file system, `> /dev/stderr` on a descriptor of the old file empties
 the new one.
 
-**Cause.** Probably this: each error of `read_version` counts as proof that the open file still has its path.
+**Cause.** A FUSE file system that works with paths answers `fstat` of the old descriptor with the new file's inode
+number, so both files seemed the same.
 
-**Fix.** None attempted yet.
+**Fix.** The version of a pinned file keeps the inode number of its open.
 
-**Test.** `tests/cases/file_writes/reopened_output_truncates_other_file_on_shared_mount.sh`, an expected failure.
+**Test.** `tests/cases/file_writes/reopened_output_truncates_other_file_on_shared_mount.sh`.

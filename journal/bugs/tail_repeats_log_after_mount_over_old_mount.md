@@ -6,6 +6,7 @@
 
 **Cause.** Since 951502c, two device numbers are one file system only if the old mount is detached.
 
-**Fix.** None attempted yet.
+**Fix.** Two mounts with the same source are one file system too. If the source names no storage, as `/dev/fuse`, their
+mount points must also be equal.
 
-**Test.** `tests/cases/log_following/tail_repeats_log_after_mount_over_old_mount.sh`, an expected failure.
+**Test.** `tests/cases/log_following/tail_repeats_log_after_mount_over_old_mount.sh`.

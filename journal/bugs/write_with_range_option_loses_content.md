@@ -6,7 +6,8 @@
 
 **Cause:** The manual defines these options only for reads.
 
-**Fix:** None. A refusal would break programs that read and write through one selector, such as a working directory on
-the mount.
+**Fix:** An atomic replacement with `offset`, `length` or `tail` is refused, and so is a write before the `offset` of a
+descriptor that cannot read. Appends, `pwrite` on an `O_RDWR` descriptor, and `>` below a directory with `tail` or
+`length` on the mount still work, because programs read and write through one selector there.
 
 **Test:** `tests/cases/file_writes/write_with_range_option_loses_content.sh`

@@ -45,9 +45,11 @@ struct FileVersion {
   uint64_t size = 0;
   int64_t modification_seconds = 0;
   uint32_t modification_nanoseconds = 0;
+  uint64_t birth_nanoseconds = 0;  // Since the epoch. 0 if unknown.
 
   bool operator==(const FileVersion&) const = default;
-  TGFS_FIELDS(device_id, inode_number, size, modification_seconds, modification_nanoseconds)
+  TGFS_FIELDS(device_id, inode_number, size, modification_seconds, modification_nanoseconds,
+              birth_nanoseconds)
 };
 
 // How a file of `follow/` is read. See docs/files.md.

@@ -28,6 +28,7 @@ bool is_same_file(const FileVersion& first, FileVersion second) {
   if ((first.device_id | kSharedBit) == (second.device_id | kSharedBit))
     return first.inode_number == second.inode_number;
   second.device_id = first.device_id;
+  second.birth_nanoseconds = first.birth_nanoseconds;  // Not every mount reports it.
   return first == second;
 }
 

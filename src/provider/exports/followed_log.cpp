@@ -63,15 +63,6 @@ bool is_rotated_name(std::string_view name, std::string_view log_name) {
          name.find(log_name.substr(index), index + 1) != std::string_view::npos;
 }
 
-// Returns nothing if the file system has no birth times. Blocks.
-std::optional<std::pair<int64_t, uint32_t>> read_birth_time(const InodePointer& inode) {
-  struct statx status {};
-  if (!inode || statx(inode->get_descriptor(), "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0 ||
-      (status.stx_mask & STATX_BTIME) == 0)
-    return std::nullopt;
-  return std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-}
-
 // Adds a newline to the unfinished line of `lines` if the file's writers have closed it.
 Status end_abandoned_line(FollowedLog::RotatedFile& file, LogLines& lines, Blocking blocking) {
   if (file.writer_link.empty() || lines.get_whole_size() > 0) return {};
@@ -319,7 +310,7 @@ Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
   };
   if (find_sibling(**location, has_rotated_name, has_later_lines)) return true;
   // A writer may still append to the cursor's file. A later birth time proves nothing for LOG.2.gz.
-  const auto birth_time = read_birth_time(current_inode);
+  const uint64_t birth_time = current_inode ? current_inode->get_birth_nanoseconds() : 0;
   const auto has_uncompressed_name = [&](const dirent& item) {
     const std::filesystem::path name = item.d_name;
     return has_rotated_name(item) &&
@@ -328,11 +319,10 @@ Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
              name.extension() != ".bz2" && name.extension() != ".lz4"));
   };
   const auto is_later_file = [&](const InodePointer& inode) {
-    const auto time = read_birth_time(inode);
-    return time > birth_time &&
-           time >= std::pair<int64_t, uint32_t>(match_time_.tv_sec, match_time_.tv_nsec) && is_unseen(inode);
+    const uint64_t time = inode->get_birth_nanoseconds();
+    return time > birth_time && time >= count_nanoseconds(match_time_) && is_unseen(inode);
   };
-  return birth_time && find_sibling(**location, has_uncompressed_name, is_later_file);
+  return birth_time != 0 && find_sibling(**location, has_uncompressed_name, is_later_file);
 }
 
 Status FollowedLog::move_to_successor(Position& position, const InodePointer& successor,

@@ -64,6 +64,13 @@ std::optional<uint64_t> fetch_inode_number(int descriptor) {
   return status.stx_ino;
 }
 
+uint64_t read_birth_nanoseconds(int descriptor) {
+  struct statx status {};
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return 0;
+  return count_nanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+}
+
 std::string_view get_type_name(mode_t mode) {
   if (S_ISFIFO(mode)) return "FIFO";
   if (S_ISDIR(mode)) return "directory";
@@ -99,6 +106,7 @@ Result<InodePointer> Inode::pin_path(int directory_descriptor, const std::string
 Inode::Inode(FileDescriptor descriptor, const struct stat& status, MountKind mount_kind)
     : descriptor_(std::move(descriptor)), status_(status), mount_kind_(mount_kind) {
   if (!is_local() && S_ISREG(status.st_mode)) file_handle_ = read_file_handle(descriptor_.get());
+  if (S_ISREG(status.st_mode)) birth_nanoseconds_ = read_birth_nanoseconds(descriptor_.get());
   // A pseudo file system has major number 0. The test spares most others a statfs.
   has_unknown_size_ =
       S_ISREG(status.st_mode) && status.st_size == 0 && major(status.st_dev) == 0 && is_pseudo_file();
@@ -119,7 +127,11 @@ Result<struct stat> Inode::read_status(Blocking blocking) const {
 }
 
 FileVersion Inode::make_version(const struct stat& status) const {
-  return make_file_version(status, has_unknown_size_, is_shared());
+  FileVersion version = make_file_version(status, has_unknown_size_, is_shared());
+  // `status` may be that of another host's replacement. See check_identity.
+  if (mount_kind_ == MountKind::kFuse) version.inode_number = expected_number_;
+  version.birth_nanoseconds = birth_nanoseconds_;
+  return version;
 }
 
 Status Inode::check_identity() const {
@@ -132,8 +144,7 @@ Status Inode::check_identity() const {
 bool Inode::is_same_file(const Inode& other) const {
   if (status_.st_dev != other.status_.st_dev)
     return is_shared() && mount_kind_ == other.mount_kind_ && status_.st_ino == other.status_.st_ino &&
-           (get_mount_kind(get_descriptor()) == MountKind::kDetached ||
-            get_mount_kind(other.get_descriptor()) == MountKind::kDetached);
+           may_be_remount(get_descriptor(), other.get_descriptor());
   if (file_handle_.empty() || other.file_handle_.empty()) return status_.st_ino == other.status_.st_ino;
   return file_handle_ == other.file_handle_;
 }

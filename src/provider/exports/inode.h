@@ -18,6 +18,10 @@ namespace tgfs {
 // The most that one call copies on the event loop.
 inline constexpr uint64_t kMaxNonBlockingReadBytes = uint64_t{1} << 20;
 
+constexpr uint64_t count_nanoseconds(const timespec& time) {
+  return static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec;
+}
+
 class Inode;
 using InodePointer = std::shared_ptr<const Inode>;
 
@@ -38,6 +42,8 @@ class Inode {
   // The status when the file was pinned.
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
+  // Since the epoch. 0 if the file system has no birth times.
+  uint64_t get_birth_nanoseconds() const { return birth_nanoseconds_; }
   bool is_local() const { return mount_kind_ == MountKind::kLocal; }
   bool is_shared() const { return may_be_shared(mount_kind_); }
   FileVersion make_version(const struct stat& status) const;
@@ -60,6 +66,7 @@ class Inode {
   FileDescriptor descriptor_;
   struct stat status_;
   MountKind mount_kind_;
+  uint64_t birth_nanoseconds_ = 0;
   mutable std::atomic<uint64_t> expected_number_ = status_.st_ino;
   mutable std::atomic<bool> was_opened_for_writing_ = false;
   mutable std::atomic<int64_t> file_system_type_ = 0;  // 0 until is_pseudo_file needs it.

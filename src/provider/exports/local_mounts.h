@@ -17,5 +17,7 @@ constexpr bool may_be_shared(MountKind kind) { return kind >= MountKind::kFuse; 
 
 // Does not block, even on a hung mount. Thread-safe.
 MountKind get_mount_kind(int descriptor);
+// Whether two descriptors with different device numbers may be on two mounts of one file system. As above.
+bool may_be_remount(int first_descriptor, int second_descriptor);
 
 }  // namespace tgfs

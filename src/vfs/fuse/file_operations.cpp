@@ -3,6 +3,7 @@
 
 #include "base/common/file_version.h"
 #include "vfs/fuse/caller_files.h"
+#include "vfs/fuse/reopen.h"
 #include "vfs/fuse/request.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/subtree.h"
@@ -31,8 +32,10 @@ void remove_file(MountState& state, uint64_t handle) {
   if (--state.file_counts.at(entry.mapped().thread) == 0) state.file_counts.erase(entry.mapped().thread);
 }
 
-void open_path(fuse_req_t request, const std::string& path, const OpenSettings& settings,
-               Duration lookup_duration, std::function<void(OpenFilePointer)> reply) {
+// `inode` is null for a file that the lookup did not find.
+void open_path(fuse_req_t request, const std::string& path, const InodePointer& inode,
+               const OpenSettings& settings, Duration lookup_duration,
+               std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
   const int flags = settings.flags;
   const pid_t thread = fuse_req_ctx(request)->pid;
@@ -48,19 +51,21 @@ void open_path(fuse_req_t request, const std::string& path, const OpenSettings& 
   // Only a descriptor for writing creates a file, as `flock` expects of O_RDONLY | O_CREAT. The kernel
   // enforces the caller's access mode.
   const int access_flag = (flags & O_CREAT) != 0 && !is_opened_for_writing(flags) ? O_RDWR : 0;
-  state.file_system.open_file(path, (flags & ~O_EXCL) | access_flag,
-                              make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags),
-                              caller);
+  state.file_system.open_file(
+      path, (flags & ~O_EXCL) | access_flag,
+      check_reopen(state, inode, flags, lookup_duration,
+                   make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags)),
+      caller);
 }
 
-void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t permissions,
-                std::function<void(OpenFilePointer)> reply) {
+void start_open(fuse_req_t request, const std::string& path, const InodePointer& inode, int flags,
+                uint32_t permissions, std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
   state.listed_lookup = {};
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
   if (!is_opened_for_writing(flags) || state.file_system.predict_attributes(path))
-    return open_path(request, path, {flags, permissions}, lookup_duration, std::move(reply));
+    return open_path(request, path, inode, {flags, permissions}, lookup_duration, std::move(reply));
   // cp omits O_CREAT because its stat has found one member.
   const bool has_found_group = std::ranges::count(state.found_groups, std::pair(fuse_req_ctx(request)->pid,
                                                                                 get_serial_number(path))) > 0;
@@ -69,24 +74,9 @@ void start_open(fuse_req_t request, const std::string& path, int flags, uint32_t
     const bool should_create =
         caller.has_creation_flag == true ||
         ((flags & (O_TRUNC | O_APPEND)) != 0 && (!caller.has_creation_flag || has_found_group));
-    open_path(request, path,
+    open_path(request, path, inode,
               {flags | (should_create ? O_CREAT : 0), permissions, std::move(caller.source_files)},
               lookup_duration + (Clock::now() - start), reply);
-  });
-}
-
-// Passes true if `file` is a single real file that no longer has `path`.
-void check_pinned_path(fuse_req_t request, OpenFile& file, const std::string& path,
-                       const std::function<void(bool)>& on_done) {
-  file.read_version([=, self = file.shared_from_this(),
-                     weak_state = get_state(request).weak_from_this()](const Result<FileVersion>& version) {
-    if (weak_state.expired()) return;
-    if (!version) return on_done(false);
-    const Callback<bool> finish = make_callback<bool>(request, OnInterrupt::kFail, on_done);
-    get_state(request).file_system.stat_path(path, [version, finish](const Result<FileStatus>& status) {
-      if (!status && status.error().code != ENOENT) return finish(forward_error(status));
-      finish(!status || !status->version || !is_same_file(*version, *status->version));
-    });
   });
 }
 
@@ -108,15 +98,7 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
     if (inode->status.size) fuse_lowlevel_notify_inval_inode(state.session, inode->id, -1, 0);
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
-  // An open of /dev/stdin or /proc/PID/fd/N has no lookup, and means the file that the descriptor has pinned.
-  const auto start = [=] { start_open(request, inode->path, flags, kDefaultPermissions, reply); };
-  if (inode->open_count == 0 || !inode->status.size) return start();
-  const FileHandle& handle = state.files.at(find_latest_handle(state, inode));
-  const bool can_share = !is_opened_for_writing(flags) && !is_opened_for_writing(handle.flags);
-  check_pinned_path(request, *handle.file, inode->path, [=, file = handle.file](bool has_lost_path) {
-    if (!has_lost_path) return start();
-    can_share ? reply(file) : reply_status(request, make_error(ESTALE, "the path leads to another file"));
-  });
+  start_open(request, inode->path, inode, flags, kDefaultPermissions, reply);
 }
 
 void create_file(fuse_req_t request, const InodePointer& parent, const char* name, mode_t mode,
@@ -133,7 +115,7 @@ void create_file(fuse_req_t request, const InodePointer& parent, const char* nam
     state.inodes.forget_lookups(entry.ino, 1);
   };
   // The kernel has applied the caller's umask. A node server opens the file again for each write.
-  start_open(request, path, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
+  start_open(request, path, nullptr, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
 // A read that is not a pread moves the file position, at which the kernel sends the next write.

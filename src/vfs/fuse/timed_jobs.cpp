@@ -3,12 +3,16 @@
 namespace tgfs::fuse {
 
 void TimedJobs::run_job(std::function<void()> work, Duration timeout, std::function<void()> on_done) {
+  workers_.submit_job(std::move(work), add_timeout(timeout, std::move(on_done)));
+}
+
+std::function<void()> TimedJobs::add_timeout(Duration timeout, std::function<void()> on_done) {
   const Key key{Clock::now() + timeout, ++job_count_};
   callbacks_.emplace(key, std::move(on_done));
   timer_->set_expiry(callbacks_.begin()->first.first);
-  workers_.submit_job(std::move(work), [weak_self = std::weak_ptr(self_), key] {
+  return [weak_self = std::weak_ptr(self_), key] {
     if (const auto self = weak_self.lock()) (*self)->finish_job(key);
-  });
+  };
 }
 
 void TimedJobs::finish_job(Key key) {

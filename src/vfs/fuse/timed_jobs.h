@@ -15,6 +15,8 @@ class TimedJobs {
 
   // Runs `work` on a worker thread. Calls `on_done` once, when `work` has ended or after `timeout`.
   void run_job(std::function<void()> work, Duration timeout, std::function<void()> on_done);
+  // Calls `on_done` once, when the result is called or after `timeout`.
+  std::function<void()> add_timeout(Duration timeout, std::function<void()> on_done);
   // Whether a job could start now.
   bool reserve_thread() { return workers_.reserve_thread().has_value(); }
 

@@ -53,6 +53,11 @@ class MemberFile final : public GeneratedFile {
       report(status);
     };
     if (const Status status = prepare_write(data.size()); !status) return on_done(status);
+    if (offset < traits_.min_write_offset && may_be_real() && !has_real_file_flag(O_APPEND) &&
+        !data.empty()) {
+      return on_done(make_error(EINVAL, "offset={} applies only to reads, and this write is at offset {}",
+                                traits_.min_write_offset, offset));
+    }
     auto memory = reserve_bytes(data.size());
     if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
@@ -185,9 +190,11 @@ class MemberFile final : public GeneratedFile {
   bool is_complete() const override { return is_complete_; }
   std::optional<Error> get_read_failure() const override { return read_failure_; }
   bool has_pending_report() const override { return report_cursor_.has_value(); }
+  bool is_single_real_file() const override {
+    return !traits_.is_group && traits_.kind == PathKind::kExported;
+  }
 
  private:
-  bool is_single_real_file() const { return !traits_.is_group && traits_.kind == PathKind::kExported; }
   bool may_be_real() const { return !get_implied_attributes(traits_.kind); }
   bool has_real_file_flag(int flags) const {
     return may_be_real() && is_opened_for_writing(traits_.flags) && (traits_.flags & flags) != 0;
@@ -399,6 +406,23 @@ class MemberFile final : public GeneratedFile {
   ByteRange last_report_range_;            // The offsets of the latest read of `report_`.
 };
 
+// A caller that gives a range for a write does not expect the loss of the other bytes. On the mount, `tail`
+// or `length` may be part of a working directory.
+Status check_range_options(const Path& path, int flags) {
+  const ByteRange& range = path.options.range;
+  const auto is_below = [&](std::string_view name) {
+    return !is_merged_path(path) && has_literal_component(path, 2, name);
+  };
+  const bool may_be_control =
+      classify_path(path) == PathKind::kUnknown && path.components.back().text == "ctl";
+  const bool is_replacement = is_below("upload") || ((flags & O_TRUNC) != 0 && !is_below("follow"));
+  const bool has_length =
+      range.length != UINT64_MAX && !path.options.will_apply_open_flags && !may_be_control;
+  if (!is_replacement || (range.offset == 0 && !has_length)) return {};
+  return make_error(
+      EINVAL, "offset, length and tail apply only to reads, and this write would replace the whole file");
+}
+
 }  // namespace
 
 OpenMode get_open_mode(const MemberFileTraits& traits) {
@@ -412,11 +436,10 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   const PathKind kind = classify_path(path);
   MemberFileTraits traits{flags, is_group, kind};
   traits.may_create = !get_implied_attributes(kind);
-  if (traits.may_create && is_opened_for_writing(flags) && (flags & O_TRUNC) != 0 &&
-      path.options.range.offset > 0) {
-    return on_done(make_error(EINVAL,
-                              "offset={} applies only to reads, and this write would replace the whole file",
-                              path.options.range.offset));
+  if (traits.may_create && is_opened_for_writing(flags)) {
+    if (const Status status = check_range_options(path, flags); !status)
+      return on_done(forward_error(status));
+    if ((flags & O_ACCMODE) == O_WRONLY) traits.min_write_offset = path.options.range.offset;
   }
   traits.has_explicit_quorum = path.options.quorum.is_explicit;
   if (is_group || kind != PathKind::kUnknown) return on_done(traits);

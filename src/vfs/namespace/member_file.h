@@ -12,6 +12,7 @@ struct MemberFileTraits {
   PathKind kind = PathKind::kUnknown;
   bool may_create = true;  // False if O_CREAT must not add members.
   bool has_explicit_quorum = false;
+  uint64_t min_write_offset = 0;   // The option `offset` of a descriptor that cannot read.
   std::optional<Error> pin_error;  // In a named group, why a member's file was not opened.
 };
 

@@ -49,6 +49,7 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void abandon_reads() {}
   // Flushes a real file to storage.
   virtual void sync(Callback<void> on_done) { on_done({}); }
+  virtual bool is_single_real_file() const { return false; }
   // Returns the current state of a single real file.
   virtual void read_version(Callback<FileVersion> on_done) {
     on_done(make_error(EINVAL, "the file is not a single real file"));

@@ -3,7 +3,6 @@
 # With trigger=0 the open uses the path.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote

@@ -2,7 +2,6 @@
 # A job keeps replacing a status file by rename. An open of /dev/fd/N reads the file that the descriptor N has pinned, or
 # fails. With trigger=0 the descriptor is duplicated instead.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -2,7 +2,6 @@
 # A reader's descriptor is also opened for appending through /dev/fd. After a rotation, another open of the reader's
 # descriptor reads the old log. With trigger=0 there is no writer.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -2,7 +2,6 @@
 # An open pins its file. After a replacement of the file and a restart of the node server, an open of /dev/stdin on that
 # descriptor reads the old file, or fails. With trigger=0 there is no restart.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -2,7 +2,6 @@
 # An open pins its file. After a rotation and a restart of the node server, `> /dev/stderr` on a descriptor of the old log
 # reaches the old log, or fails. The new log keeps its lines. With trigger=0 there is no restart.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

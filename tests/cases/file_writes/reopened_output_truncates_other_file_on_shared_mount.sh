@@ -3,7 +3,6 @@
 # fails. The new log keeps its lines. With trigger=0 the node itself rotates the log.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote

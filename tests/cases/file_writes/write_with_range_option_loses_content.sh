@@ -2,7 +2,6 @@
 # A write through a path with `offset=5` or `tail=3` is refused, or keeps the bytes before that range. With trigger=0 only the
 # two forms with O_TRUNC and `offset` are tried.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export

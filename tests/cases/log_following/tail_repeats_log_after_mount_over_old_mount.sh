@@ -3,7 +3,6 @@
 # line once. With trigger=0 the old mount is detached first.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote
