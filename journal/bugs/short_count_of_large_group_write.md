@@ -7,7 +7,11 @@
 **Cause:** The kernel sends one part after the other, and `fuse_direct_io` returns the count so far instead of a later
 part's error. The server sees the next part only after it has confirmed the previous one.
 
-**Fix:** None is possible in the server: a full count would hide the failure. The count is right for every member, and
-the next write fails.
+**Fix:** The first request writes the whole call: the front end finds the buffer in `/proc/PID/syscall`, checks that it
+starts with the request's bytes, and reads the rest from the caller's memory, 1 MiB at a time. The call has one outcome
+and one report, and the later requests are only confirmed. A fatal signal of the caller ends it.
 
-**Test:** `tests/cases/file_writes/short_count_of_large_group_write.sh`
+The parts stay separate if the front end may not trace the caller, for `sendfile`, `splice` and asynchronous I/O, and for
+a buffer that maps a file of the mount itself.
+
+**Test:** `tests/cases/file_writes/short_count_of_large_group_write.sh`, `large_write_calls_have_exact_content.sh`

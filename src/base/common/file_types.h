@@ -110,7 +110,7 @@ struct WriteRequest {
   // the later ones.
   uint64_t sequence_number = 0;
   bool is_continuation = false;
-  uint64_t remaining_size = 0;  // Of the later parts.
+  uint64_t remaining_size = 0;  // Of the later parts that are written together with this one.
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
   std::vector<FileVersion> refused_files;

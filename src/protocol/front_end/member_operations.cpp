@@ -199,6 +199,17 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   bool may_omit_ = false;
 };
 
+// A member that did not get a later part of a write may have applied the earlier ones.
+Coverage mark_missed_members_unknown(Coverage coverage) {
+  coverage.skipped = {};
+  for (Failure& failure : coverage.failures) {
+    const int code = failure.error.code;
+    if (code == ETIMEDOUT || code == ESTALE || code == ENOMEM || code == EAGAIN)
+      failure.outcome = Outcome::kUnknown;
+  }
+  return coverage;
+}
+
 }  // namespace
 
 void start_read(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
@@ -219,7 +230,10 @@ void start_read(Coordinator& coordinator, ReadResources& resources, ReadParamete
 void start_write(Coordinator& coordinator, const std::shared_ptr<const Membership>& membership,
                  WriteOperation operation, const Deadlines& deadlines, WriteHandler on_done) {
   const uint64_t number = coordinator.begin_operation();
-  auto finish_write = [&coordinator, membership, number, deadlines,
+  const WriteRequest& request = operation.request;
+  const bool follows_effect =
+      request.is_continuation && (request.mode == WriteMode::kAtOffset || request.mode == WriteMode::kAppend);
+  auto finish_write = [&coordinator, membership, number, deadlines, follows_effect,
                        on_done = std::move(on_done)](const Coverage& coverage) {
     // Invariant: the write leaves the pending set before its caller learns the outcome. Every later request
     // then makes a node refuse a delayed copy of it.
@@ -228,7 +242,8 @@ void start_write(Coordinator& coordinator, const std::shared_ptr<const Membershi
       return Accounting(*membership, coordinator.get_roster(), outcomes, deadlines.timeout,
                         /*is_write=*/true);
     };
-    const Accounting accounting = account(coverage);
+    const Accounting accounting =
+        follows_effect ? account(mark_missed_members_unknown(coverage)) : account(coverage);
     const Status status = accounting.check_partition();
     if (status) return on_done(number, accounting);
     on_done(number, account(make_violated_coverage(membership->nodes, status.error())));

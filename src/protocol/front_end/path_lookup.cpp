@@ -27,6 +27,8 @@ bool is_conclusive(const Path& path, std::span<const ListingEntry> entries) {
 
 FileStatus combine_statuses(const Path& path, std::span<const ListingEntry> entries,
                             const Undecided& undecided) {
+  if (has_directory(entries) && path.get_selector_count() == 0 && !is_merged_path(path))
+    return {.attributes = entries.front().attributes, .version = entries.front().version};
   if (has_directory(entries))
     return {entries.size() == 1 ? entries.front().attributes : kDirectoryAttributes};
   if (path.get_selector_count() > 0)

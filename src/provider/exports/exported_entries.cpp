@@ -58,6 +58,11 @@ class ExportedDirectory final : public Entry {
   uint64_t get_device_id() const override { return find_device_id(*location_); }
   Attributes get_attributes() const override { return {FileType::kDirectory, settings_.is_writable}; }
 
+  std::optional<FileVersion> get_version() const override {
+    const InodePointer& inode = location_->inode;
+    return inode ? std::optional(inode->make_version(inode->get_status())) : std::nullopt;
+  }
+
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     return look_up_child(name, /*may_be_missing=*/false, blocking);
   }

@@ -76,7 +76,9 @@ Status FileWriter::apply_part(const WriteRequest& request) {
 }
 
 Status FileWriter::collect_part(const WriteRequest& request) {
-  if (!request.is_continuation && request.remaining_size > 0) {
+  const bool is_first_part =
+      std::exchange(remaining_size_, request.remaining_size) == 0 || !request.is_continuation;
+  if (is_first_part && request.remaining_size > 0) {
     const uint64_t size = request.data.size() + std::min(request.remaining_size, 2 * kMaxReadBytes);
     // Without the memory, each part is written as it arrives.
     if (auto memory = reserve_memory(get_process_budget(), size, MemoryUse::kFileContent))

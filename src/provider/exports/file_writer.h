@@ -45,6 +45,7 @@ class FileWriter {
   bool is_replaced_ = false;
   bool has_creation_token_ = false;
   uint64_t sequence_number_ = 0;  // Of the latest part.
+  uint64_t remaining_size_ = 0;   // Of that part.
   Status call_status_;            // Of that part.
   bool has_call_effect_ = false;  // A part of the latest call has changed the file.
 };

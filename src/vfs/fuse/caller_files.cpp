@@ -4,9 +4,7 @@
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
-#include <array>
 #include <filesystem>
-#include <mutex>
 #include <sstream>
 #include <thread>
 
@@ -89,11 +87,6 @@ bool is_unread_source(const CallerDescriptor& descriptor) {
          (descriptor.read_field("flags:\t", 8).value_or(O_PATH) & (O_ACCMODE | O_PATH | O_DIRECTORY)) == 0;
 }
 
-struct SystemCall {
-  int64_t number = -1;
-  std::array<uint64_t, 6> arguments{};
-};
-
 SystemCall read_system_call(pid_t thread) {
   const TimePoint deadline = Clock::now() + kInspectionTimeout / 2;
   const auto read_text = [thread] { return read_file(fmt::format("/proc/{}/syscall", thread)).value_or(""); };
@@ -119,24 +112,6 @@ std::optional<bool> read_creation_flag(pid_t thread, int request_flags) {
   if (!flags || (*flags & kComparedFlags) != (request_flags & kComparedFlags)) return std::nullopt;
   return (*flags & O_CREAT) != 0;
 }
-
-// A value that a worker thread fills in steps, and that the event loop may take at any time.
-template <typename Value>
-class SharedValue {
- public:
-  void update_value(const std::function<void(Value&)>& update) {
-    const std::scoped_lock lock(mutex_);
-    update(value_);
-  }
-  Value copy_value() {
-    const std::scoped_lock lock(mutex_);
-    return value_;
-  }
-
- private:
-  std::mutex mutex_;
-  Value value_{};
-};
 
 template <typename Value>
 void run_inspection(MountState& state, std::function<void(SharedValue<Value>&)> inspect,
@@ -206,9 +181,8 @@ std::vector<CallerDescriptor> find_descriptors(pid_t thread, const std::string& 
   return descriptors;
 }
 
-TransferKind classify_transfer(pid_t thread, const std::string& path, uint64_t position, bool needs_position,
-                               uint64_t max_lag) {
-  const SystemCall call = read_system_call(thread);
+TransferKind classify_transfer(pid_t thread, const SystemCall& call, const std::string& path,
+                               uint64_t position, bool needs_position, uint64_t max_lag) {
   if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) return TransferKind::kAppend;
   const bool has_optional_offset = call.number == SYS_pwritev2 || call.number == SYS_preadv2;
   if (call.number == SYS_pread64 || call.number == SYS_preadv || call.number == SYS_pwrite64 ||
@@ -238,12 +212,13 @@ void inspect_open(fuse_req_t request, const std::string& path, int flags,
 }
 
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
-                      std::function<void(TransferKind)> on_done, uint64_t max_lag) {
-  const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<TransferKind>& shared) {
-    const TransferKind kind = classify_transfer(thread, path, position, needs_position, max_lag);
-    shared.update_value([&](TransferKind& value) { value = kind; });
+                      std::function<void(CallerTransfer)> on_done, uint64_t max_lag) {
+  const auto inspect = [=, thread = fuse_req_ctx(request)->pid](SharedValue<CallerTransfer>& shared) {
+    const SystemCall call = read_system_call(thread);
+    const TransferKind kind = classify_transfer(thread, call, path, position, needs_position, max_lag);
+    shared.update_value([&](CallerTransfer& value) { value = {kind, call}; });
   };
-  run_inspection<TransferKind>(get_state(request), inspect, std::move(on_done));
+  run_inspection<CallerTransfer>(get_state(request), inspect, std::move(on_done));
 }
 
 void inspect_positions(fuse_req_t request, const std::string& path,

@@ -3,6 +3,7 @@
 // seconds at the latest, unless the mount is gone.
 #pragma once
 
+#include "vfs/fuse/caller_buffer.h"
 #include "vfs/fuse/request.h"
 
 namespace tgfs::fuse {
@@ -24,11 +25,16 @@ enum class TransferKind : uint8_t {
   kAppend,  // With RWF_APPEND.
 };
 
+struct CallerTransfer {
+  TransferKind kind = TransferKind::kSequential;
+  SystemCall call;
+};
+
 // Examines the read or write at `position` of the mount's `path`. Compares the file positions only with
 // `needs_position`. The file position lags by up to `max_lag` bytes if the request is a later part of its
 // call.
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
-                      std::function<void(TransferKind)> on_done, uint64_t max_lag = 0);
+                      std::function<void(CallerTransfer)> on_done, uint64_t max_lag = 0);
 
 // Passes the file position of each descriptor with which the caller can write to the mount's `path`.
 void inspect_positions(fuse_req_t request, const std::string& path,

@@ -36,7 +36,8 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   // A file is left to its own lookup, which gives it a new inode and its size.
   if (is_directory(status) && entry.name != "." && entry.name != "..") {
     parameters = add_entry(state, list.directory, std::move(path), status);
-    parameters.attr_timeout = kListedAttributesTimeoutSeconds;
+    // A listing lacks the times of a real directory.
+    if (!list.directory->status.version) parameters.attr_timeout = kListedAttributesTimeoutSeconds;
   }
   return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
 }
@@ -77,7 +78,13 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     state.directories[opened.fh] = {add_partial_entry(std::move(listing)), inode, thread};
     ++inode->open_count;
   };
-  state.file_system.list_directory(inode->path, make_callback<Listing>(request, OnInterrupt::kFail, reply));
+  state.file_system.list_directory(
+      inode->path,
+      [finish = make_callback<Listing>(request, OnInterrupt::kFail, reply)](Result<Listing> listing) {
+        // A file has replaced the directory. After ESTALE, the kernel looks the path up again.
+        if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
+        finish(std::move(listing));
+      });
 }
 
 template <bool kHasAttributes>

@@ -5,6 +5,7 @@
 #include "vfs/fuse/caller_files.h"
 #include "vfs/fuse/reopen.h"
 #include "vfs/fuse/request.h"
+#include "vfs/fuse/split_write.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/subtree.h"
 
@@ -123,9 +124,9 @@ void reply_writer_read(fuse_req_t request, uint64_t key, uint64_t offset, const 
                        bool is_report) {
   MountState& state = get_state(request);
   inspect_transfer(request, state.files.at(key).inode->path, offset, /*needs_position=*/true,
-                   [=, &state](TransferKind kind) {
+                   [=, &state](const CallerTransfer& transfer) {
                      WritePosition& position = state.files.at(key).write_position;
-                     if (kind == TransferKind::kSequential) {
+                     if (transfer.kind == TransferKind::kSequential) {
                        is_report ? position.record_report_read(offset, content)
                                  : position.record_write(offset + content.size(), kAmbiguousOffset);
                      }
@@ -171,24 +172,28 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
 
 // Writes `data`, which the kernel has at `position`, at the offset `start` of the members.
 void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position, uint64_t start,
-                bool moves_position = true) {
+                const SystemCall& call, bool moves_position = true) {
   MountState& state = get_state(request);
-  const OpenFilePointer file = state.files.at(key).file;
-  file->write(start, data,
-              [weak_state = state.weak_from_this(), request, size = data.size(), position, start,
-               moves_position, key](const Status& status) {
-                if (weak_state.expired()) return;
-                FileHandle& written = get_state(request).files.at(key);
-                if (status) {
-                  if (moves_position) written.write_position.record_write(position + size, start + size);
-                  fuse_reply_write(request, size);
-                  return;
-                }
-                // Some members may have the data, and the next write may repeat it or follow it.
-                if (moves_position && written.file->has_pending_report() && !written.file->is_complete())
-                  written.write_position.record_write(position, kAmbiguousOffset);
-                reply_status(request, status);
-              });
+  write_whole_call(request, key, data, position, start, call,
+                   [weak_state = state.weak_from_this(), request, size = data.size(), position, start,
+                    moves_position, key](const Status& status) {
+                     if (weak_state.expired()) return;
+                     FileHandle& written = get_state(request).files.at(key);
+                     if (status) {
+                       const uint64_t call_size = size + written.split_write.written_size;
+                       if ((written.flags & O_APPEND) != 0 &&
+                           written.write_position.find_distance_from_end(position) == uint64_t{0})
+                         written.write_position.record_append(position, call_size);
+                       if (moves_position)
+                         written.write_position.record_write(position + call_size, start + call_size);
+                       fuse_reply_write(request, size);
+                       return;
+                     }
+                     // Some members may have the data, and the next write may repeat it or follow it.
+                     if (moves_position && written.file->has_pending_report() && !written.file->is_complete())
+                       written.write_position.record_write(position, kAmbiguousOffset);
+                     reply_status(request, status);
+                   });
 }
 
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
@@ -207,26 +212,43 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
   if (is_append && (handle.file->has_group_size() || handle.inode->status.size))
     handle.write_position.record_append_end(position + size);
+  if (const uint64_t written_size = take_written_size(request, info->fh, position, size)) {
+    fuse_reply_write(request, written_size);
+    return;
+  }
   // A file whose attributes the layout implies ignores offsets.
   // At the limit of threads, each inspection would last its whole timeout.
-  if (is_append || state.file_system.predict_attributes(path) ||
-      (start == position && !state.jobs.reserve_thread()))
-    return send_write(request, info->fh, {data, size}, position, start);
+  if (state.file_system.predict_attributes(path) || (start == position && !state.jobs.reserve_thread()))
+    return send_write(request, info->fh, {data, size}, position, start, {});
   // RWF_APPEND arrives as a write at the kernel's cached size, as a sequential write does.
   inspect_transfer(
       request, path, position,
-      /*needs_position=*/start != position || handle.write_position.has_translation(),
+      /*needs_position=*/!is_append && (start != position || handle.write_position.has_translation()),
       [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size), position,
-       start](TransferKind kind) {
+       start](const CallerTransfer& transfer) {
+        const auto& [kind, call] = transfer;
+        if ((flags & O_APPEND) != 0) return send_write(request, key, copy, position, start, call);
         FileHandle& inspected = state.files.at(key);
+        // xz replaces O_APPEND with a seek to the end, which is another offset in each member.
+        const std::optional<uint64_t> distance = inspected.write_position.find_distance_from_end(position);
+        if (distance && (inspected.flags & O_APPEND) != 0 && kind == TransferKind::kSequential) {
+          if (*distance > 0)
+            return reply_status(request, make_error(ESPIPE, "the members have no common size"));
+          inspected.file->set_write_flags(flags | O_APPEND);
+          return send_write(request, key, copy, position, position, call, /*moves_position=*/false);
+        }
         if (kind == TransferKind::kAppend) {
           inspected.file->set_write_flags(flags | O_APPEND);
           // The kernel's size of a group is nominal, so the new file position is no offset in the members.
           if (inspected.file->has_group_size())
-            return send_write(request, key, copy, position, kAmbiguousOffset);
+            return send_write(request, key, copy, position, kAmbiguousOffset, call);
         }
+        // A short count is right for a single file, as on a local disk.
+        const bool needs_whole_call = kind == TransferKind::kAppend ||
+                                      (inspected.file->has_group_size() &&
+                                       (kind == TransferKind::kPositioned || start != kAmbiguousOffset));
         send_write(request, key, copy, position, kind == TransferKind::kSequential ? start : position,
-                   kind != TransferKind::kPositioned);
+                   needs_whole_call ? call : SystemCall(), kind != TransferKind::kPositioned);
       },
       max_lag);
 }
@@ -323,8 +345,8 @@ void truncate_open_file(fuse_req_t request, uint64_t key, uint64_t size) {
   if (!assumed_size) {
     // A read of a report has moved the file position, which is no offset in the members.
     return inspect_transfer(request, handle.inode->path, size, /*needs_position=*/true,
-                            [truncate](TransferKind kind) {
-                              truncate(kind == TransferKind::kPositioned
+                            [truncate](const CallerTransfer& transfer) {
+                              truncate(transfer.kind == TransferKind::kPositioned
                                            ? Status()
                                            : make_error(ESPIPE, "the size is a position in a report"));
                             });

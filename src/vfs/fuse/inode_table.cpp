@@ -17,6 +17,17 @@ uint64_t count_inode_bytes(std::string_view path) {
   return sizeof(Inode) + kTableEntryBytes + path.size();
 }
 
+// Returns the highest of `directory` and its ancestors that is the real directory with `version`.
+const Inode& find_first_alias(const Inode& directory, const FileVersion& version) {
+  const Inode* first = &directory;
+  for (const Inode* ancestor = first; ancestor != nullptr; ancestor = ancestor->parent.get()) {
+    const std::optional<FileVersion>& other = ancestor->status.version;
+    if (other && other->device_id == version.device_id && other->inode_number == version.inode_number)
+      first = ancestor;
+  }
+  return *first;
+}
+
 }  // namespace
 
 InodeTable::InodeTable(const std::shared_ptr<MemoryBudget>& budget)
@@ -43,7 +54,9 @@ InodePointer InodeTable::add_lookup(const InodePointer& parent, std::string path
   }
   InodePointer inode = get_inode(id);
   ++inode->lookup_count;
-  inode->status = status;
+  // A listing and a predicted lookup have no version.
+  const std::optional<FileVersion> last_version = std::exchange(inode->status, status).version;
+  if (!status.version) inode->status.version = last_version;
   if (is_directory(status) && parent && parent->open_count == 0)
     inode->retention = std::max(inode->retention, Retention::kNamed);
   return inode;
@@ -119,7 +132,9 @@ struct stat make_stat(const Inode& inode) {
   if (const std::optional<FileVersion>& version = inode.status.version) {
     result.st_atim = result.st_mtim =
         result.st_ctim = {version->modification_seconds, version->modification_nanoseconds};
-    result.st_ino ^= version->inode_number;  // `tail -F` detects a rotation by it.
+    // `tail -F` detects a rotation by the number, and `find` a link to an ancestor.
+    result.st_ino = is_directory(inode.status) ? get_serial_number(find_first_alias(inode, *version).path)
+                                               : result.st_ino ^ version->inode_number;
   }
   return result;
 }

@@ -14,11 +14,20 @@
 
 namespace tgfs::fuse {
 
+// The latest write call of a handle. See split_write.h.
+struct SplitWrite {
+  pid_t thread = 0;
+  uint64_t position = 0;      // Of its next request.
+  uint64_t written_size = 0;  // From `position` on.
+  bool may_continue = false;  // It may have further bytes after those.
+};
+
 struct FileHandle {
   OpenFilePointer file;
   InodePointer inode;
   pid_t thread = 0;  // That opened it.
   WritePosition write_position;
+  SplitWrite split_write;
   ByteRange written_range{0, 0};      // Of the latest consecutive requests, which may be parts of one call.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.

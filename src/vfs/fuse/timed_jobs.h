@@ -2,10 +2,29 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "runtime/transport/worker_pool.h"
 
 namespace tgfs::fuse {
+
+// A value that a worker thread fills in steps, and that the event loop may take at any time.
+template <typename Value>
+class SharedValue {
+ public:
+  void update_value(const std::function<void(Value&)>& update) {
+    const std::scoped_lock lock(mutex_);
+    update(value_);
+  }
+  Value copy_value() {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Value value_{};
+};
 
 // Destruction drops the callbacks.
 class TimedJobs {

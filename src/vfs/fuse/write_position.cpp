@@ -17,6 +17,13 @@ bool WritePosition::is_continuation(uint64_t offset) const {
   return offset == position_ || std::ranges::binary_search(line_ends_, offset);
 }
 
+std::optional<uint64_t> WritePosition::find_distance_from_end(uint64_t offset) const {
+  if (!assumed_ends_ || offset == 0 || (offset == position_ && offset != append_end_) ||
+      offset < assumed_ends_->second)
+    return std::nullopt;
+  return offset - assumed_ends_->second;
+}
+
 void WritePosition::record_size(uint64_t size, bool is_uniform) {
   hole_.reset();
   assumed_ends_.reset();

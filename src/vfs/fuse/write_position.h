@@ -14,6 +14,9 @@ class WritePosition {
   uint64_t translate_offset(uint64_t offset) const;
   // Whether the latest read or write, rather than a seek, explains the file position `offset`.
   bool is_continuation(uint64_t offset) const;
+  // Returns how far `offset` is behind an unverified end of the files, unless a write at an offset ended
+  // there.
+  std::optional<uint64_t> find_distance_from_end(uint64_t offset) const;
   bool has_translation() const { return position_ != write_end_; }
   // Makes a sequential write at the kernel's `position` continue at `write_end`.
   void record_write(uint64_t position, uint64_t write_end);

@@ -12,6 +12,8 @@
 namespace tgfs {
 namespace {
 
+constexpr uint64_t kMaxJoinedAppendBytes = uint64_t{16} << 20;
+
 // Returns a time within the next months, in seconds, which every file system can store.
 uint64_t generate_creation_token() {
   uint32_t random_number = 0;
@@ -48,6 +50,11 @@ class MemberFile final : public GeneratedFile {
   }
 
   void write(uint64_t offset, std::string_view data, Callback<void> on_done) override {
+    write_from_source(offset, data, {}, std::move(on_done));
+  }
+
+  void write_from_source(uint64_t offset, std::string_view data, const WriteSource& source,
+                         Callback<void> on_done) override {
     on_done = [report = std::move(on_done)](const Status& status) {
       if (!status) log_event("a write was refused or failed: {}", status.error().message);
       report(status);
@@ -58,14 +65,15 @@ class MemberFile final : public GeneratedFile {
       return on_done(make_error(EINVAL, "offset={} applies only to reads, and this write is at offset {}",
                                 traits_.min_write_offset, offset));
     }
-    auto memory = reserve_bytes(data.size());
+    const WriteSource rest = may_be_real() ? source : WriteSource();
+    auto memory = reserve_bytes(std::max(data.size(), std::min(rest.size, kMaxSourceBytes)));
     if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
     if (mode == WriteMode::kReplace && has_real_file_flag(O_APPEND)) offset = 0;
     // An append lands at an unknown offset, so no later write is known to cover it.
     written_end_ = has_real_file_flag(O_APPEND) ? UINT64_MAX : std::max(written_end_, offset + data.size());
-    write_parts(mode, offset, attach_reservation(make_bytes(std::string(data)), std::move(*memory)),
-                /*is_continuation=*/false, std::move(on_done));
+    write_parts(mode, offset, make_bytes(std::string(data)), rest,
+                /*is_continuation=*/false, hold_reservation(std::move(*memory), std::move(on_done)));
   }
 
   void apply_open_flags(const OpenSettings& settings, Callback<void> on_done) override {
@@ -171,7 +179,7 @@ class MemberFile final : public GeneratedFile {
   void truncate(uint64_t size, Callback<void> on_done) override {
     if (!may_be_real()) return on_done({});
     if (const Status status = prepare_write(0); !status) return on_done(status);
-    write_parts(WriteMode::kResize, size, {}, /*is_continuation=*/false, std::move(on_done));
+    write_parts(WriteMode::kResize, size, {}, {}, /*is_continuation=*/false, std::move(on_done));
   }
 
   void flush(Callback<void> on_done) override { on_done(open_status_); }
@@ -255,6 +263,7 @@ class MemberFile final : public GeneratedFile {
     needs_write_at_close_ = false;
     // Invariant: only a read of this descriptor ends the refusal. Buffered I/O libraries resend a failed
     // write, also at the close, and any client can read `results/` in between.
+    if (!unsent_part_status_) return unsent_part_status_;
     if (failure_) {
       return make_error(
           failure_->code, "write refused after a failed write (results/{}), until {}", report_->operation,
@@ -297,25 +306,42 @@ class MemberFile final : public GeneratedFile {
 
   // Sends `data` in operations of at most kMaxWriteBytes. A member that missed one fails the later ones, so
   // the last report covers them all.
-  void write_parts(WriteMode mode, uint64_t offset, Bytes data, bool is_continuation,
-                   Callback<void> on_done) {
+  void write_parts(WriteMode mode, uint64_t offset, Bytes data, const WriteSource& source,
+                   bool is_continuation, Callback<void> on_done) {
     const std::string_view part = data.view.substr(0, kMaxWriteBytes);
     data.view.remove_prefix(part.size());
     const bool is_staged_part = mode == WriteMode::kReplace && !data.view.empty();
     WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
     request.sequence_number = ++last_sequence_number_;
     request.is_continuation = is_continuation;
-    request.remaining_size = data.view.size();
-    send_request(std::move(request), [this, mode, end = offset + part.size(), data,
+    // A node holds the parts of an append, and must write them within one timeout.
+    const bool is_joined =
+        mode == WriteMode::kAppend && part.size() + data.view.size() + source.size <= kMaxJoinedAppendBytes;
+    request.remaining_size = data.view.size() + (is_joined ? source.size : 0);
+    send_request(std::move(request), [this, mode, end = offset + part.size(), data, source, is_continuation,
                                       on_done = std::move(on_done)](const Result<Report>& report) {
+      if (!report && is_continuation && is_in_place_) return on_done(record_unsent_part(report.error()));
       if (!report) return on_done(forward_error(report));
-      if (!data.view.empty() && (!report->member_error || traits_.is_group)) {
+      if (data.view.size() + source.size > 0 && (!report->member_error || traits_.is_group)) {
         if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
-        return write_parts(mode, end, data, /*is_continuation=*/true, on_done);
+        if (!data.view.empty())
+          return write_parts(mode, end, data, source, /*is_continuation=*/true, on_done);
+        return source.read_bytes([=, this, self = shared_from_this()](std::string bytes) {
+          const WriteSource rest{bytes.empty() ? 0 : source.size - bytes.size(), source.read_bytes};
+          write_parts(mode, end, make_bytes(std::move(bytes)), rest, /*is_continuation=*/true, on_done);
+        });
       }
       if (!report->member_error && mode != WriteMode::kStage) is_truncation_pending_ = false;
       on_done(record_report(*report));
     });
+  }
+
+  // The error of a refusal would say that nothing has changed.
+  Status record_unsent_part(const Error& error) {
+    report_cursor_.reset();
+    unsent_part_status_ =
+        make_error(EIO, "members may have the start of a write, whose rest was refused: {}", error.message);
+    return unsent_part_status_;
   }
 
   // Leaves the descriptor's report, which belongs to its latest write.
@@ -397,6 +423,7 @@ class MemberFile final : public GeneratedFile {
   bool needs_write_at_close_;   // O_TRUNC or O_CREAT, which nothing has applied yet.
   bool is_in_place_ = false;    // Otherwise O_TRUNC makes the first write replace each file atomically.
   Status open_status_;          // A failure of apply_open_flags that no write has followed.
+  Status unsent_part_status_;   // Blocks further writes.
   bool is_complete_ = true;
   std::optional<Error> read_failure_;
   uint32_t creation_permissions_ = kDefaultPermissions;

@@ -27,6 +27,15 @@ struct GroupSize {
   uint64_t min_size = 0;   // 0 if a member did not answer.
 };
 
+inline constexpr uint64_t kMaxSourceBytes = 2 * kMaxWriteBytes;
+
+// The rest of a write, which is fetched when it is needed.
+struct WriteSource {
+  uint64_t size = 0;
+  // Passes the next bytes, at most kMaxSourceBytes. If it passes none, the write ends there.
+  std::function<void(const std::function<void(std::string)>&)> read_bytes;
+};
+
 // Dropping the last reference releases the file's group. A pending operation holds a reference.
 class OpenFile : public std::enable_shared_from_this<OpenFile> {
  public:
@@ -37,6 +46,11 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   // Applies all of `data` or fails.
   virtual void write(uint64_t /*offset*/, std::string_view /*data*/, Callback<void> on_done) {
     on_done(make_error(EBADF, "the file is not open for writing"));
+  }
+  // As `write`. A real file also takes the bytes of `source`, with one outcome and one report.
+  virtual void write_from_source(uint64_t offset, std::string_view data, const WriteSource& /*source*/,
+                                 Callback<void> on_done) {
+    write(offset, data, std::move(on_done));
   }
   // Gives real files the semantics of local ones: O_CREAT, O_EXCL and O_TRUNC take effect now, and every
   // write is in place. Without this call, they await the first write.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Concurrent appends of 2 MiB through the mount are each contiguous.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -2,7 +2,6 @@
 # One write of 3 MiB to a group on the mount, while one node has room for only 2 MiB. The call returns a short count and
 # no error. Expected: the full count or EIO, never a short count.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..1}

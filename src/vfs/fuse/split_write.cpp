@@ -1,0 +1,86 @@
+#include "vfs/fuse/split_write.h"
+
+namespace tgfs::fuse {
+namespace {
+
+// The memory can be a mapping of a slow file.
+constexpr Duration kMemoryTimeout = std::chrono::seconds(30);
+
+// As TimedJobs::run_job, with the result of `work`. Passes an empty value after a timeout or without a
+// thread.
+template <typename Value>
+void read_caller_memory(MountState& state, std::function<Value()> work, std::function<void(Value)> on_done) {
+  if (!state.jobs.reserve_thread()) return on_done({});
+  const auto shared = std::make_shared<SharedValue<Value>>();
+  state.jobs.run_job(
+      [shared, work = std::move(work)] {
+        Value result = work();
+        shared->update_value([&](Value& value) { value = std::move(result); });
+      },
+      kMemoryTimeout, [shared, on_done = std::move(on_done)] { on_done(shared->copy_value()); });
+}
+
+WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest) {
+  const uint64_t size = rest.get_size();
+  state.files.at(key).split_write.may_continue = size > 0;
+  const auto read_bytes = [weak_state = state.weak_from_this(), key, size,
+                           buffer = std::make_shared<CallerBuffer>(std::move(rest))](
+                              const std::function<void(std::string)>& on_done) {
+    const auto live_state = weak_state.lock();
+    if (!live_state) return;
+    read_caller_memory<std::string>(
+        *live_state, [buffer] { return buffer->take_bytes(kMaxSourceBytes); },
+        [&files = live_state->files, key, size, on_done](std::string bytes) {
+          SplitWrite& split = files.at(key).split_write;
+          split.written_size += bytes.size();
+          split.may_continue = split.written_size < size;
+          on_done(std::move(bytes));
+        });
+  };
+  return {size, read_bytes};
+}
+
+}  // namespace
+
+uint64_t take_written_size(fuse_req_t request, uint64_t key, uint64_t position, uint64_t size) {
+  SplitWrite& split = get_state(request).files.at(key).split_write;
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  // The kernel locks the inode for a whole call, so no other write comes between its requests.
+  if (split.thread != thread || split.position != position) split = {.thread = thread};
+  const uint64_t written_size = std::min(size, split.written_size);
+  split.written_size -= written_size;
+  split.position = position + size;
+  return written_size;
+}
+
+void write_whole_call(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position,
+                      uint64_t start, const SystemCall& call, Callback<void> on_done) {
+  MountState& state = get_state(request);
+  const OpenFilePointer file = state.files.at(key).file;
+  on_done = [weak_state = state.weak_from_this(), key, reply = std::move(on_done)](const Status& status) {
+    if (const auto live_state = weak_state.lock(); live_state && !status)
+      live_state->files.at(key).split_write = {};
+    reply(status);
+  };
+  const bool is_whole_call = call.is_write_of_size(data.size());
+  // A later part can have the same bytes as the first.
+  const bool may_be_later_part = std::exchange(state.files.at(key).split_write.may_continue, !is_whole_call);
+  if (is_whole_call || may_be_later_part || call.number < 0)
+    return file->write(start, data, std::move(on_done));
+  // A thread that waits for a page of its own process's mount can't be killed.
+  std::set<ino_t> own_numbers;
+  for (const auto& [other_key, handle] : state.files) own_numbers.insert(make_stat(*handle.inode).st_ino);
+  const Bytes copy = make_bytes(std::string(data));
+  read_caller_memory<std::optional<CallerBuffer>>(
+      state,
+      [thread = fuse_req_ctx(request)->pid, call, position, copy, own_numbers = std::move(own_numbers)] {
+        return CallerBuffer::find_rest(thread, call, position, copy.view, own_numbers);
+      },
+      [&state, key, file, start, copy, on_done = std::move(on_done)](std::optional<CallerBuffer> rest) {
+        file->write_from_source(start, copy.view,
+                                rest ? make_write_source(state, key, std::move(*rest)) : WriteSource(),
+                                on_done);
+      });
+}
+
+}  // namespace tgfs::fuse
