@@ -374,7 +374,8 @@ void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
             {handle->membership,
              {handle->files, mode, choose_memory_use(handle->path, mode), checks_quorum},
              handle->path.options,
-             is_group},
+             is_group,
+             is_merged_path(handle->path) ? &job_history_ : nullptr},
             std::move(store_files));
 }
 

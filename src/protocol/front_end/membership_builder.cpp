@@ -6,6 +6,7 @@
 
 #include "base/common/parsing.h"
 #include "protocol/front_end/job_alias.h"
+#include "protocol/front_end/rank_claims.h"
 #include "protocol/overlay/layout.h"
 #include "protocol/overlay/open_state.h"
 
@@ -173,6 +174,8 @@ void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRu
 void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& record) {
   append_span_runs(excluded_, excluded_nodes_, span, record.excluded);
   append_span_runs(claimed_ranks_, claiming_nodes_, span, record.claimed_ranks);
+  for (uint32_t offset = 0; offset < span.node_count && !record.implied_ranks.empty(); ++offset)
+    implied_ranks_[span.first_node + offset].insert(record.implied_ranks.begin(), record.implied_ranks.end());
   for (const Absence& absence : record.undecided) add_cause(undecided_, span, absence);
   for (const Absence& absence : record.absent_ranks) {
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
@@ -210,6 +213,7 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
   remove_members_of_ambiguous_ranks(path, *membership);
   record_ambiguous_ranks(path, *membership, targets.missing_nodes);
   remove_ranks_claimed_by(targets.missing_nodes, path, *membership);
+  remove_ambiguous_implied_ranks(targets.missing_nodes, *membership);
   apply_earlier_job_sizes(!targets.missing_nodes.empty());
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
@@ -395,6 +399,24 @@ void MembershipBuilder::remove_ranks_claimed_by(const RangeSet& missing_nodes, c
   const Error cause{ENOTUNIQ, "ambiguous: a missing node also claimed the rank in its last answer"};
   undecided_[cause] = {names.select_runs(ambiguous), nodes};
   membership = select_indexes(membership, RangeSet::from_range(0, names.size()) - ambiguous);
+}
+
+void MembershipBuilder::remove_ambiguous_implied_ranks(const RangeSet& missing_nodes,
+                                                       Membership& membership) {
+  const MemberTable& table = membership.table;
+  RankClaims claims;
+  for (const auto& [node, ranks] : implied_ranks_) {
+    for (const auto& [name, rank] : ranks) claims.add_claim(rank, node, {});
+    if (!membership.nodes.contains(node)) continue;
+    for (uint32_t index = table.offsets[node]; index < table.offsets[node + 1]; ++index) {
+      if (const auto rank = ranks.find(table.names.get_name(index)); rank != ranks.end())
+        claims.add_claim(rank->second, node, RangeSet::from_range(index, index + 1));
+    }
+  }
+  const RankConflict conflict = claims.find_conflict(history_, missing_nodes);
+  if (conflict.indexes.empty()) return;
+  undecided_[conflict.cause] = {table.names.select_runs(conflict.indexes), conflict.nodes};
+  membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - conflict.indexes);
 }
 
 // A node on which all ranks have exited no longer has the job.

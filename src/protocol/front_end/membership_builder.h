@@ -76,6 +76,8 @@ class MembershipBuilder {
   void record_ambiguous_ranks(const Path& path, const Membership& membership, const RangeSet& missing_nodes);
   // Moves each rank whose other claimant was on one of `missing_nodes` from `membership` to `undecided_`.
   void remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path, Membership& membership);
+  // As `remove_ambiguous_ranks`, for the members in `implied_ranks_`.
+  void remove_ambiguous_implied_ranks(const RangeSet& missing_nodes, Membership& membership);
   void apply_earlier_job_sizes(bool has_missing_nodes);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
   void explain_missing_members(const Path& path, const std::vector<NameRun>& missing, const Roster& roster,
@@ -92,6 +94,7 @@ class MembershipBuilder {
   std::vector<NodeId> excluded_nodes_;  // One for each element of `excluded_`.
   std::vector<NameRun> claimed_ranks_;  // See OpenRecord.
   std::vector<NodeId> claiming_nodes_;  // One for each element of `claimed_ranks_`.
+  std::map<NodeId, std::map<std::string, QualifiedRank>> implied_ranks_;  // See OpenRecord.
   Causes undecided_;
   Causes absent_ranks_;
   Causes unidentified_ranks_;

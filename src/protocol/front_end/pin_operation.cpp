@@ -1,6 +1,7 @@
 #include "protocol/front_end/pin_operation.h"
 
 #include "protocol/front_end/accounting.h"
+#include "protocol/front_end/rank_claims.h"
 
 namespace tgfs {
 namespace {
@@ -25,23 +26,56 @@ Status check_pinned_quorum(const Quorum& quorum, const Accounting& accounting) {
   return check_quorum(quorum, pinned);
 }
 
-// A node that runs the operation after the open has returned could find a later process or file.
-std::shared_ptr<const Membership> mark_late_nodes(std::shared_ptr<const Membership> membership,
-                                                  const RangeSet& nodes) {
-  if (nodes.empty()) return membership;
-  auto marked = std::make_shared<Membership>(*membership);
-  NodeArguments& selections = marked->selections;
-  std::erase_if(selections, [&](const auto& selection) { return nodes.contains(selection.first); });
-  nodes.for_each([&](uint64_t node) { selections.emplace_back(node, encode_value(RangeSet())); });
-  std::ranges::sort(selections);
-  return marked;
+// Returns the membership whose selections apply to the pinned files. `late_nodes` get empty ones: a node that
+// runs the operation after the open has returned could find a later process or file.
+std::shared_ptr<const Membership> select_pinned_files(std::shared_ptr<const Membership> membership,
+                                                      const RangeSet& late_nodes,
+                                                      const RankConflict& conflict, const Roster& roster) {
+  if (late_nodes.empty() && conflict.indexes.empty() && membership->selections.empty()) return membership;
+  auto pinned = std::make_shared<Membership>(*membership);
+  pinned->selections.clear();
+  if (!conflict.indexes.empty()) {
+    const NameTable& names = membership->table.names;
+    *pinned = select_indexes(*pinned, RangeSet::from_range(0, names.size()) - conflict.indexes);
+    Undecided& undecided = pinned->undecided = membership->undecided;
+    std::vector<NameRun> missing = names.select_runs(conflict.indexes);
+    undecided.causes.push_back(
+        {fold_runs(missing).names, roster.format_names(conflict.nodes), conflict.cause});
+    if (undecided.missing_members.count > 0)
+      std::ranges::copy(NameSet::parse(undecided.missing_members.names).value().get_runs(),
+                        std::back_inserter(missing));
+    undecided.missing_members = fold_runs(missing);
+  }
+  // No late node has a selection yet, because it has claimed no rank.
+  late_nodes.for_each(
+      [&](uint64_t node) { pinned->selections.emplace_back(node, encode_value(RangeSet())); });
+  std::ranges::sort(pinned->selections);
+  return pinned;
+}
+
+Status add_pin_records(std::string_view state, const Membership& membership, PinnedFiles& files,
+                       RankClaims& claims) {
+  return catch_decode_error([&]() -> Status {
+    for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
+      PinRecord record;
+      reader.read(record);
+      files.write_access = std::max(files.write_access, record.write_access);
+      if (record.implied_ranks.empty() || !membership.nodes.contains(record.node)) continue;
+      const Range indexes = membership.table.get_indexes({record.node, record.node + 1});
+      for (const auto& [position, rank] : record.implied_ranks) {
+        if (const uint64_t index = indexes.begin + position; index < indexes.end)
+          claims.add_claim(rank, record.node, RangeSet::from_range(index, index + 1));
+      }
+    }
+    return {};
+  });
 }
 
 Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& roster,
-                               const Coverage& coverage, PinnedFiles files) {
+                               const Coverage& coverage, const RankClaims& claims, PinnedFiles files) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
-  const Accounting accounting(*parameters.membership, roster, coverage, parameters.options.timeout,
-                              /*is_write=*/false);
+  Accounting accounting(*parameters.membership, roster, coverage, parameters.options.timeout,
+                        /*is_write=*/false);
   const std::vector<ErrorRecord>& errors = accounting.get_errors();
   if (accounting.get_members(Outcome::kOk).empty()) {
     const auto is_directory = [](const ErrorRecord& record) { return record.error.code == EISDIR; };
@@ -51,7 +85,15 @@ Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& ro
     return make_error(EACCES, "'{}' is not writable",
                       fmt::join(parameters.operation.files.relative_path, "/"));
   }
-  files.membership = mark_late_nodes(parameters.membership, parameters.membership->nodes - coverage.covered);
+  const RangeSet late_nodes = parameters.membership->nodes - coverage.covered;
+  const RankConflict conflict =
+      parameters.job_history != nullptr
+          ? claims.find_conflict(*parameters.job_history, late_nodes | roster.get_failed_daemons())
+          : RankConflict();
+  files.membership = select_pinned_files(parameters.membership, late_nodes, conflict, roster);
+  if (files.membership->nodes.empty())
+    return make_no_match_error("no member has the file", files.membership->undecided);
+  accounting.exclude_members(conflict.indexes, Outcome::kFailed, conflict.cause);
   if (errors.empty()) return files;
   const ErrorRecord& record = errors.front();
   files.member_error = {record.error.code, fmt::format("{}: {}", record.members, record.error.message)};
@@ -63,15 +105,15 @@ Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& ro
 void start_pin(Coordinator& coordinator, const PinParameters& parameters, Callback<PinnedFiles> on_done) {
   const auto files = std::make_shared<PinnedFiles>(PinnedFiles{coordinator.begin_operation()});
   coordinator.add_group(files->group);
-  auto add_state = [files](std::string_view state) {
-    for (const char access : state)
-      files->write_access = std::max(files->write_access, static_cast<WriteAccess>(access));
-    return Status();
+  const auto claims = std::make_shared<RankClaims>();
+  auto add_state = [membership = parameters.membership, files, claims](std::string_view state) {
+    return add_pin_records(state, *membership, *files, *claims);
   };
-  auto report_files = [&coordinator, parameters, files,
+  auto report_files = [&coordinator, parameters, files, claims,
                        on_done = std::move(on_done)](const Coverage& coverage) {
     coordinator.end_operation(files->group);
-    const Result<PinnedFiles> result = finish_pin(parameters, coordinator.get_roster(), coverage, *files);
+    const Result<PinnedFiles> result =
+        finish_pin(parameters, coordinator.get_roster(), coverage, *claims, *files);
     if (!result) coordinator.remove_group(files->group);
     on_done(result);
   };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/front_end/group_service.h"
+#include "protocol/front_end/job_history.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -11,7 +12,8 @@ struct PinParameters {
   std::shared_ptr<const Membership> membership;
   PinOperation operation;
   GroupOptions options;
-  bool is_group = true;  // Otherwise the open has no report, and fails with its only member.
+  bool is_group = true;               // Otherwise the open has no report, and fails with its only member.
+  JobHistory* job_history = nullptr;  // Null for members below `nodes/`, where no rank is ambiguous.
 };
 
 struct PinnedFiles {
@@ -21,7 +23,8 @@ struct PinnedFiles {
   std::optional<Error> member_error;             // Of the first member whose file is not pinned.
 };
 
-// The membership stays as it is: a member whose file is not pinned fails in each later operation.
+// A member whose file is not pinned fails in each later operation. One whose file belongs to an ambiguous
+// rank is missing.
 void start_pin(Coordinator& coordinator, const PinParameters& parameters, Callback<PinnedFiles> on_done);
 
 }  // namespace tgfs

@@ -119,10 +119,7 @@ class PathWalker {
   }
 
   Status add_node_match(const EntryPointer& entry, Entry& parent) {
-    const bool was_exclusive = std::exchange(is_exclusive_, true);
-    Status status = add_match(entry, parent);
-    is_exclusive_ = was_exclusive;
-    return status;
+    return add_match(entry, parent, /*has_node_name=*/true);
   }
 
   // Returns the job whose ranks the component at `depth` names in `directory`, and records it.
@@ -254,7 +251,7 @@ class PathWalker {
     return expansion_.memory->grow((runs.size() - run_count) * (sizeof(NameRun) + prefix_.size()));
   }
 
-  Status add_match(const EntryPointer& entry, Entry& parent) {
+  Status add_match(const EntryPointer& entry, Entry& parent, bool has_node_name = false) {
     if (options_.mode && is_file(*entry) == (options_.mode == OpenMode::kDirectory)) {
       if (!path_.components.empty() && path_.components.back().is_selector) return {};
       return is_file(*entry) ? make_error(ENOTDIR, "'{}' is not a directory", format_components(path_))
@@ -274,7 +271,9 @@ class PathWalker {
       expansion_.predicate_files.push_back(std::move(*file));
     }
     expansion_.matches.push_back(entry);
-    expansion_.record.is_exclusive &= is_exclusive_ || !is_merged_;
+    expansion_.record.is_exclusive &= is_exclusive_ || has_node_name || !is_merged_;
+    if (const QualifiedRank* rank = is_merged_ && !is_exclusive_ ? entry->get_qualified_rank() : nullptr)
+      expansion_.record.implied_ranks.emplace_back(get_match_name(), *rank);
     append_name(expansion_.record.members, get_match_name());
     return {};
   }
@@ -284,8 +283,7 @@ class PathWalker {
   const ExpansionOptions& options_;
   Blocking blocking_;
   bool is_merged_;
-  bool is_exclusive_ =
-      false;  // The current entry is below a rank, or below the node's name in a merged tree.
+  bool is_exclusive_ = false;  // The current entry is below a rank.
   uint32_t selector_index_ = 0;
   std::string prefix_;
   Expansion expansion_;

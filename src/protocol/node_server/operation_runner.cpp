@@ -253,7 +253,7 @@ void OperationRunner::run_operation(const OperationContext& context, PinOperatio
         resources_.handler.finish_operation(
             context,
             NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/false),
-                       .state = std::string(1, static_cast<char>(get_write_access(*group->second.members)))});
+                       .state = encode_value(calls->describe_files(context.node, *group->second.members))});
       });
 }
 
@@ -318,7 +318,7 @@ Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_
   if (!has_members(files.file_group) || argument == encode_value(RangeSet()))
     return make_error(ESTALE, "the node server missed or refused the open of this file; open it again");
   files.relative_path.clear();
-  return groups_.at(files.file_group).members;
+  return select_members(files.file_group, argument);
 }
 
 bool OperationRunner::has_members(uint64_t group) const {

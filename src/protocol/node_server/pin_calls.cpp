@@ -67,4 +67,14 @@ PinCalls::Entries PinCalls::get_files(const CallScheduler::Results& results) con
   return files;
 }
 
+PinRecord PinCalls::describe_files(NodeId node, const Entries& files) const {
+  PinRecord record{node, get_write_access(files)};
+  for (uint32_t index = 0; index < files.size(); ++index) {
+    const QualifiedRank* rank = files[index]->get_qualified_rank();
+    if (rank != nullptr && (*members_)[index]->get_qualified_rank() == nullptr)
+      record.implied_ranks.emplace_back(index, *rank);
+  }
+  return record;
+}
+
 }  // namespace tgfs

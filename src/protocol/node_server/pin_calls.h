@@ -20,6 +20,8 @@ class PinCalls final : public CallBatch {
 
   // Returns one entry for each member. That of a failed lookup returns its error from every call.
   Entries get_files(const CallScheduler::Results& results) const;
+  // `files` are from get_files.
+  PinRecord describe_files(NodeId node, const Entries& files) const;
 
  private:
   std::shared_ptr<const Entries> members_;

@@ -9,6 +9,7 @@
 
 #include "base/common/file_types.h"
 #include "base/common/memory_budget.h"
+#include "base/common/qualified_rank.h"
 #include "base/selectors/options.h"
 #include "base/selectors/pruned_names.h"
 #include "base/sets/member_table.h"
@@ -144,13 +145,16 @@ struct OpenRecord {
   // For a path into `children/`: each selected rank of the node, as `/` and the matches of the selectors up
   // to it.
   std::vector<NameRun> claimed_ranks;
+  // By name, the matches of a merged path that belong to a rank which no component names, as in a view of one
+  // rank.
+  std::vector<std::pair<std::string, QualifiedRank>> implied_ranks;
 
   // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
   TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
-              resolved_job_name, rank_depth, claimed_ranks, job_names, stopped_indexes)
+              resolved_job_name, rank_depth, claimed_ranks, implied_ranks, job_names, stopped_indexes)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.
@@ -159,12 +163,22 @@ struct MemberFiles {
   std::vector<std::string> relative_path;  // From each member to its file; empty if the members are files.
   // Unless it is 0, the number of the PinOperation that found those files. They are then not looked up again.
   // An empty RangeSet as the argument means that the node did not answer it in time, and so fails.
+  // Any other selects among the files that it found.
   uint64_t file_group = 0;
 
   TGFS_FIELDS(group, relative_path, file_group)
 };
 
-// State: one byte for each node, the WriteAccess of its files. A node keeps the files that it finds as the
+struct PinRecord {
+  NodeId node = kNoNode;
+  WriteAccess write_access = WriteAccess::kNone;
+  // By index, the files that belong to a rank although their member does not.
+  std::vector<std::pair<uint32_t, QualifiedRank>> implied_ranks;
+
+  TGFS_FIELDS(node, write_access, implied_ranks)
+};
+
+// State: concatenated PinRecord values. A node keeps the files that it finds as the
 // group with this operation's number.
 struct PinOperation {
   MemberFiles files;

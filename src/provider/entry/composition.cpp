@@ -58,6 +58,7 @@ class PrunedDirectory final : public Entry {
       : tree_(std::move(tree)), pattern_(std::move(pattern)) {}
 
   Attributes get_attributes() const override { return tree_->get_attributes(); }
+  const QualifiedRank* get_qualified_rank() const override { return tree_->get_qualified_rank(); }
   Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
     auto job = tree_->describe_job(blocking);
     if (!job || !*job || pattern_.size() > 1) return job;

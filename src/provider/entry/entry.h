@@ -12,6 +12,7 @@
 #include "base/common/bytes.h"
 #include "base/common/error.h"
 #include "base/common/file_types.h"
+#include "base/common/qualified_rank.h"
 #include "base/common/time.h"
 #include "base/selectors/pruned_names.h"
 
@@ -84,6 +85,8 @@ class Entry {
   virtual bool has_exited() const { return false; }
   // Returns the directory of the real process that this entry belongs to, or null.
   virtual EntryPointer get_process_directory() const { return nullptr; }
+  // Returns the rank of a real job in whose directory this entry was found, or null.
+  virtual const QualifiedRank* get_qualified_rank() const { return nullptr; }
 
   virtual Result<Bytes> read(const ByteRange& range, Blocking blocking);
   // As read, but content that needs answers about files gets them from the session. See file_query.h.

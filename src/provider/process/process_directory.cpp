@@ -87,6 +87,7 @@ class ProcessEntry : public Entry {
   EntryPointer get_process_directory() const override {
     return make_process_directory(state_, process_, nullptr);
   }
+  const QualifiedRank* get_qualified_rank() const override { return qualified_rank_.get(); }
 
  protected:
   Status check_rank(Blocking blocking, bool needs_new_scan) const {
@@ -102,6 +103,7 @@ class ProcessEntry : public Entry {
   StatePointer state_;
   ProcessPointer process_;
   RankEvidence rank_evidence_ = RankEvidence::kProof;  // At its lookup, if it was found as a rank.
+  QualifiedRankPointer qualified_rank_;
 };
 
 class ProcessFile : public ProcessEntry {
@@ -217,10 +219,11 @@ class ProcessDirectory : public ProcessEntry {
  public:
   // `children/` holds all descendants, so the directories in it have none of their own.
   ProcessDirectory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot,
-                   bool has_children_directory)
+                   QualifiedRankPointer qualified_rank, bool has_children_directory)
       : ProcessEntry(std::move(state), std::move(process)),
         snapshot_(std::move(snapshot)),
         has_children_directory_(has_children_directory) {
+    qualified_rank_ = std::move(qualified_rank);
     if (snapshot_)
       rank_evidence_ =
           classify_rank_evidence(snapshot_->tree, *snapshot_->tree.find_process(process_->get_pid()));
@@ -255,8 +258,9 @@ class ProcessDirectory : public ProcessEntry {
     if (!descendants) return forward_error(descendants);
     std::vector<NamedEntry> children;
     for (const ProcessPointer& descendant : *descendants) {
-      children.push_back({std::to_string(children.size()),
-                          std::make_shared<ProcessDirectory>(state_, descendant, nullptr, false)});
+      children.push_back(
+          {std::to_string(children.size()),
+           std::make_shared<ProcessDirectory>(state_, descendant, nullptr, qualified_rank_, false)});
     }
     return make_fixed_directory(std::move(children));
   }
@@ -267,8 +271,10 @@ class ProcessDirectory : public ProcessEntry {
 
 }  // namespace
 
-EntryPointer make_process_directory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot) {
-  return std::make_shared<ProcessDirectory>(std::move(state), std::move(process), std::move(snapshot), true);
+EntryPointer make_process_directory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot,
+                                    QualifiedRankPointer qualified_rank) {
+  return std::make_shared<ProcessDirectory>(std::move(state), std::move(process), std::move(snapshot),
+                                            std::move(qualified_rank), true);
 }
 
 }  // namespace tgfs::process

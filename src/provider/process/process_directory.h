@@ -28,10 +28,12 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
   EvidenceSources get_evidence_sources() { return {scanner, modules, channels}; }
 };
 using StatePointer = std::shared_ptr<ProviderState>;
+using QualifiedRankPointer = std::shared_ptr<const QualifiedRank>;
 using Listing = std::vector<DirectoryEntry>;
 
 // `children/` comes from `snapshot`, which saves a scan for each rank of a job, or from a new scan if it is
 // null.
-EntryPointer make_process_directory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot);
+EntryPointer make_process_directory(StatePointer state, ProcessPointer process, SnapshotPointer snapshot,
+                                    QualifiedRankPointer qualified_rank = nullptr);
 
 }  // namespace tgfs::process

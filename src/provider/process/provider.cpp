@@ -56,7 +56,9 @@ class JobDirectory : public Directory {
     const auto rank = parse_numeric_name(name);
     const auto found = rank ? job_.rank_pids.find(*rank) : job_.rank_pids.end();
     if (found != job_.rank_pids.end())
-      return make_process_directory(state_, snapshot_->ranks.at(found->second), snapshot_);
+      return make_process_directory(
+          state_, snapshot_->ranks.at(found->second), snapshot_,
+          std::make_shared<QualifiedRank>(QualifiedRank{job_.description.name, found->first}));
     // An ambiguous rank may well exist, so it is not "not found".
     for (const AbsentRank& absent : job_.description.absent_ranks) {
       if (absent.rank == rank && absent.cause.code == ENOTUNIQ) return tl::unexpected(absent.cause);

@@ -2,7 +2,6 @@
 # Processes on n1 and n2 claim rank 0. No `stop` reaches either: not through a view of that rank, `FILE/@all`, or a
 # named group of the job. With trigger=0 only `jobs/job/@0/ctl` is written.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_hosts n1 n2
