@@ -7,8 +7,9 @@ fail with `EMFILE`. 5760c04 stopped and resumed them all. `stops_exhaust_descrip
 
 **Cause.** The descriptors that the read keeps leave less than the reserve that a stop requires.
 
-**Fix.** Partial. The reserve counts all free descriptors, and a command that fails with `EMFILE` is repeated once after the cached
-descriptors of reads are closed. 30 of 30 runs then passed, but on two saturated cores the transient descriptors of concurrent stops
-failed 2 of 6. Two admission limits for those stops failed 7 of 10 each, and were reverted.
+**Fix.** The reserve counts all free descriptors. A command that fails with `EMFILE` is repeated after all cached descriptors of
+reads are closed. At most 16 such retries run at once, and a failure is final only if no first attempt ran beside it, or after 2
+s. A single retry had failed 2 of 6 runs on two saturated cores, and two admission limits that left the polled files open 7 of 10
+each.
 
 **Test.** `tests/cases/leases/stop_refused_at_descriptor_limit.sh`.

@@ -43,18 +43,34 @@ Result<int> get_signal_number(const ControlCommand& command) {
   }
 }
 
-// False if the process ignores the signal, or handles it and is stopped already.
+bool is_blocked_in_all_threads(const Process& process, int signal_number) {
+  return std::ranges::all_of(
+      process.list_threads().value_or(std::vector{process.get_pid()}), [&](pid_t thread_id) {
+        const auto status = read_thread_status(process, thread_id);
+        return status &&
+               (status->has_exited() || (status->blocked_signals & get_signal_bit(signal_number)) != 0);
+      });
+}
+
+// False if the process ignores the signal, or handles or blocks it and is stopped already.
 bool may_cause_stop(const Process& process, int signal_number) {
   if (signal_number == SIGSTOP) return true;
   const ThreadStatus status = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
   return is_stop_signal(signal_number) && (status.ignored_signals & get_signal_bit(signal_number)) == 0 &&
-         ((status.caught_signals & get_signal_bit(signal_number)) == 0 ||
+         (((status.caught_signals & get_signal_bit(signal_number)) == 0 &&
+           !is_blocked_in_all_threads(process, signal_number)) ||
           read_stop_state(process).value_or(StopState::kRunning) == StopState::kRunning);
+}
+
+// Also true while a debugger runs the process. False before Linux 5.17, and once the parent has waited for
+// the stop.
+bool is_in_group_stop(const Process& process) {
+  return process.read_stat().value_or(ProcessStat()).has_stop_signal();
 }
 
 // For a process in the state kDebugged. False if its tracer keeps continuing it, as strace does.
 bool is_in_lasting_trace_stop(const Process& process) {
-  if (process.read_stat().value_or(ProcessStat()).has_stop_signal()) return true;
+  if (is_in_group_stop(process)) return true;
   const auto read_statuses = [&] {
     const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
     const auto tracer = Process::open_directory(thread.tracer_id).and_then([&](const auto& pinned) {
@@ -66,6 +82,10 @@ bool is_in_lasting_trace_stop(const Process& process) {
   return statuses.first.state == 't' && statuses.second.state == 'S' &&
          !wait_until(kTraceStopObservationTime, [&] { return read_statuses() != statuses; });
 }
+
+// SIGCONT stays pending during a debugger's stop. It has ended all other stops, because a later one would
+// have discarded it.
+bool is_resume_pending(const Process& process) { return has_pending_signal(process, SIGCONT); }
 
 // A stop keeps descriptors, and must leave enough for its `resume`.
 Status check_descriptor_reserve(size_t stop_count) {
@@ -137,7 +157,9 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
   }
   if (stop->second.is_permanent) return {};
   LeaseSet& leases = stop->second.leases;
-  if (expiry && !leases.renew_lease(owner, open_owners, *expiry)) return make_expired_lease_error();
+  if (expiry && !(leases.renew_lease(owner, open_owners, *expiry) &&
+                  stop->second.hold->set_expiry(leases.get_expiry())))
+    return make_expired_lease_error();
   if (!expiry) leases.release_lease(owner, open_owners);
   if (leases.get_expiry() > Clock::now()) {
     update_expiry(stop->second);
@@ -166,13 +188,18 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   // A stop that preceded the debugger outlasts it. A second signal would stay pending, and the other holders
   // would take it for another program's.
   const bool joins_debugged_stop = state == StopState::kDebugged && signal_number == SIGSTOP &&
-                                   process->read_stat().value_or(ProcessStat()).has_stop_signal();
+                                   is_in_group_stop(*process) && is_held_by_other_session(*process);
   if (state && (!needs_signal(*state) || is_debugged_lease || joins_debugged_stop)) {
     const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, *state, !needs_signal(*state));
     if (!is_extended) return forward_error(is_extended);
     if (*is_extended && is_debugged_lease) return {};
-    if (*is_extended && (*state == StopState::kStopped || joins_debugged_stop))
-      return wait_until_stopped(*process, std::move(state_lock));
+    if (*is_extended && (*state == StopState::kStopped || joins_debugged_stop)) {
+      Status status = wait_until_stopped(*process, std::move(state_lock));
+      if (status || status.error().code != EINPROGRESS || !joins_debugged_stop) return status;
+      return make_error(
+          EINPROGRESS,
+          "the process is in another session's stop, but its debugger can run it until the detach");
+    }
     if (!*is_extended) state = read_stop_state(*process);  // A lease may have expired after the first check.
   }
   if (!state) return forward_error(state);
@@ -193,6 +220,13 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
     if (state == StopState::kDebugged && lease_expiry != kNever) return Status();
     return wait_until_stopped(*process, std::move(state_lock));
   });
+}
+
+bool ProcessController::is_held_by_other_session(const Process& process) {
+  const std::lock_guard lock(mutex_);
+  const auto stop = find_stop(process);
+  return (stop != stops_.end() ? stop->second.hold->has_other_holder() : StopHold::has_holder(process)) ||
+         (stop_record_ && stop_record_->is_in_other_record(process.get_key(), StopRecord::kMaxListingAge));
 }
 
 Status ProcessController::wait_until_stopped(const Process& process, FileDescriptor state_lock) {
@@ -229,6 +263,9 @@ void ProcessController::confirm_stop(Stop& stop, const Confirmation& confirmatio
   stop.confirmation = confirmation;
   if (stop.signal_number != 0) remove_signaled_process(stop.hold->get_process().get_key());
   stop.hold->confirm_stop();
+  if (!has_pending_signal(stop.hold->get_process(), stop.signal_number != 0 ? stop.signal_number : SIGSTOP,
+                          /*default_value=*/true))
+    stop.hold->confirm_delivery();
   stop.hold->observe_other_holders();
   stop.handler_deadline = kNever;
   start_observation();
@@ -272,7 +309,7 @@ void ProcessController::observe_main_thread(Stop& stop) {
 }
 
 bool ProcessController::was_resumed(Stop& stop) {
-  if (stop.hold->is_obsolete()) return true;
+  if (stop.hold->is_obsolete() || is_resume_pending(stop.hold->get_process())) return true;
   if (!stop.confirmation) return false;
   const Process& process = stop.hold->get_process();
   const Confirmation& first = *stop.confirmation;
@@ -339,6 +376,7 @@ Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint exp
   if (expiry == kNever) {
     const uint64_t key = stop.hold->get_process().get_key();
     const Status saved = stop_record_ ? stop_record_->save_key(key, /*is_stopped=*/true) : Status();
+    if (!saved) update_expiry(stop);
     return saved.map([&] {
       stop.is_permanent = true;
       stop.hold->set_expiry(kNever);
@@ -389,6 +427,8 @@ Status ProcessController::send_other_signal(const Process& process, int signal_n
 void ProcessController::remove_from_other_records(const Process& process) {
   std::unique_lock lock(mutex_);
   const std::optional<StopRecord> record = stop_record_;
+  if (record && has_unadopted_stops_ && !stops_.contains(process.get_key()))
+    std::ignore = record->save_key(process.get_key(), /*is_stopped=*/false);
   lock.unlock();
   if (record) record->remove_from_other_records(process.get_key());
 }
@@ -400,17 +440,23 @@ void ProcessController::remove_signaled_process(uint64_t key) {
 }
 
 void ProcessController::discard_empty_record() {
-  if (stop_record_ && stops_.empty() && signaled_processes_.empty())
+  if (stop_record_ && stops_.empty() && signaled_processes_.empty() && !has_unadopted_stops_)
     stop_record_->discard(/*should_resume=*/false);
 }
 
 Result<bool> ProcessController::extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry,
                                             StopState state, bool accepts_external_stop) {
   const std::lock_guard lock(mutex_);
-  const auto stop = find_stop(*process);
-  const bool is_recorded = stop == stops_.end() && state == StopState::kStopped && stop_record_ &&
-                           stop_record_->is_in_other_record(process->get_key(), StopRecord::kMaxListingAge);
-  if (stop == stops_.end() && !is_recorded && !StopHold::has_holder(*process)) {
+  auto stop = find_stop(*process);
+  if (stop != stops_.end() &&
+      !stop->second.hold->set_expiry(std::max(stop->second.hold->get_expiry(), expiry)))
+    remove_stop(std::exchange(stop, stops_.end()));  // Waits until the watchdog has ended it.
+  const bool is_recorded =
+      stop == stops_.end() &&
+      (state == StopState::kStopped || (state == StopState::kDebugged && is_in_group_stop(*process))) &&
+      stop_record_ && stop_record_->is_in_other_record(process->get_key(), StopRecord::kMaxListingAge);
+  if (stop == stops_.end() && !is_recorded &&
+      (!StopHold::has_holder(*process) || is_resume_pending(*process))) {
     if (accepts_external_stop && expiry != kNever) {
       ExternalStop& external_stop = external_leases_[process->get_key()];
       external_stop.leases.add_lease(owner, expiry);
@@ -424,11 +470,18 @@ Result<bool> ProcessController::extend_stop(const ProcessPointer& process, Lease
     }
     return false;
   }
-  const Status status = stop == stops_.end()
-                            ? add_stop(process, StopHold::Origin::kExistingStop, owner, expiry)
-                            : add_holder(stop->second, owner, expiry);
-  if (status && is_recorded) stops_.at(process->get_key()).hold->record_permanent_holder();
-  return status.map([] { return true; });
+  if (stop != stops_.end()) return add_holder(stop->second, owner, expiry).map([] { return true; });
+  // Under a debugger, the signal of a holder stays pending.
+  const bool inherits_signal =
+      state == StopState::kDebugged && has_pending_signal(*process, SIGSTOP, /*default_value=*/true);
+  const auto origin = inherits_signal ? StopHold::Origin::kRepeatedStop : StopHold::Origin::kExistingStop;
+  return add_stop(process, origin, owner, expiry).map([&] {
+    StopHold& hold = *stops_.at(process->get_key()).hold;
+    if (is_recorded) hold.record_permanent_holder();
+    if (state == StopState::kDebugged && !inherits_signal) hold.confirm_stop();
+    if (state == StopState::kDebugged) start_observation();
+    return true;
+  });
 }
 
 ProcessController::Stops::iterator ProcessController::find_stop(const Process& process) {
@@ -456,11 +509,12 @@ void ProcessController::remove_stop(Stops::iterator stop) {
 }
 
 bool ProcessController::observe_stop(Stop& stop) {
+  const Process& process = stop.hold->get_process();
+  if ((!stop.confirmation || stop.confirmation->may_be_debugged) && is_resume_pending(process)) return false;
   if (stop.confirmation) {
     observe_main_thread(stop);
     return !stop.confirmation->has_slept;
   }
-  const Process& process = stop.hold->get_process();
   const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
   if (thread.state == 'T') confirm_stop(stop, read_confirmation(process));
   // Under a tracer such as strace, the state is `t` instead.
@@ -555,13 +609,17 @@ void ProcessController::resume_stopped_processes() {
     resume_process(stops_.begin(), "at shutdown");
   }
   while (!signaled_processes_.empty()) remove_signaled_process(signaled_processes_.begin()->first);
+  if (stop_record_ && has_unadopted_stops_) stop_record_->discard(/*should_resume=*/true);
   is_shut_down_ = true;
 }
 
 void ProcessController::attach_stop_record(StopRecord record) {
   const std::lock_guard lock(mutex_);
-  for (const uint64_t key : record.load_keys()) {
+  const auto keys = record.try_load_keys();
+  has_unadopted_stops_ = !keys;
+  for (const uint64_t key : keys.value_or(std::set<uint64_t>())) {
     const auto process = Process::reopen(key & ~StopRecord::kSignaledFlag);
+    has_unadopted_stops_ |= !process && process.error().code != ESRCH;
     if (!process) continue;
     if ((key & StopRecord::kSignaledFlag) != 0) {
       signaled_processes_[(*process)->get_key()] = *process;
@@ -570,8 +628,9 @@ void ProcessController::attach_stop_record(StopRecord record) {
     const StopState state = read_stop_state(**process).value_or(StopState::kStopping);
     if (state == StopState::kRunning) {
       std::ignore = record.save_key(key, /*is_stopped=*/false);
-    } else if (add_stop(*process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever) &&
-               state == StopState::kStopped) {
+    } else if (!add_stop(*process, StopHold::Origin::kExistingStop, kNoLeaseOwner, kNever)) {
+      has_unadopted_stops_ = true;
+    } else if (state == StopState::kStopped) {
       confirm_stop(stops_.at(key), read_confirmation(**process));
     }
   }
@@ -592,6 +651,8 @@ void ProcessController::leave_processes_stopped() {
     stop.is_permanent ? remove_stop(stops_.begin()) : resume_process(stops_.begin(), "at shutdown");
   }
   while (!signaled_processes_.empty()) remove_signaled_process(signaled_processes_.begin()->first);
+  has_unadopted_stops_ = false;
+  discard_empty_record();
   stop_record_.reset();
   external_leases_.clear();
 }

@@ -84,6 +84,8 @@ class ProcessController {
   // `accepts_external_stop`, adds a lease to `external_leases_`.
   Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry, StopState state,
                            bool accepts_external_stop);
+  bool is_held_by_other_session(const Process& process);
+  // Also from the entries that an earlier node server has left in `stop_record_`.
   void remove_from_other_records(const Process& process);
   // Also calls observe_stop.
   void expire_leases(const std::stop_token& stop_token);
@@ -119,6 +121,7 @@ class ProcessController {
   // By key. They got a stop signal whose handler may still stop them.
   std::map<uint64_t, ProcessPointer> signaled_processes_;
   std::optional<StopRecord> stop_record_;
+  bool has_unadopted_stops_ = false;  // For a lack of descriptors, some keys are only in that record.
   TimePoint next_expiry_ = kNever;
   std::condition_variable_any lease_added_;
   std::jthread lease_thread_;  // Started by the first stop.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
+#include <unordered_set>
 
 namespace tgfs::process {
 namespace {
@@ -12,10 +14,34 @@ constexpr int64_t kMaxKeptFileCount = 1024;
 std::atomic<int64_t> kept_file_count = 0;
 std::atomic<int64_t> reserved_count = 0;
 
+struct Registry {
+  std::mutex mutex;
+  std::unordered_set<PolledFile*> files;
+};
+
+Registry& get_registry() {
+  static auto* const registry = new Registry();  // Blocked threads may outlive static destructors.
+  return *registry;
+}
+
 }  // namespace
 
 PolledFile::~PolledFile() {
-  if (const FileDescriptor file(descriptor_.load()); file) --kept_file_count;
+  take_file();
+  if (!is_registered_) return;
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().files.erase(this);
+}
+
+void PolledFile::close_all_files() {
+  const std::lock_guard lock(get_registry().mutex);
+  for (PolledFile* file : get_registry().files) file->take_file();
+}
+
+FileDescriptor PolledFile::take_file() {
+  FileDescriptor file(descriptor_.exchange(-1));
+  if (file) --kept_file_count;
+  return file;
 }
 
 void PolledFile::set_reserved_count(size_t count) { reserved_count = static_cast<int64_t>(count); }
@@ -25,14 +51,16 @@ void PolledFile::keep_file(FileDescriptor file) {
       ++kept_file_count <= std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4 - reserved_count);
   if (int previous = -1; is_within_limit && descriptor_.compare_exchange_strong(previous, file.get())) {
     file.release();
+    if (is_registered_.exchange(true)) return;
+    const std::lock_guard lock(get_registry().mutex);
+    get_registry().files.insert(this);
   } else {
     --kept_file_count;
   }
 }
 
 Result<std::string> PolledFile::read_content(const char* path, int directory_descriptor) {
-  FileDescriptor file(descriptor_.exchange(-1));
-  if (file) --kept_file_count;
+  FileDescriptor file = take_file();
   if (!file) file.reset(openat(directory_descriptor, path, O_RDONLY | O_CLOEXEC));
   if (!file) return make_system_error(path);
   std::array<char, 4096> buffer;

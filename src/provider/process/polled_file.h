@@ -21,11 +21,15 @@ class PolledFile {
   // Takes `count` descriptors from that quarter. The files beyond the remainder are closed at their next
   // read.
   static void set_reserved_count(size_t count);
+  // Closes the files of all objects, other than those that are being read.
+  static void close_all_files();
 
  private:
   void keep_file(FileDescriptor file);
+  FileDescriptor take_file();
 
-  std::atomic<int> descriptor_ = -1;  // Also -1 during a read.
+  std::atomic<bool> is_registered_ = false;  // For close_all_files.
+  std::atomic<int> descriptor_ = -1;         // Also -1 during a read.
 };
 
 }  // namespace tgfs::process

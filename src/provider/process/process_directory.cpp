@@ -141,14 +141,10 @@ class ProcessFile : public ProcessEntry {
     if (!continues_stop(request.data)) {
       if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
     }
-    const auto apply_command = [&] {
+    return state_->command_retrier.run_command(state_->modules, [&] {
       return state_->controller.apply_command(process_, request.data, request.lease_owner,
                                               request.open_lease_owners);
-    };
-    if (Status status = apply_command(); status || status.error().code != EMFILE) return status;
-    // The command had no effect, and the descriptors of earlier reads are only a cache.
-    state_->modules.remove_all_targets();
-    return apply_command();
+    });
   }
 
  private:

@@ -3,6 +3,7 @@
 
 #include "provider/entry/entry.h"
 #include "provider/process/capture/target.h"
+#include "provider/process/command_retry.h"
 #include "provider/process/control.h"
 #include "provider/process/evidence/evidence_files.h"
 #include "provider/process/python_status.h"
@@ -19,6 +20,7 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
   std::string node_name;
   ProcessScanner scanner;
   ProcessController controller;
+  CommandRetrier command_retrier;
   CpuUsageTracker cpu_usage;
   ModuleCache modules;
   PythonStatusReader python_status;

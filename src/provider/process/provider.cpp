@@ -159,7 +159,10 @@ class ProcfsProvider : public RealProcessProvider {
     preparation.wait_for(kMaxPreparationDelay);
   }
 
-  void resume_stopped_processes() override { state_->controller.resume_stopped_processes(); }
+  void resume_stopped_processes() override {
+    PolledFile::close_all_files();  // A resume needs descriptors.
+    state_->controller.resume_stopped_processes();
+  }
   void leave_processes_stopped() override { state_->controller.leave_processes_stopped(); }
   void attach_stop_record(StopRecord record) override {
     state_->controller.attach_stop_record(std::move(record));

@@ -11,6 +11,7 @@ namespace {
 // Each successive stop of a process has a range of this size. A hold is a read lock from the start of the
 // range, with one byte for each millisecond of the monotonic clock up to its expiry.
 constexpr off_t kRangeSize = off_t{1} << 40U;
+constexpr TimePoint kFinalExpiry;  // Set by try_expire.
 
 // Other users cannot open `fd`, and so cannot pose as holders. Nor can the owner of a process that is not
 // dumpable.
@@ -81,10 +82,19 @@ Result<std::shared_ptr<StopHold>> StopHold::create(ProcessPointer process, Origi
 
 bool StopHold::is_obsolete() const { return has_ended_ || find_lock(lock_file_, start_offset_ + kRangeSize); }
 
-void StopHold::set_expiry(TimePoint expiry) {
-  expiry_ = expiry;
+bool StopHold::try_expire(TimePoint time) {
+  TimePoint expiry = expiry_;
+  return expiry <= time && expiry_.compare_exchange_strong(expiry, kFinalExpiry);
+}
+
+bool StopHold::set_expiry(TimePoint expiry) {
+  if (TimePoint previous = expiry_;
+      previous == kFinalExpiry ||
+      !expiry_.compare_exchange_strong(previous, std::max(expiry, kFinalExpiry + Duration(1))))
+    return false;
   set_lock(lock_file_, F_RDLCK, start_offset_, convert_to_offset(expiry));
   set_lock(lock_file_, F_UNLCK, start_offset_ + convert_to_offset(expiry));
+  return true;
 }
 
 bool StopHold::has_other_holder() const {

@@ -42,7 +42,10 @@ class StopHold {
 
   // These neither allocate memory nor take a mutex.
   TimePoint get_expiry() const { return expiry_; }
-  void set_expiry(TimePoint expiry);
+  // Returns false, without an effect, after a successful try_expire.
+  bool set_expiry(TimePoint expiry);
+  // Returns whether the hold has expired by `time`. If so, nothing can extend it.
+  bool try_expire(TimePoint time);
   // Whether another session has an unexpired hold on the same stop.
   bool has_other_holder() const;
   // Returns whether another session holds the same stop for longer.

@@ -113,6 +113,8 @@ void LeaseWatchdog::end_overdue_leases(pid_t server_pid) {
       lease->enable_signal(!lease->hold->observe_other_holders());
       if (is_server_alive && lease->hold->get_expiry() > Clock::now() - kExpiryDelay) continue;
       const auto state_lock = lock_stop_state(lease->hold->get_process(), lock_deadline);
+      // The holder of that lock may have extended the lease.
+      if (is_server_alive && !lease->hold->try_expire(Clock::now())) continue;
       lease->hold->end_hold();
       lease->disarm_pipe();
     }

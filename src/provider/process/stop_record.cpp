@@ -29,6 +29,16 @@ bool is_from_other_namespace(std::vector<uint64_t> entries) {
 
 std::string get_path_prefix() { return fmt::format("/tmp/tgfs-stopped-{}-", geteuid()); }
 
+std::vector<uint64_t> read_entries(const FileDescriptor& file) {
+  std::vector<uint64_t> entries;
+  std::array<uint64_t, 512> buffer;
+  for (ssize_t size = 0; (size = ::read(file.get(), buffer.data(), sizeof buffer)) > 0;)
+    entries.insert(entries.end(), buffer.begin(), buffer.begin() + size / sizeof(uint64_t));
+  return entries;
+}
+
+bool is_resource_error(int code) { return code == EMFILE || code == ENFILE || code == ENOMEM; }
+
 }  // namespace
 
 StopRecord::StopRecord(std::string_view server_id, uint64_t incarnation) : incarnation_(incarnation) {
@@ -47,18 +57,13 @@ FileDescriptor StopRecord::open_file(int flags) const {
   return is_private ? std::move(file) : FileDescriptor();
 }
 
-std::vector<uint64_t> StopRecord::load_entries() const {
-  const FileDescriptor file = open_file(O_RDONLY);
-  std::vector<uint64_t> entries;
-  std::array<uint64_t, 512> buffer;
-  for (ssize_t size = 0; (size = ::read(file.get(), buffer.data(), sizeof buffer)) > 0;)
-    entries.insert(entries.end(), buffer.begin(), buffer.begin() + size / sizeof(uint64_t));
-  return entries;
-}
+std::vector<uint64_t> StopRecord::load_entries() const { return read_entries(open_file(O_RDONLY)); }
 
-std::set<uint64_t> StopRecord::load_keys() const {
+std::optional<std::set<uint64_t>> StopRecord::try_load_keys() const {
+  const FileDescriptor file = open_file(O_RDONLY);
+  if (!file && is_resource_error(errno)) return std::nullopt;
   std::set<uint64_t> keys;
-  for (const uint64_t entry : load_entries()) {
+  for (const uint64_t entry : read_entries(file)) {
     keys.erase(entry & ~kResumedFlag);
     if ((entry & kResumedFlag) == 0) keys.insert(entry);
   }
@@ -132,10 +137,13 @@ Status StopRecord::save_key(uint64_t key, bool is_stopped) const {
 }
 
 void StopRecord::discard(bool should_resume) const {
-  for (const uint64_t key : should_resume ? load_keys() : std::set<uint64_t>()) {
+  const auto keys = should_resume ? try_load_keys() : std::set<uint64_t>();
+  bool is_complete = keys.has_value();
+  for (const uint64_t key : keys.value_or(std::set<uint64_t>())) {
     auto hold = Process::reopen(key & ~kSignaledFlag).and_then([](const ProcessPointer& process) {
       return StopHold::create(process, StopHold::Origin::kExistingStop, kNever);
     });
+    is_complete &= hold || !is_resource_error(hold.error().code);
     if (!hold || ((key & kSignaledFlag) != 0 && !has_stopped_itself((*hold)->get_process()))) continue;
     const auto state_lock = lock_stop_state((*hold)->get_process());
     if (!is_in_other_record(key & ~kSignaledFlag, kMaxListingAge)) (*hold)->end_hold();
@@ -143,7 +151,7 @@ void StopRecord::discard(bool should_resume) const {
     std::ignore = save_key(key, /*is_stopped=*/false);
     hold->reset();
   }
-  if (open_file(O_RDONLY)) unlink(path_.c_str());
+  if (is_complete && open_file(O_RDONLY)) unlink(path_.c_str());
 }
 
 }  // namespace tgfs::process

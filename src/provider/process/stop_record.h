@@ -27,7 +27,9 @@ class StopRecord {
   static std::optional<StopRecord> find_record(uint64_t incarnation);
 
   const std::string& get_path() const { return path_; }
-  std::set<uint64_t> load_keys() const;
+  // Returns nothing for a lack of descriptors or memory.
+  std::optional<std::set<uint64_t>> try_load_keys() const;
+  std::set<uint64_t> load_keys() const { return try_load_keys().value_or(std::set<uint64_t>()); }
   // Whether the record of another node server in this PID namespace has `key`. May miss one that was created
   // within `max_age`.
   bool is_in_other_record(uint64_t key, Duration max_age = {}) const;
@@ -36,7 +38,8 @@ class StopRecord {
   Status save_key(uint64_t key, bool is_stopped) const;
   // Moves the keys of `previous`, which may have the same file, to this record.
   Status adopt_record(const StopRecord& previous) const;
-  // Removes the file, after resuming its processes that no one else holds if `should_resume`.
+  // Removes the file, after resuming its processes that no one else holds if `should_resume`. Keeps it if
+  // descriptors are lacking for that.
   void discard(bool should_resume) const;
 
  private:

@@ -210,8 +210,9 @@ bool has_stopped_itself(const Process& process) {
   });
 }
 
-bool has_pending_signal(const Process& process, int number) {
+bool has_pending_signal(const Process& process, int number, bool default_value) {
   const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
+  if (text.empty()) return default_value;
   return (parse_leading_number(find_field(text, "ShdPnd").value_or(""), 16) & get_signal_bit(number)) != 0;
 }
 

@@ -12,8 +12,8 @@ namespace tgfs::process {
 bool is_stop_signal(int number);
 // Whether the process is stopped, with a thread at the return of a call that has sent a stop signal.
 bool has_stopped_itself(const Process& process);
-// Whether the process has a signal that no thread has taken yet.
-bool has_pending_signal(const Process& process, int number);
+// Whether the process has a signal that no thread has taken yet, or `default_value` if that is unreadable.
+bool has_pending_signal(const Process& process, int number, bool default_value = false);
 
 // Whether the thread `tracer_id` exists and is not the tracer of any session.
 bool is_debugger(pid_t tracer_id);

@@ -2,7 +2,6 @@
 # A `stop` under gdb takes effect at the detach. Another program then sends SIGSTOP, so `down` leaves the rank stopped.
 # With trigger=0 the `stop` follows the detach.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600
@@ -20,7 +19,8 @@ attach_debugger
 detach_debugger
 ((trigger)) || write_command first stop
 wait_until has_states T "${rank_pids[0]}"
-wait_until_idle
+write_command first stop  # Sends no signal, and returns once the node server has seen the stop.
+expect_status 0
 kill -STOP "${rank_pids[0]}"
 TGFS_SESSION=$PWD/first run_tgfs down
 expect_equal 'state after down' T "$(get_states "${rank_pids[0]}")"

@@ -2,7 +2,6 @@
 # Under gdb, one session issues `stop`, and another `resume` and then `stop_for`. The rank is stopped after the detach.
 # With trigger=0 there is no `stop`.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600
@@ -20,5 +19,8 @@ attach_debugger
 write_command second resume
 write_command second 'stop_for 1h'
 expect_status 0
+server_pid=$(TGFS_SESSION=$PWD/first get_daemon_pid login)
+has_no_hold() { [[ -z $(find "/proc/$server_pid/fd" -lname "/proc/${rank_pids[0]}/fd" 2> /dev/null || true) ]]; }
+poll_until 30 has_no_hold || fail_case 'the first session holds a stop that was resumed'
 detach_debugger
 poll_until 3 has_states T "${rank_pids[0]}" || fail_case 'the rank runs during its confirmed lease'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A node has 256 ranks, and its node server a hard limit of 1,024 descriptors. After a read, `stop` stops every rank, and
 # `resume` leaves none stopped. With trigger=0 the limit is 4,096.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program <<< 'int main(void) { for (;;) pause(); }'

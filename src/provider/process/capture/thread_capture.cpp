@@ -14,6 +14,9 @@ constexpr int kMaxCodeChangeCount = 256;
 // Until then, a thread that sleeps often is not stopped: one sleep or the loader's data may give the proof.
 constexpr int kMaxCodeChangeCountWithoutStop = 16;
 constexpr int kMaxPauseCount = 1000;
+// Until then, the attempts that a thread's wake-up has ended do not count toward that limit: brief sleeps end
+// most.
+constexpr Duration kWakeupRetryTime = std::chrono::seconds(4);
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentThreadCount = 64;
 
@@ -143,10 +146,10 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     for (const pid_t id : list_threads()) takers.try_emplace(id, target, id, CaptureOptions());
     return takers.size();
   };
-  // Only the deadline limits the attempts that a thread's wake-up has ended: brief sleeps end most.
+  const TimePoint retry_end_time = Clock::now() + kWakeupRetryTime;
   int pause_count = 0;
-  for (int attempt = 0; pause_count < kMaxPauseCount && (attempt == 0 || Clock::now() < deadline);
-       ++attempt) {
+  for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
+    if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
     std::vector<SnapshotTaker*> paused;
     const auto pause_thread = [&](size_t index) -> StepTask<Status> {
       SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;

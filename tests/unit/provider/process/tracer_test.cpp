@@ -6,6 +6,7 @@
 
 #include "base/common/polling_round.h"
 #include "fixture.h"
+#include "provider/process/capture/thread_capture.h"
 
 namespace tgfs::process {
 namespace {
@@ -48,6 +49,22 @@ TEST(TracerTest, StallTimerDoesNotBlockTheTracer) {
     ASSERT_TRUE(tracer->try_send_signal(SIGALRM) && read_thread_status(*tracer, tracer_id));
   stop.release();
   EXPECT_TRUE(wait_until(kTestTimeout, [&] { return stop.poll_state() == ThreadStop::State::kEnded; }));
+}
+
+// The client of a read with a long timeout may have exited.
+TEST(TracerTest, PausesEndBeforeTheDeadlineIfAThreadKeepsWaking) {
+  const Target target(fmt::format("exec '{}' select", BLOCKING_PROGRAM));
+  CaptureTarget capture_target(Process::open(target.get_pid()).value());
+  const auto wake_thread = [&] {
+    EXPECT_TRUE(kill(target.get_pid(), SIGSTOP) == 0 && kill(target.get_pid(), SIGCONT) == 0 &&
+                target.wait_for_state('S'));
+    return false;
+  };
+  ASSERT_TRUE(target.wait_until_settled());
+  const auto list_threads = [&] { return std::vector{target.get_pid()}; };
+  const Status status =
+      run_while_paused(capture_target, list_threads, wake_thread, Clock::now() + std::chrono::hours(1));
+  EXPECT_EQ(status.error().code, EAGAIN);
 }
 
 // A running thread can enter any call just before its interrupt.

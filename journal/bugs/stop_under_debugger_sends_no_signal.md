@@ -1,0 +1,12 @@
+# Stop under debugger sends no signal
+
+**Found by** an independent tester (a model), on 6ca3076.
+
+**Symptom.** A `stop` of a stopped rank that gdb had run since reported "SIGSTOP was sent", but none was pending.
+
+**Cause.** Since [an earlier fix](stop_under_debugger_outlasts_all_holders.md), it joined any stop that preceded the debugger.
+
+**Fix.** It joins only another session's stop, and then says so. A session that joins later takes the pending signal for a
+holder's.
+
+**Test.** `tests/cases/leases/stop_under_debugger_sends_no_signal.sh`.

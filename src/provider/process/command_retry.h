@@ -1,0 +1,22 @@
+// Repeats the `ctl` commands that fail for a lack of descriptors.
+#pragma once
+
+#include "provider/process/capture/target.h"
+
+namespace tgfs::process {
+
+// Thread-safe.
+class CommandRetrier {
+ public:
+  // Calls `command`, which must have no effect if it returns EMFILE. Closes the descriptors that reads have
+  // cached before each further call.
+  Status run_command(ModuleCache& modules, absl::FunctionRef<Status()> command);
+
+ private:
+  // Of first attempts.
+  std::atomic<uint64_t> started_count_ = 0;
+  std::atomic<uint64_t> finished_count_ = 0;
+  std::atomic<int> running_retry_count_ = 0;
+};
+
+}  // namespace tgfs::process
