@@ -15,5 +15,5 @@ kill -KILL "$(get_daemon_pid login)" "$(get_daemon_pid front_end)"
 )
 run_tgfs down
 expect_status 0
-count_stopped_ranks() { ps -C sleep -o stat= | grep -c T || true; }
+count_stopped_ranks() { get_states "${rank_pids[@]}" | tr -cd T | wc -c; }
 expect_equal 'stopped ranks after down' 0 "$(count_stopped_ranks)"

@@ -15,8 +15,8 @@ for job in a b c; do printf '[views.%s]\nsubtree = "jobs/%s/0"\n' $job $job; don
 start_session --hosts n1,n2 --listen 127.0.0.1 --views views.toml
 run_tgfs mkdir groups/jobs
 run_tgfs write groups/jobs/select jobs/@all
-paths=(jobs/@b,c/0/ctl)
-if ((trigger)); then paths=(views/@b,c/ctl groups/jobs/@n1%2Fb,n2%2Fb,c/0/ctl); fi
+paths=('jobs/@b,c/0/ctl')
+if ((trigger)); then paths=('views/@b,c/ctl' 'groups/jobs/@n1%2Fb,n2%2Fb,c/0/ctl'); fi
 for is_node_lost in false true; do
   if $is_node_lost; then ./mock_ssh n2 "kill -KILL $(get_daemon_pid n2)"; wait_until is_daemon_absent n2; fi
   for path in "${paths[@]}"; do
