@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kWindowBytes = 8 << 20;
 constexpr uint32_t kBatchBytes = 1 << 20;
 constexpr uint32_t kPartBytes = 128 << 10;
+constexpr uint64_t kMinReadWindowBytes = uint64_t{2} * kPartBytes;
 constexpr uint32_t kPartOverheadBytes = 32;
 // The contents of later slots would only evict these from the cache. They bypass it, and so can share the
 // buffer of their reply instead of having an allocation each.
@@ -29,7 +30,8 @@ ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resource
       resources_(resources),
       collector_(collector),
       parameters_(parameters),
-      on_progress_(std::move(on_progress)) {}
+      on_progress_(std::move(on_progress)),
+      max_transit_bytes_(kMinReadWindowBytes) {}
 
 void ContentFetcher::admit_new_contents(bool may_omit) {
   retry_parts(std::exchange(unassigned_parts_, {}));
@@ -97,9 +99,25 @@ bool ContentFetcher::is_needed(const Part& part) const {
   return position == downloads_.end() || !position->second.received.contains(part.offset);
 }
 
+bool ContentFetcher::has_window_space() const {
+  return resources_.transit_bytes < kWindowBytes && transit_bytes_ < max_transit_bytes_;
+}
+
+RangeSet ContentFetcher::find_late_holders() const {
+  RangeSet nodes;
+  for (const auto& [id, batch] : batches_) {
+    for (const Part& part : batch.hedged_parts) {
+      if (part.node != kNoNode && is_needed(part)) nodes.insert(part.node);
+    }
+  }
+  return nodes;
+}
+
 void ContentFetcher::send_batches() {
-  while (!queue_.empty() && (resources_.transit_bytes < kWindowBytes || window_bytes_ == 0)) {
-    const uint32_t batch_bytes = resources_.transit_bytes < kWindowBytes ? kBatchBytes : kPartBytes;
+  while (!queue_.empty() && (has_window_space() || window_bytes_ == 0)) {
+    const uint64_t batch_bytes =
+        std::clamp<uint64_t>(has_window_space() ? max_transit_bytes_ / 4 : 0, kPartBytes, kBatchBytes);
+    const RangeSet late_holders = find_late_holders();
     std::vector<Part> parts;
     uint32_t byte_count = 0;
     for (; !queue_.empty() && byte_count < batch_bytes; queue_.pop_front()) {
@@ -107,7 +125,13 @@ void ContentFetcher::send_batches() {
       // A hedged batch may have delivered the part while its retry was queued.
       if (!is_needed(part)) continue;
       const ContentSlot& slot = collector_.get_contents()[part.slot_index];
-      if (slot.holder != kNoNode) part.node = slot.holder;
+      if (slot.holder != kNoNode) {
+        part.node = slot.holder;
+      } else if (late_holders.contains(part.node)) {
+        // The end of its late batch queues the part again. Until then, other holders get the window.
+        unassigned_parts_.push_back({kNoNode, part.slot_index, part.offset});
+        continue;
+      }
       byte_count += get_part_length(slot, part.offset) + kPartOverheadBytes;
       parts.push_back(part);
     }
@@ -119,11 +143,25 @@ void ContentFetcher::send_batches() {
 // on a slow link, and a further one in its place would delay the heartbeats there without bound.
 void ContentFetcher::leave_window(Batch& batch) {
   resources_.transit_bytes -= batch.byte_count;
+  transit_bytes_ -= batch.byte_count;
   window_bytes_ -= std::exchange(batch.window_bytes, 0);
+}
+
+// A read's own window doubles in each round trip until its batches queue on a link, where the replies to
+// other clients would wait behind them.
+void ContentFetcher::adapt_window(const Batch& batch) {
+  const Duration duration = coordinator_.get_time() - batch.send_time;
+  min_batch_duration_ = std::min(duration, min_batch_duration_.value_or(duration));
+  if (duration <= *min_batch_duration_ + coordinator_.get_timing().hedge_delay) {
+    max_transit_bytes_ = std::min(max_transit_bytes_ + batch.byte_count, kWindowBytes);
+  } else {
+    max_transit_bytes_ -= std::min<uint64_t>(batch.byte_count / 2, max_transit_bytes_ - kMinReadWindowBytes);
+  }
 }
 
 void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
   resources_.transit_bytes += byte_count;
+  transit_bytes_ += byte_count;
   window_bytes_ += byte_count;
   const uint64_t id = next_batch_id_++;
   Exchange exchange{.operation_number = parameters_.operation_number,
@@ -145,6 +183,7 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
     Batch batch = std::move(batches_.extract(id).mapped());
     coordinator_.cancel_timer(batch.hedge_timer);
     leave_window(batch);
+    if (coverage.unreachable.empty() && coverage.skipped.empty()) adapt_window(batch);
     // A holder that was only late may be asked again.
     if (!batch.hedged_parts.empty()) {
       RangeSet late_nodes = coverage.covered;
@@ -164,10 +203,10 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
     retry_parts(batches_.at(id).hedged_parts = std::exchange(batches_.at(id).parts, {}));
   };
   const Duration hedge_delay =
-      std::min(coordinator_.get_timing().hedge_delay, parameters_.deadlines.timeout / 4);
+      std::min(coordinator_.get_timing().hedge_delay + min_batch_duration_.value_or(Duration{}), parameters_.deadlines.timeout / 4);
   batches_[id] = {coordinator_.start_exchange(std::move(exchange)),
                   coordinator_.start_timer(coordinator_.get_time() + hedge_delay, hedge_batch),
-                  std::move(parts), byte_count, byte_count};
+                  std::move(parts), byte_count, byte_count, coordinator_.get_time()};
 }
 
 Status ContentFetcher::store_parts(std::string_view state) {

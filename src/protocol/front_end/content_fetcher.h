@@ -59,6 +59,7 @@ class ContentFetcher {
     std::vector<Part> parts;
     uint32_t byte_count = 0;
     uint32_t window_bytes = 0;  // 0 once the batch is hedged.
+    TimePoint send_time;
     std::vector<Part> hedged_parts;
   };
 
@@ -66,7 +67,10 @@ class ContentFetcher {
   void admit_content(uint32_t slot_index);
   bool is_needed(const Part& part) const;
   void send_batch(std::vector<Part> parts, uint32_t byte_count);
+  bool has_window_space() const;
+  RangeSet find_late_holders() const;
   void leave_window(Batch& batch);
+  void adapt_window(const Batch& batch);
   Status store_parts(std::string_view state);
   // `owner` keeps `part.bytes` valid.
   void store_part(const ContentPart& part, const std::shared_ptr<const void>& owner);
@@ -84,6 +88,9 @@ class ContentFetcher {
   uint64_t admitted_byte_count_ = 0;
   uint64_t max_content_bytes_ = 0;
   uint64_t window_bytes_ = 0;
+  uint64_t transit_bytes_ = 0;  // Unlike `window_bytes_`, includes the hedged batches.
+  uint64_t max_transit_bytes_;
+  std::optional<Duration> min_batch_duration_;
   uint32_t decided_slot_count_ = 0;
   uint32_t missing_content_count_ = 0;  // Of those admitted.
   uint32_t counted_slot_count_ = 0;

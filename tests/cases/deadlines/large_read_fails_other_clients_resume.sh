@@ -2,7 +2,6 @@
 # One client reads 16 MiB of distinct files over a link of 10 Mbit/s. Meanwhile another client's `resume` with the
 # default timeout is complete. With trigger=0 the files have 16 KiB in total.
 # user: root
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 start_remote_host 0.001 1250000
