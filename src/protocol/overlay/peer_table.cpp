@@ -17,6 +17,9 @@ constexpr int kRedialIntervalCount = 3;
 constexpr int kMaxResetCount = 4;
 // A message from any peer shows for twice this many intervals of `advance_probes` that the network works.
 constexpr uint32_t kWitnessIntervalCount = 3;
+constexpr int kHandshakeRoundTripCount = 3;
+// Bounds the effect of one link's outlier on the detection of all failures.
+constexpr Duration kMaxRoundTripTime = std::chrono::milliseconds(500);
 
 void record_recovery(Peer& peer, const Timing& timing) {
   if (peer.daemon->role == Role::kRelay && (peer.silence >= timing.get_max_regular_silence() ||
@@ -85,7 +88,10 @@ void PeerTable::send_heartbeats() {
 Peer& PeerTable::use_peer(const RoutePointer& route) {
   const auto [position, is_new] = peers_.try_emplace(route->incarnation);
   Peer& peer = position->second;
-  if (is_new) peer.daemon = route;
+  if (is_new) {
+    peer.daemon = route;
+    peer.handshake_time_left = kHandshakeRoundTripCount * max_round_trip_time_;
+  }
   if (next_tick_ == kNever) next_tick_ = environment_.get_time() + get_tick_interval();
   peer.unused_time = {};
   return peer;
@@ -228,6 +234,8 @@ void PeerTable::advance_probes(Duration interval) {
       has_probe = true;
       if (is_link_congested(peer)) {
         peer.probe_age = peer.prior_host_silence = Duration{};
+      } else if (peer.handshake_time_left >= interval) {
+        peer.handshake_time_left -= interval;
       } else if (has_witness) {
         advance_probe(peer, *peer.probe_age, interval);
       }
@@ -310,6 +318,9 @@ Peer* PeerTable::record_message(LinkId link) {
   idle_interval_count_ = 0;
   if (!std::exchange(peer.has_answered, true)) {
     ++connected_count_;
+    peer.handshake_time_left = {};
+    max_round_trip_time_ =
+        std::clamp(environment_.get_round_trip_time(link), max_round_trip_time_, kMaxRoundTripTime);
     has_new_report_ = true;
   }
   if (peer.health != Health::kUp) set_health(peer, Health::kUp, {});

@@ -38,6 +38,7 @@ struct Peer {
   Duration unused_time{};             // Since an operation or the monitored route last needed the peer.
   Duration time_since_heartbeat{};
   Duration link_age{};
+  Duration handshake_time_left{};       // Of a new peer. Its first probe does not age meanwhile.
   std::optional<Duration> refusal_age;  // Since the first refused connection after its last message.
   Duration last_reply_time{};           // To any request; a value of Router::get_running_time.
   // Positive for a while after a long silence. A relay that was cut off may still suspect healthy daemons, so
@@ -87,6 +88,8 @@ class PeerTable {
   bool is_isolated() const { return idle_time_ >= timing_.suspect_timeout; }
   // Counts the peers that have answered on their current link.
   size_t get_connected_count() const { return connected_count_; }
+  // Returns the longest round trip of a link so far, which a new link may have too.
+  Duration get_max_round_trip_time() const { return max_round_trip_time_; }
   // Returns a responsive relay, preferably a child, that can act for the root of `route`, or null. The choice
   // is stable.
   Peer* choose_proxy(const Route& route);
@@ -146,6 +149,7 @@ class PeerTable {
   std::map<uint64_t, std::pair<LinkId, TimePoint>> join_links_;  // By incarnation, each with its expiry.
   TimePoint next_tick_ = kNever;
   size_t connected_count_ = 0;
+  Duration max_round_trip_time_{};
   Duration idle_time_{};              // Since the last message of any peer.
   uint32_t idle_interval_count_ = 0;  // Calls of `advance_probes` since the last message.
   bool is_orphaned_ = false;

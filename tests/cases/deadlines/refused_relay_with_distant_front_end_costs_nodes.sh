@@ -3,7 +3,6 @@
 # every read is complete. With trigger=0 the round trip is 2 ms.
 # user: root
 # packages: nftables
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 delay_seconds=0.001

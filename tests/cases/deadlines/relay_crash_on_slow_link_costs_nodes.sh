@@ -2,7 +2,6 @@
 # A relay crashes behind a link with a round trip of 400 ms. A read with the default timeout of 5 s, of which a new
 # connection takes 1.6 s, is complete. With trigger=0 the round trip is 100 ms.
 # user: root
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 delay_seconds=0.05
