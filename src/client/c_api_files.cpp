@@ -80,7 +80,7 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
     file->has_unsent_write = !reply;
     file->has_written = true;
     file->has_deferred_work = file->is_select_file && bytes.find('\n') == std::string_view::npos;
-    if (!reply && file->connection->is_closed() &&
+    if (!reply && (file->connection->is_closed() || file->connection->has_canceled_request()) &&
         (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
       file->is_complete = false;
       return tgfs::make_error(reply.error().code, "{}; the outcome of the write is unknown for every member",

@@ -2,10 +2,21 @@
 
 #include <poll.h>
 
+#include "base/common/process_state.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "runtime/session/session_directory.h"
 
 namespace tgfs {
+namespace {
+
+constexpr auto kStatePollInterval = std::chrono::milliseconds(50);
+constexpr int kMinStoppedPollCount = 20;  // A pause of under a second is no failure.
+
+tl::unexpected<Error> make_stopped_error(pid_t pid) {
+  return make_error(ETIMEDOUT, "the front end (PID {}) is stopped, and did not answer before the deadline", pid);
+}
+
+}  // namespace
 
 Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_directory) {
   Result<FileDescriptor> socket =
@@ -36,10 +47,10 @@ Result<Connection::Turn> Connection::take_turn(TimePoint deadline) {
   lock.unlock();
   return Turn(this, [this](void* /*connection*/) {
     std::unique_lock end_lock(mutex_);
-    for (; !deferred_closes_.empty(); deferred_closes_.pop_front()) {
-      const auto& [frame, timeout] = deferred_closes_.front();
+    for (; !deferred_closes_.empty() && !has_canceled_request_; deferred_closes_.pop_front()) {
+      const auto& [request, timeout] = deferred_closes_.front();
       end_lock.unlock();
-      std::ignore = exchange_frames(frame, timeout, /*part_count=*/1, {});
+      std::ignore = run_request(request, timeout, /*part_count=*/1, {});
       end_lock.lock();
     }
     turns_.pop_front();
@@ -49,9 +60,14 @@ Result<Connection::Turn> Connection::take_turn(TimePoint deadline) {
 
 bool Connection::defer_close(const client_protocol::CloseRequest& request, Duration timeout) {
   const std::scoped_lock lock(mutex_);
-  if (turns_.empty()) return false;
-  deferred_closes_.emplace_back(client_protocol::encode_frame(client_protocol::Request(request)), timeout);
+  if (turns_.empty() && !has_canceled_request_) return false;
+  deferred_closes_.emplace_back(request, timeout);
   return true;
+}
+
+void Connection::queue_close(const client_protocol::CloseRequest& request, Duration timeout) {
+  const std::scoped_lock lock(mutex_);
+  deferred_closes_.emplace_back(request, timeout);
 }
 
 // Only a probe that the front end does not answer is evidence.
@@ -81,6 +97,53 @@ void Connection::close_socket() {
   is_closed_ = true;
 }
 
+Result<std::string> Connection::run_request(const client_protocol::Request& request, Duration timeout,
+                                            size_t part_count, const PayloadAllocator& allocate_payload) {
+  Result<std::string> body = discard_canceled_reply(timeout).and_then([&] {
+    is_last_request_open_ = std::holds_alternative<client_protocol::OpenRequest>(request);
+    return exchange_frames(client_protocol::encode_frame(request), timeout, part_count, allocate_payload);
+  });
+  const auto* close_request = std::get_if<client_protocol::CloseRequest>(&request);
+  if (close_request != nullptr && has_canceled_request_)
+    queue_close({.file = close_request->file, .should_finish = false}, timeout);
+  return body;
+}
+
+Status Connection::discard_canceled_reply(Duration timeout) {
+  if (!has_canceled_request_ || !socket_) return {};
+  deadline_ = Clock::now() + timeout;
+  if (!wait_for_reply()) return make_stopped_error(front_end_pid_);
+  std::string payload;
+  const Result<std::string> body = receive_frame([&](size_t size) {
+    payload.resize(size);
+    return std::span(payload);
+  });
+  has_canceled_request_ = false;
+  if (!body) {
+    close_socket();
+    return forward_error(body);
+  }
+  if (!is_last_request_open_) return {};
+  const auto reply = decode_value<client_protocol::ReplyBody<client_protocol::FileId>>(*body);
+  if (const auto* id = reply ? std::get_if<client_protocol::FileId>(&*reply) : nullptr)
+    queue_close({.file = *id, .should_finish = false}, timeout);
+  return {};
+}
+
+bool Connection::wait_for_reply() {
+  const TimePoint timeout_time = deadline_ - kReplyMargin;
+  while (Clock::now() < deadline_) {
+    pollfd request{.fd = socket_.get(), .events = POLLIN};
+    const int ready_count = ::poll(&request, 1, static_cast<int>(kStatePollInterval.count()));
+    if (ready_count < 0 && errno == EINTR) continue;
+    if (ready_count != 0) break;
+    stopped_poll_count_ = is_process_stopped(front_end_pid_) ? stopped_poll_count_ + 1 : 0;
+    if (stopped_poll_count_ >= kMinStoppedPollCount && Clock::now() >= timeout_time) return false;
+  }
+  stopped_poll_count_ = 0;
+  return true;
+}
+
 Result<std::string> Connection::exchange_frames(std::string_view frame, Duration timeout, size_t part_count,
                                                 const PayloadAllocator& allocate_payload) {
   if (frame.size() > client_protocol::kMaxRequestBytes) {
@@ -90,7 +153,14 @@ Result<std::string> Connection::exchange_frames(std::string_view frame, Duration
   if (!socket_) return make_error(ENOTCONN, "the connection to the front end is closed");
   deadline_ = Clock::now() + timeout * static_cast<int64_t>(part_count);
   probe_interval_ = part_count > 1 ? std::optional(timeout - kReplyMargin) : std::nullopt;
-  Result<std::string> body = send_bytes(frame).and_then([&] { return receive_frame(allocate_payload); });
+  const Status status = send_bytes(frame);
+  if (status && can_cancel_ && part_count == 1 && !wait_for_reply()) {
+    // A Unix socket takes so few bytes whole or not at all.
+    const std::string_view cancellation = client_protocol::get_cancellation_frame();
+    has_canceled_request_ = ::send(socket_.get(), cancellation.data(), cancellation.size(), MSG_NOSIGNAL) > 0;
+    if (has_canceled_request_) return make_stopped_error(front_end_pid_);
+  }
+  Result<std::string> body = status.and_then([&] { return receive_frame(allocate_payload); });
   if (!body) close_socket();
   return body;
 }

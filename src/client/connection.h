@@ -20,6 +20,7 @@ inline constexpr Duration kReplyMargin = std::chrono::seconds(2);
 
 // Thread-safe; calls run one at a time, in order. A failure to send or receive, a timeout included, closes
 // the connection. A call that times out behind those of other threads sends nothing, and leaves it open.
+// So does a canceled call.
 class Connection {
  public:
   // Returns the memory into which a payload of `size` bytes is received.
@@ -34,6 +35,9 @@ class Connection {
 
   pid_t get_front_end_pid() const { return front_end_pid_; }
 
+  // From now on, a call does not wait for kReplyMargin if the front end has been stopped for a second.
+  void enable_cancellation() { can_cancel_ = true; }
+
   // `timeout` includes kReplyMargin, and applies to each of the `part_count` operations that the request
   // takes.
   // With `must_send`, the call waits for those of other threads without a deadline.
@@ -46,9 +50,7 @@ class Connection {
     const Result<Turn> turn =
         take_turn(must_send ? kNever : Clock::now() + std::max(timeout - kReplyMargin, timeout / 4));
     if (!turn) return forward_error(turn);
-    const Result<std::string> bytes =
-        exchange_frames(client_protocol::encode_frame(client_protocol::Request(request)), timeout, part_count,
-                        allocate_payload);
+    const Result<std::string> bytes = run_request(request, timeout, part_count, allocate_payload);
     if (!bytes) return forward_error(bytes);
     auto body = decode_value<client_protocol::ReplyBody<typename Request::Reply>>(*bytes);
     if (!body) return forward_error(body);
@@ -56,7 +58,8 @@ class Connection {
     return std::get<typename Request::Reply>(std::move(*body));
   }
 
-  // If another thread's call is running, leaves `request` for that thread to send next, and returns true.
+  // If another thread's call is running, or a canceled one lacks its reply, leaves `request` for the end of
+  // the next call that has one, and returns true.
   // Nobody sees the reply.
   bool defer_close(const client_protocol::CloseRequest& request, Duration timeout);
 
@@ -64,6 +67,7 @@ class Connection {
   Status wait_until_closed(Duration timeout);
   void close();
   bool is_closed() const { return is_closed_; }
+  bool has_canceled_request() const { return has_canceled_request_; }
 
  private:
   // Its owner has the exclusive use of the socket.
@@ -72,6 +76,12 @@ class Connection {
   Result<Turn> take_turn(TimePoint deadline);
   void close_socket();
   bool is_front_end_hung() const;
+  Result<std::string> run_request(const client_protocol::Request& request, Duration timeout, size_t part_count,
+                                      const PayloadAllocator& allocate_payload);
+  void queue_close(const client_protocol::CloseRequest& request, Duration timeout);
+  Status discard_canceled_reply(Duration timeout);
+  // Returns false if the front end is stopped at the call's timeout.
+  bool wait_for_reply();
   Result<std::string> exchange_frames(std::string_view frame, Duration timeout, size_t part_count,
                                       const PayloadAllocator& allocate_payload);
   Result<std::string> receive_frame(const PayloadAllocator& allocate_payload);
@@ -81,9 +91,13 @@ class Connection {
 
   std::mutex mutex_;                                             // Guards `turns_` and `deferred_closes_`.
   std::list<std::condition_variable> turns_;                     // The first is that of the running call.
-  std::list<std::pair<std::string, Duration>> deferred_closes_;  // Each frame and its timeout.
+  std::list<std::pair<client_protocol::CloseRequest, Duration>> deferred_closes_;  // Each with its timeout.
   FileDescriptor socket_;
   std::atomic<bool> is_closed_ = false;
+  bool can_cancel_ = false;
+  std::atomic<bool> has_canceled_request_ = false;  // Until its reply is discarded.
+  bool is_last_request_open_ = false;
+  int stopped_poll_count_ = 0;  // Successive polls that found the front end stopped.
   pid_t front_end_pid_;
   std::string session_directory_;
   const pid_t owner_pid_ = ::getpid();

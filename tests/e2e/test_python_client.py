@@ -124,6 +124,18 @@ def test_write_that_timed_out_at_a_paused_front_end_never_runs(cluster, client):
         check_stacks(session.read("jobs/sim/@all/stack"), cluster.model)
 
 
+def test_session_outlasts_timeouts_at_a_paused_front_end(cluster, client):
+    control = client.open("jobs/sim/@all/ctl", os.O_RDWR, timeout="1s")
+    stacks = client.open("jobs/sim/@all/stack", timeout="30s")
+    cluster.pause_daemons(*cluster.get_daemons("front_end"))
+    for _ in range(2):
+        with pytest.raises(TimeoutError, match=r"is stopped.*unknown"):
+            control.write("step")
+    control.close()
+    cluster.resume_daemons()
+    check_stacks(stacks.read(), cluster.model)
+
+
 def test_killed_client_releases_its_groups(cluster, client):
     script = """
 import tgfs

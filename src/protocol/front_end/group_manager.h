@@ -39,7 +39,7 @@ class GroupManager final : public GroupService {
   void set_write_wait(GroupHandle handle, Duration duration) override {
     handles_.at(handle).write_wait = duration;
   }
-  void cancel_writes(GroupHandle handle) override { handles_.at(handle).has_canceled_writes = true; }
+  void cancel_writes(GroupHandle handle) override { ++handles_.at(handle).cancellation_count; }
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
@@ -63,7 +63,7 @@ class GroupManager final : public GroupService {
     bool is_control = false;  // Its only writable files are `ctl` files.
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
-    bool has_canceled_writes = false;
+    uint32_t cancellation_count = 0;
     std::shared_ptr<bool> has_abandoned_reads;
   };
 

@@ -18,6 +18,13 @@ struct FrameHeader {
   uint64_t payload_size = 0;
 };
 
+// A client may send a header without a body after a request for whose reply it no longer waits. If that request
+// has not started, its reply is ECANCELED.
+inline std::string_view get_cancellation_frame() {
+  static constexpr FrameHeader kHeader;
+  return {reinterpret_cast<const char*>(&kHeader), sizeof kHeader};
+}
+
 // Returns the header and the body. The sender appends `body_tail_size` more bytes of the body.
 template <typename Body>
 std::string encode_frame(const Body& body, uint64_t payload_size = 0, uint64_t body_tail_size = 0) {

@@ -1,5 +1,6 @@
 #include "tgfs/stacks/job_stop.h"
 
+#include "base/common/process_state.h"
 #include "tgfs/command/command.h"
 #include "tgfs/file_tools/display.h"
 
@@ -23,11 +24,6 @@ Status send_command(client::Session& session, const std::string& control_path, s
     return {};
   tools::print_problems(report->problems);
   return make_error(EIO, "'{}' was not confirmed for these ranks", command);
-}
-
-bool is_parent_stopped() {
-  const std::string status = read_file(fmt::format("/proc/{}/status", getppid())).value_or("");
-  return status.find("\nState:\tT") != std::string::npos || status.find("\nState:\tt") != std::string::npos;
 }
 
 }  // namespace
@@ -54,7 +50,7 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
   Status renewed;
   const auto renew_lease = [&] {
     // The leases of a suspended tool expire, which the next `renew` or the `release` reports.
-    if (is_parent_stopped()) return;
+    if (is_process_stopped(getppid())) return;
     const Status status = send_from_child(kRenewalTimeout, fmt::format("renew {}", kLeaseDuration));
     if (renewed) renewed = status;
   };

@@ -19,18 +19,22 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
           [this](const Result<std::string_view>& body) {
             body ? dispatch_request(*body) : send_status(forward_error(body));
           },
-          std::bind_front(&ClientConnection::get_max_wait, this), std::move(on_closed)) {}
+          std::bind_front(&ClientConnection::get_max_wait, this),
+ std::bind_front(&ClientConnection::cancel_waiting_writes, this), std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
-  // A waiting write, or the rest of a large one, would overwrite what other clients write from now on.
-  for (const auto& [id, file] : files_) {
-    file->cancel_writes();
-    if (const ScopedGroup* group = file->find_group())
-      group->get_service().cancel_writes(group->get_handle());
-  }
+  for (const auto& [id, file] : files_) file->cancel_writes();
+  cancel_waiting_writes();
   for (const auto& [id, file] : files_) file->abandon_reads();
   // Another client may have removed a group already.
   for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);
+}
+
+void ClientConnection::cancel_waiting_writes() {
+  for (const auto& [id, file] : files_) {
+    if (const ScopedGroup* group = file->find_group())
+      group->get_service().cancel_writes(group->get_handle());
+  }
 }
 
 template <typename Reply>

@@ -27,6 +27,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
  private:
   Duration get_max_wait(std::string_view body_prefix) const;
+  // A waiting write would overwrite what other clients write from now on.
+  void cancel_waiting_writes();
   void dispatch_request(std::string_view body);
   void handle_request(const client_protocol::StatRequest& request);
   void handle_request(const client_protocol::ListRequest& request);

@@ -21,10 +21,11 @@ constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
 FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
                          std::function<void(Result<std::string_view>)> on_request,
                          std::function<Duration(std::string_view)> get_max_wait,
-                         std::function<void()> on_closed)
+                         std::function<void()> on_canceled, std::function<void()> on_closed)
     : socket_(std::move(socket)),
       on_request_(std::move(on_request)),
       get_max_wait_(std::move(get_max_wait)),
+      on_canceled_(std::move(on_canceled)),
       admission_(std::move(admission)),
       memory_(admission_->budget),
       retry_timer_(loop.create_timer([this] { watch_->set_interest(true, !output_.empty()); })) {
@@ -56,7 +57,11 @@ bool FrameStream::receive_input() {
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size <= 0) return size < 0 && errno == EAGAIN;
     input_.append(buffer.data(), size);
-    if (is_request_pending_ || (!admission_status_ && input_.size() > 2 * kMaxSmallRequestBytes))
+    if (input_.starts_with(client_protocol::get_cancellation_frame())) {
+      input_.erase(0, sizeof(FrameHeader));
+      if (is_request_pending_) on_canceled_();
+    }
+    if ((is_request_pending_ && !input_.empty()) || (!admission_status_ && input_.size() > 2 * kMaxSmallRequestBytes))
       return false;
   }
   return false;
@@ -104,7 +109,9 @@ bool FrameStream::deliver_request() {
     return false;
   }
   const size_t received_size = input_.size() + discarded_size_ - sizeof header;
-  if (is_request_pending_ || !output_.empty() || received_size > header.body_size) return false;
+  const bool is_canceled = received_size > header.body_size && received_size - header.body_size == sizeof header;
+  if (is_request_pending_ || !output_.empty() || (received_size > header.body_size && !is_canceled)) return false;
+  if (is_canceled) admission_status_ = make_error(ECANCELED, "the client has canceled the request");
   if (received_size < header.body_size) return true;
   is_request_pending_ = true;
   discarded_size_ = 0;

@@ -22,10 +22,10 @@ class FrameStream {
   // `on_request` gets a request's body, or the error of the budget that refused it, and must not destroy the
   // stream. `on_closed` must destroy it. A client that sends a request before it has the previous reply is
   // disconnected. `get_max_wait` gets the start of a large request's body, and returns how long it may wait
-  // in the socket.
+  // in the socket. `on_canceled` runs if the client cancels a request that has started.
   FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
               std::function<void(Result<std::string_view>)> on_request,
-              std::function<Duration(std::string_view)> get_max_wait, std::function<void()> on_closed);
+              std::function<Duration(std::string_view)> get_max_wait, std::function<void()> on_canceled, std::function<void()> on_closed);
   FrameStream(const FrameStream&) = delete;
   FrameStream& operator=(const FrameStream&) = delete;
   ~FrameStream() { end_request(); }
@@ -50,6 +50,7 @@ class FrameStream {
   std::unique_ptr<DescriptorWatch> watch_;
   std::function<void(Result<std::string_view>)> on_request_;
   std::function<Duration(std::string_view)> get_max_wait_;
+  std::function<void()> on_canceled_;
   std::shared_ptr<RequestAdmission> admission_;
   MemoryReservation memory_;  // Counts the request until it is delivered, and then the frame of its reply.
   std::optional<Status>

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The front end is paused. A library read with timeout=1s fails only after 3 s. It must return by its deadline. The case
 # allows 500 ms more for scheduling.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 2

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from tgfs_history.events import Event, Fault, History, Violation
 
 REPLY_MARGIN_S = 2  # The library waits this long after a call's deadline.
+MIN_PAUSE_S = 1  # The library tolerates a shorter pause.
 MIN_MEDIAN_CALL_COUNT = 8
 MAX_MEDIAN_EXCESS_S = 0.1
 
@@ -53,6 +54,10 @@ def _is_pause_timeout(event: Event, faults: list[Fault]) -> bool:
     Pauses must account for at least half of the reply margin; scheduling delays may account for the rest.
     """
     deadline = event.start + event.timeout_s
+    if event.error == "ETIMEDOUT" and "is stopped" in event.message:
+        # The library has seen the pause, possibly since an earlier call, and skips the margin.
+        pause_s = _compute_overlap(faults, "pause", deadline - MIN_PAUSE_S, event.end)
+        return event.end >= deadline and pause_s >= MIN_PAUSE_S / 2
     return (
         event.error == "ETIMEDOUT"
         and event.end >= deadline + REPLY_MARGIN_S

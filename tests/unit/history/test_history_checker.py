@@ -224,6 +224,18 @@ def test_pause_does_not_explain_an_early_timeout_or_a_hang(history, call_duratio
     history.expect_violation("promise 5", "ETIMEDOUT")
 
 
+@pytest.mark.parametrize(
+    ("call_duration_s", "pause_duration_s", "is_valid"), [(5, 1, True), (4, 4, False), (5, 0.02, False)]
+)
+def test_stopped_front_end_explains_a_timeout_at_the_deadline(
+    history, call_duration_s, pause_duration_s, is_valid
+):
+    read = history.add_event("read", "a", error="ETIMEDOUT", message="the front end (PID 1) is stopped")
+    read.end = read.start + call_duration_s
+    history.faults = [Fault("pause", "front_end", "front_end", read.end - pause_duration_s, read.end)]
+    assert (check_history(history) == []) == is_valid
+
+
 def test_relay_fault_does_not_explain_an_absent_node(history):
     read = history.read_sum("a", 21, ok="0-6", timed_out="7")
     history.faults = [Fault("pause", "node", "sim1", read.start, read.end)]

@@ -1,0 +1,11 @@
+// The state of another process of this host, from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+namespace tgfs {
+
+// By a signal or a debugger. Returns false if the process is not visible.
+bool is_process_stopped(pid_t pid);
+
+}  // namespace tgfs
