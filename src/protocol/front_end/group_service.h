@@ -115,7 +115,7 @@ class GroupService {
   virtual bool is_control_group(GroupHandle handle) = 0;
   // Lets later operations start without waiting for the issued reads of `handle`, whose client has gone.
   virtual void abandon_reads(GroupHandle handle) = 0;
-  // Makes each write of `handle` that has not been sent fail for all members, because its client has gone.
+  // Makes each waiting write of `handle` fail for all members, because its client no longer awaits it.
   virtual void cancel_writes(GroupHandle handle) = 0;
   virtual Duration get_timeout(GroupHandle handle) = 0;
   // Deducts `duration`, for which its client has already waited, from the timeout of the next write.

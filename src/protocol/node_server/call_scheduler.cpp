@@ -49,6 +49,14 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
   finish_batches();
 }
 
+void CallScheduler::expire_batch(const CallBatch& calls) {
+  const TimePoint now = environment_.get_time();
+  for (const auto& batch : batches_) {
+    if (batch->calls.get() == &calls && now < batch->deadline)
+      batch->timeout -= std::exchange(batch->deadline, now) - now;
+  }
+}
+
 void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, CallSteps steps) {
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);

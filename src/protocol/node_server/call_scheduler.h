@@ -47,6 +47,8 @@ class CallScheduler {
   // Calls `on_done` once, when every call has returned or at `deadline`, possibly before it returns.
   void run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
                  std::function<void(Results)> on_done);
+  // Moves the deadline of `calls` to the present.
+  void expire_batch(const CallBatch& calls);
   void advance_time();
   TimePoint get_wakeup() const;
   bool is_idle() const { return queues_.empty(); }
