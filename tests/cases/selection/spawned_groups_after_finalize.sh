@@ -4,7 +4,6 @@
 # user: root
 # conda: mpich=5
 # timeout: 150
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DFINALIZES=$trigger -I"$CASE_CONDA_PREFIX/include" -L"$CASE_CONDA_PREFIX/lib" \
