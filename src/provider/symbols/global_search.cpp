@@ -137,10 +137,6 @@ class GlobalSearch {
   }
 
   void add_static_member(Dwarf_Die member, Names member_names) {
-    std::vector<std::string_view> names;
-    for (const Dwarf_Die& scope : list_named_scopes(member)) names.push_back(find_string(scope, DW_AT_name));
-    names.push_back(find_string(member, DW_AT_name));
-    names.insert(names.end(), member_names.begin(), member_names.end());
     if (has_constant_value(member)) return add_variable(member, member_names);
     // A class of an anonymous namespace may have the name of another unit's.
     for (Dwarf_Die& entry : index_.find_candidates(find_string(member, DW_AT_name))) {
@@ -148,6 +144,15 @@ class GlobalSearch {
         return add_variable(entry, member_names);
     }
     // Each unit that uses the class repeats the declaration.
+    add_definitions_below(member, member_names);
+  }
+
+  // Searches for the qualified name of `entry`, followed by `member_names`.
+  void add_definitions_below(Dwarf_Die entry, Names member_names) {
+    std::vector<std::string_view> names;
+    for (const Dwarf_Die& scope : list_named_scopes(entry)) names.push_back(find_string(scope, DW_AT_name));
+    names.push_back(find_string(entry, DW_AT_name));
+    names.insert(names.end(), member_names.begin(), member_names.end());
     if (searched_names_.size() < kMaxEntryDepth && searched_names_.insert(names).second)
       add_definitions(names);
   }
@@ -160,6 +165,13 @@ class GlobalSearch {
       return;
     }
     std::vector<LocatedEntry> members = select_member(object, names.front());
+    // GCC omits the static members from a type unit of DWARF 5.
+    if (auto type = members.empty() ? find_plain_type(object.entry) : std::nullopt) {
+      if (dwarf_tag(&*type) == DW_TAG_pointer_type || is_reference(*type)) type = find_plain_type(*type);
+      Dwarf_Die unit;
+      if (type && dwarf_tag(dwarf_diecu(&*type, &unit, nullptr, nullptr)) == DW_TAG_type_unit)
+        add_definitions_below(*type, names);
+    }
     members.resize(std::min(members.size(), definitions_.size() < kMaxEntryDepth ? kMaxDefinitionCount : 1));
     for (LocatedEntry& member : members) {
       if (is_static_member(member.entry)) {

@@ -2,7 +2,6 @@
 # With `g++ -g -fdebug-types-section`, `globals/OBJECT.MEMBER` finds a static member of a class that two source files use.
 # With trigger=0 the build has no type units.
 # packages: g++
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 options=(-g)
@@ -21,7 +20,7 @@ g++ "${options[@]}" -o program program.cpp other.cpp
 start_job 1 ./program
 wait_until_idle
 start_session
-for name in Grid.count grid.count; do
+for name in Grid.count grid.count current_grid.count; do
   run_tgfs read "jobs/job/@0:timeout=30s/globals/$name"
   expect_output '^ +17$'
 done
