@@ -304,7 +304,10 @@ bool Router::confirm_failures(Gather& gather, const Route& route, const RangeSet
     if (child->role == Role::kRelay) {
       if (!confirm_failures(gather, *child, nodes)) return false;
     } else {
-      if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / 2)) return false;
+      // The unanswered links of bypasses show nothing about these nodes, so one of them is always tried.
+      if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / 2) &&
+          std::ranges::any_of(gather.attempts, &Attempt::is_confirmation))
+        return false;
       const size_t index = gather.attempts.size();
       dispatch_to_peer(gather, child, nodes);
       if (index < gather.attempts.size()) gather.attempts[index].is_confirmation = true;
