@@ -6,6 +6,8 @@
 
 **Cause.** The fetch window is 8 MiB whatever the link's rate, and replies queue behind it.
 
-**Fix.** None. Not attempted, for lack of time: the window would have to follow the measured rate.
+**Fix.** Each read also has its own window. It starts at 256 KiB, doubles in each round trip, and shrinks when a batch
+takes 250 ms longer than the read's fastest. A late holder gets no further parts meanwhile, so a hung one cannot take
+the small window. Cost: up to five more round trips for a read with more than 256 KiB of new contents.
 
-**Test.** `tests/cases/deadlines/large_read_fails_other_clients_resume.sh`, an expected failure.
+**Test.** `tests/cases/deadlines/large_read_fails_other_clients_resume.sh`.

@@ -7,6 +7,7 @@ ms.
 
 **Cause.** The front end's confirmation gets only the time of a usual connection.
 
-**Fix.** None. Not attempted, for lack of time.
+**Fix.** It also gets three round trips of the front end's slowest link, at most 1.5 s. A lost host is given up that
+much later.
 
-**Test.** `tests/cases/deadlines/refused_relay_with_distant_front_end_costs_nodes.sh`, an expected failure.
+**Test.** `tests/cases/deadlines/refused_relay_with_distant_front_end_costs_nodes.sh`.

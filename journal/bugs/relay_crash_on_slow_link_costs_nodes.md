@@ -6,6 +6,6 @@
 
 **Cause.** Probably the handshake of a bypass link counts as the age of its probe.
 
-**Fix.** None. Not attempted, for lack of time.
+**Fix.** The first probe of a new peer does not age for three round trips of the daemon's slowest link, at most 1.5 s.
 
-**Test.** `tests/cases/deadlines/relay_crash_on_slow_link_costs_nodes.sh`, an expected failure.
+**Test.** `tests/cases/deadlines/relay_crash_on_slow_link_costs_nodes.sh`.

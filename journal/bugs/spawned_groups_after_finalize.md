@@ -6,6 +6,7 @@
 
 **Cause.** The library no longer points to the group's name, so each host counts its own groups.
 
-**Fix.** None. Its static data still has several groups' names, but nothing that proves which is its own.
+**Fix.** Its buffer of the last command to the launcher, `cmd=get kvsname=...`, still has the name. A host still counts
+if another command, such as a spawn, has overwritten that buffer.
 
-**Test.** `tests/cases/selection/spawned_groups_after_finalize.sh`, an expected failure.
+**Test.** `tests/cases/selection/spawned_groups_after_finalize.sh`.

@@ -17,7 +17,6 @@ constexpr int kRedialIntervalCount = 3;
 constexpr int kMaxResetCount = 4;
 // A message from any peer shows for twice this many intervals of `advance_probes` that the network works.
 constexpr uint32_t kWitnessIntervalCount = 3;
-constexpr int kHandshakeRoundTripCount = 3;
 // Bounds the effect of one link's outlier on the detection of all failures.
 constexpr Duration kMaxRoundTripTime = std::chrono::milliseconds(500);
 
@@ -90,7 +89,7 @@ Peer& PeerTable::use_peer(const RoutePointer& route) {
   Peer& peer = position->second;
   if (is_new) {
     peer.daemon = route;
-    peer.handshake_time_left = kHandshakeRoundTripCount * max_round_trip_time_;
+    peer.handshake_time_left = estimate_handshake_time();
   }
   if (next_tick_ == kNever) next_tick_ = environment_.get_time() + get_tick_interval();
   peer.unused_time = {};

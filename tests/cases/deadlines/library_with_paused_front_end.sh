@@ -1,5 +1,5 @@
 #!/bin/bash
-# The front end is paused. A library read with timeout=1s fails only after 3 s. It must return by its deadline. The case
+# The front end is paused. A library read with timeout=1s must return by its deadline. The case
 # allows 500 ms more for scheduling.
 . "$CASE_COMMON"
 trigger=1

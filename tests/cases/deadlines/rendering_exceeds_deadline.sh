@@ -1,6 +1,6 @@
 #!/bin/bash
-# One of 512,000 ranks is stuck, so the read collects replies until shortly before its deadline. Rendering has no share
-# of the timeout and no deadline, and takes about 0.6 s for 512,000 distinct stacks. The call must return within its
+# One of 512,000 ranks is stuck, so the read collects replies until shortly before its deadline. Rendering
+# takes about 0.6 s for 512,000 distinct stacks. The call must return within its
 # timeout, with a partial result or an error. With trigger=0 no rank is stuck.
 # exclusive: yes
 # expected_failure: race

@@ -239,6 +239,24 @@ TEST_F(RaceTest, StuckMemberIsAwaitedOnceAndCountsAgainAfterRecovery) {
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }
 
+TEST(RenderTest, StuckMemberLeavesTimeToRenderALargeResult) {
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler,
+                  {.model = {.node_count = 4, .rank_count = 8, .class_count = 8, .stack_bytes = 8 << 20}});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  const Operation& open = recorder.open_group({.file = "stack", .timeout = 1s, .max_bytes = 128 << 20});
+  ModelProcess& process = cluster.get_model().get_latest_process(0);
+  process.needs_worker = true;
+  process.stuck_until = scheduler.get_time() + 10s;
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1min));
+  const Operation& read = recorder.read_group(*open.group);
+  ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1min));
+  EXPECT_LT(read.return_time - read.issue_time, 770ms);  // The nodes' own deadline is at 800 ms.
+  for (const auto& [member, outcome] : read.outcomes) EXPECT_EQ(outcome, member == "0" ? "timed_out" : "ok");
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
 TEST_F(RaceTest, PauseOfUnderASecondIsNoFailure) {
   Group& group = open_group();
   for (Duration heartbeat_phase{}; heartbeat_phase < 1500ms; heartbeat_phase += 100ms) {
