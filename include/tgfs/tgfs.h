@@ -4,9 +4,10 @@
  *
  * A call that fails returns NULL or -1 and sets errno, and tgfs_get_error_message() names the cause. No call
  * returns EINTR. Every call returns within its path's `timeout`, given CPU time. If a signal or a
- * debugger has stopped the front end for a second, the call fails with ETIMEDOUT at that time, and the session
- * stays usable. If the front end is silent for another reason, or the request exceeds the socket's buffer, the
- * call fails two seconds later and the connection is closed. The outcome of such a write is unknown.
+ * debugger has stopped the front end for a second, the call fails with ETIMEDOUT at that time, and the
+ * session stays usable. If the front end is silent for another reason, or the request exceeds the socket's
+ * buffer, the call fails two seconds later and the connection is closed. The outcome of such a write is
+ * unknown.
  *
  * Threads may share a session, whose calls then run one at a time, in order. A call that waits for the others
  * for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its `timeout` starts when its

@@ -32,7 +32,10 @@ const char* tgfs_get_error_message() { return tgfs::last_error_message.c_str(); 
 tgfs_session* tgfs_connect(const char* session_directory) {
   return tgfs::run_api_call<tgfs_session*>(nullptr, {}, [&] {
     return tgfs::Connection::open(session_directory != nullptr ? session_directory : "")
-        .map([](auto connection) { connection->enable_cancellation(); return new tgfs_session{std::move(connection)}; });
+        .map([](auto connection) {
+          connection->enable_cancellation();
+          return new tgfs_session{std::move(connection)};
+        });
   });
 }
 

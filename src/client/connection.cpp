@@ -13,7 +13,8 @@ constexpr auto kStatePollInterval = std::chrono::milliseconds(50);
 constexpr int kMinStoppedPollCount = 20;  // A pause of under a second is no failure.
 
 tl::unexpected<Error> make_stopped_error(pid_t pid) {
-  return make_error(ETIMEDOUT, "the front end (PID {}) is stopped, and did not answer before the deadline", pid);
+  return make_error(ETIMEDOUT, "the front end (PID {}) is stopped, and did not answer before the deadline",
+                    pid);
 }
 
 }  // namespace

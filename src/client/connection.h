@@ -76,8 +76,8 @@ class Connection {
   Result<Turn> take_turn(TimePoint deadline);
   void close_socket();
   bool is_front_end_hung() const;
-  Result<std::string> run_request(const client_protocol::Request& request, Duration timeout, size_t part_count,
-                                      const PayloadAllocator& allocate_payload);
+  Result<std::string> run_request(const client_protocol::Request& request, Duration timeout,
+                                  size_t part_count, const PayloadAllocator& allocate_payload);
   void queue_close(const client_protocol::CloseRequest& request, Duration timeout);
   Status discard_canceled_reply(Duration timeout);
   // Returns false if the front end is stopped at the call's timeout.
@@ -89,8 +89,8 @@ class Connection {
   Status receive_bytes(std::span<char> buffer);
   Status wait_for_event(short event);
 
-  std::mutex mutex_;                                             // Guards `turns_` and `deferred_closes_`.
-  std::list<std::condition_variable> turns_;                     // The first is that of the running call.
+  std::mutex mutex_;                          // Guards `turns_` and `deferred_closes_`.
+  std::list<std::condition_variable> turns_;  // The first is that of the running call.
   std::list<std::pair<client_protocol::CloseRequest, Duration>> deferred_closes_;  // Each with its timeout.
   FileDescriptor socket_;
   std::atomic<bool> is_closed_ = false;

@@ -203,10 +203,14 @@ void ContentFetcher::send_batch(std::vector<Part> parts, uint32_t byte_count) {
     retry_parts(batches_.at(id).hedged_parts = std::exchange(batches_.at(id).parts, {}));
   };
   const Duration hedge_delay =
-      std::min(coordinator_.get_timing().hedge_delay + min_batch_duration_.value_or(Duration{}), parameters_.deadlines.timeout / 4);
+      std::min(coordinator_.get_timing().hedge_delay + min_batch_duration_.value_or(Duration{}),
+               parameters_.deadlines.timeout / 4);
   batches_[id] = {coordinator_.start_exchange(std::move(exchange)),
                   coordinator_.start_timer(coordinator_.get_time() + hedge_delay, hedge_batch),
-                  std::move(parts), byte_count, byte_count, coordinator_.get_time()};
+                  std::move(parts),
+                  byte_count,
+                  byte_count,
+                  coordinator_.get_time()};
 }
 
 Status ContentFetcher::store_parts(std::string_view state) {

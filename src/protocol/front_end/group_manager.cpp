@@ -560,13 +560,15 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
   first_reads_.record_write_start();
   auto send_write =
-      [this, handle, membership = open_handle->membership, cancellation_count = open_handle->cancellation_count,
+      [this, handle, membership = open_handle->membership,
+       cancellation_count = open_handle->cancellation_count,
        write = WriteOperation{open_handle->files, std::move(request)}, deadlines, format = options.format,
        on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
           const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {
         // An operation past its deadline sends nothing.
         const auto found = handles_.find(handle);
-        const bool is_canceled = found != handles_.end() && found->second.cancellation_count != cancellation_count;
+        const bool is_canceled =
+            found != handles_.end() && found->second.cancellation_count != cancellation_count;
         start_write(coordinator_, membership, std::move(write),
                     is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
                     [this, leave_queue, leave_window, format, on_done](uint64_t operation,

@@ -211,8 +211,8 @@ struct WriteOperation {
 };
 
 // Has the number of the read whose contents it fetches. A node's argument is concatenated ContentRequest
-// values, and the state is concatenated ContentPart values. Without an argument, the node ends that read as at its
-// deadline.
+// values, and the state is concatenated ContentPart values. Without an argument, the node ends that read as
+// at its deadline.
 struct FetchOperation {};
 
 struct ContentRequest {

@@ -358,7 +358,9 @@ void Router::deliver_result(Gather& gather, PartialResult result, const RangeSet
 
 bool Router::has_attempt_failed(const Gather& gather, const Attempt& attempt, const Peer& peer) const {
   // The node's parent has waited already, so its host gets only the time to accept a connection.
-  if (attempt.is_confirmation && running_time_ - attempt.send_time >= hedge_policy_.get_connect_delay() + peers_.estimate_handshake_time() &&
+  if (attempt.is_confirmation &&
+      running_time_ - attempt.send_time >=
+          hedge_policy_.get_connect_delay() + peers_.estimate_handshake_time() &&
       peers_.is_host_silent(peer))
     return true;
   return peer.link != attempt.link || !is_usable(gather, peer);

@@ -18,8 +18,8 @@ struct FrameHeader {
   uint64_t payload_size = 0;
 };
 
-// A client may send a header without a body after a request for whose reply it no longer waits. If that request
-// has not started, its reply is ECANCELED.
+// A client may send a header without a body after a request for whose reply it no longer waits. If that
+// request has not started, its reply is ECANCELED.
 inline std::string_view get_cancellation_frame() {
   static constexpr FrameHeader kHeader;
   return {reinterpret_cast<const char*>(&kHeader), sizeof kHeader};

@@ -20,7 +20,7 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
             body ? dispatch_request(*body) : send_status(forward_error(body));
           },
           std::bind_front(&ClientConnection::get_max_wait, this),
- std::bind_front(&ClientConnection::cancel_waiting_writes, this), std::move(on_closed)) {}
+          std::bind_front(&ClientConnection::cancel_waiting_writes, this), std::move(on_closed)) {}
 
 ClientConnection::~ClientConnection() {
   for (const auto& [id, file] : files_) file->cancel_writes();

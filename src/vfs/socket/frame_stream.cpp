@@ -61,7 +61,8 @@ bool FrameStream::receive_input() {
       input_.erase(0, sizeof(FrameHeader));
       if (is_request_pending_) on_canceled_();
     }
-    if ((is_request_pending_ && !input_.empty()) || (!admission_status_ && input_.size() > 2 * kMaxSmallRequestBytes))
+    if ((is_request_pending_ && !input_.empty()) ||
+        (!admission_status_ && input_.size() > 2 * kMaxSmallRequestBytes))
       return false;
   }
   return false;
@@ -109,8 +110,10 @@ bool FrameStream::deliver_request() {
     return false;
   }
   const size_t received_size = input_.size() + discarded_size_ - sizeof header;
-  const bool is_canceled = received_size > header.body_size && received_size - header.body_size == sizeof header;
-  if (is_request_pending_ || !output_.empty() || (received_size > header.body_size && !is_canceled)) return false;
+  const bool is_canceled =
+      received_size > header.body_size && received_size - header.body_size == sizeof header;
+  if (is_request_pending_ || !output_.empty() || (received_size > header.body_size && !is_canceled))
+    return false;
   if (is_canceled) admission_status_ = make_error(ECANCELED, "the client has canceled the request");
   if (received_size < header.body_size) return true;
   is_request_pending_ = true;

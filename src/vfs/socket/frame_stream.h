@@ -25,7 +25,8 @@ class FrameStream {
   // in the socket. `on_canceled` runs if the client cancels a request that has started.
   FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
               std::function<void(Result<std::string_view>)> on_request,
-              std::function<Duration(std::string_view)> get_max_wait, std::function<void()> on_canceled, std::function<void()> on_closed);
+              std::function<Duration(std::string_view)> get_max_wait, std::function<void()> on_canceled,
+              std::function<void()> on_closed);
   FrameStream(const FrameStream&) = delete;
   FrameStream& operator=(const FrameStream&) = delete;
   ~FrameStream() { end_request(); }
