@@ -17,11 +17,19 @@ _READ_ONCE_FLAGS = os.O_RDONLY | 1 << 29  # TGFS_O_READ_AT_OPEN
 _REPLACE_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC
 
 
+def _encode_option(key: str, value: object) -> str:
+    if isinstance(value, (str, bytes, bytearray)):
+        return quote(value, safe="")
+    if isinstance(value, (list, tuple, set, frozenset, dict, re.Pattern)):
+        raise TypeError(f"option {key} must be text or a number, got {type(value).__name__}")
+    return quote(str(value), safe="")
+
+
 def _add_options(path: str, options: dict[str, object]) -> str:
     selector = _SELECTOR.search(path)
     if selector is None:
         raise ValueError(f"path {path!r} has no selector; use read_bytes or write_bytes for a single file")
-    suffix = "".join(f":{key}={quote(str(value), safe='')}" for key, value in options.items())
+    suffix = "".join(f":{key}={_encode_option(key, value)}" for key, value in options.items())
     return path[: selector.end()] + suffix + path[selector.end() :]
 
 
@@ -98,8 +106,10 @@ class Session(Handle):
     def create_group(self, selection: str, **options: object) -> Iterator[str]:
         """Yield the path of a temporary named group of the directories that `selection` matches."""
         path = take_string(self._call_function("tgfs_create_group", _add_options(selection, options)))
+        creator_pid = os.getpid()
         try:
             yield path
         finally:
-            with contextlib.suppress(OSError):  # The end of a connection removes its groups.
-                self.rmdir(path)
+            if os.getpid() == creator_pid:
+                with contextlib.suppress(OSError):  # The end of a connection removes its groups.
+                    self.rmdir(path)
