@@ -282,10 +282,15 @@ Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest r
       const bool is_upgrade = has_incompatible_roster(session);
       Result<ExitStatus> status = recover_session(session, *previous_plan, request);
       if (status || status.error().code != EHOSTUNREACH || !previous_plan->is_single_host()) return status;
-      // The recovery itself has ended the node server, so its successor gets the saved options.
-      if (is_upgrade && previous_plan->kind == SessionKind::kLocal) {
+      // The recovery itself has ended the node servers, so their successors get the saved options.
+      if (is_upgrade) {
         const std::string mount_point = std::exchange(request.plan, *previous_plan).mount_point;
         if (!mount_point.empty()) request.plan.mount_point = mount_point;
+        if (!request.plan.workload.file_digest.empty()) {
+          Result<std::string> text = session.load_state(SavedState::kWorkload);
+          if (!text) return forward_error(text);
+          request.plan.workload_text = std::make_shared<const std::string>(std::move(*text));
+        }
       }
     }
     const Status ended = restore_missing_key(session, request).and_then([&] {

@@ -12,3 +12,11 @@ start_session
 run_tgfs read nodes/@all/files/data/file
 expect_status 0
 expect_output content
+
+run_tgfs down
+echo '{"node_count": 3, "jobs": []}' > workload.json
+start_session --workload workload.json
+kill -KILL "$(get_daemon_pid front_end)"
+((!trigger)) || echo 'tgfs roster 3' > session/roster
+start_session
+expect_output '3 of 3 nodes up'
