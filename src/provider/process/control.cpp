@@ -155,12 +155,13 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
     status = status.and_then(check_stopped);  // Detects a lease that expired after the first check.
     return status && has_expired ? make_expired_lease_error() : status;
   }
-  if (stop->second.is_permanent) return {};
+  if (stop->second.is_permanent && owner == kNoLeaseOwner) return {};
   LeaseSet& leases = stop->second.leases;
   if (expiry && !(leases.renew_lease(owner, open_owners, *expiry) &&
                   stop->second.hold->set_expiry(leases.get_expiry())))
     return make_expired_lease_error();
   if (!expiry) leases.release_lease(owner, open_owners);
+  if (stop->second.is_permanent) return {};
   if (leases.get_expiry() > Clock::now()) {
     update_expiry(stop->second);
   } else {
@@ -372,7 +373,11 @@ Status ProcessController::add_stop(const ProcessPointer& process, StopHold::Orig
 }
 
 Status ProcessController::add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry) {
-  if (stop.is_permanent) return {};
+  if (stop.is_permanent) {
+    // `renew` then tells this stop from one that follows a `resume`.
+    if (expiry != kNever) stop.leases.add_lease(owner, expiry);
+    return {};
+  }
   if (expiry == kNever) {
     const uint64_t key = stop.hold->get_process().get_key();
     const Status saved = stop_record_ ? stop_record_->save_key(key, /*is_stopped=*/true) : Status();

@@ -267,13 +267,22 @@ Result<StopState> read_stop_state(const Process& process) {
   const auto thread_ids = process.list_threads();
   if (!thread_ids) return forward_error(thread_ids);
   std::string states;
+  int64_t zombie_count = 0;  // Of the exited threads that the kernel keeps.
   for (const pid_t thread_id : *thread_ids) {
     const auto status = read_untraced_status(process, thread_id);
     if (!status && status.error().code != ESRCH) return forward_error(status);
     if (status && !status->has_exited()) states += status->state;
+    if (status && status->has_exited() && (thread_id == process.get_pid() || status->tracer_id != 0))
+      ++zombie_count;
     if (states.ends_with('R') || states.ends_with('S')) break;
   }
-  if (states.empty()) return make_exited_error();
+  if (states.empty()) {
+    const auto stat = process.read_stat();
+    if (!stat) return forward_error(stat);
+    if (std::cmp_less_equal(stat->thread_count, std::max<int64_t>(zombie_count, 1)))
+      return make_exited_error();
+    states += 'R';  // A thread has started since the listing.
+  }
   if (states.find_first_not_of('T') == std::string::npos) return StopState::kStopped;
   if (states.find_first_not_of("Tt") == std::string::npos) return StopState::kDebugged;
   return states.find('T') != std::string::npos || has_pending_signal(process, SIGSTOP) ? StopState::kStopping

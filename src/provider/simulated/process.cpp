@@ -42,7 +42,7 @@ Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner
       return {};
     case ControlCommand::Kind::kRenew:
       if (!is_stopped()) return make_no_lease_error();
-      if (history_->stop_expiry != kNever &&
+      if ((history_->stop_expiry != kNever || owner != kNoLeaseOwner) &&
           !history_->leases.renew_lease(owner, open_owners, Clock::now() + command.lease_duration))
         return make_expired_lease_error();
       extend_stop(Clock::now() + command.lease_duration);

@@ -62,7 +62,12 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
       send_command(session, get_control_path(options.timeout), fmt::format("stop_for {}", kLeaseDuration));
   if (!stopped) print_diagnostic(stopped.error().message);
   take_snapshot();
-  return (*cleanup)->finish() && stopped;
+  // Unlike `release`, this fails if another client has resumed a rank and stopped it again.
+  const Status held = stopped.and_then([&] {
+    return send_command(session, get_control_path(kRenewalTimeout), fmt::format("renew {}", kLeaseDuration));
+  });
+  if (stopped && !held) print_diagnostic(held.error().message);
+  return (*cleanup)->finish() && held;
 }
 
 }  // namespace tgfs::stacks
