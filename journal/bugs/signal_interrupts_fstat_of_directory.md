@@ -6,6 +6,7 @@
 
 **Cause:** The request is the same as that of `stat`, and `opendir` sends it for each listing.
 
-**Fix:** None. Without the interruption, no signal would end the listing of a hung node.
+**Fix:** If the caller has the directory open, a signal ends the request with the last known status. It thus still ends
+the listing of a hung node.
 
 **Test:** `tests/cases/file_reads/signal_interrupts_fstat_of_directory.sh`

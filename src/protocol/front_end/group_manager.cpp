@@ -72,7 +72,7 @@ FileContent select_largest_size(Collector& collector, bool is_complete) {
   }
   FileContent result{make_bytes(fmt::format("{} {}", size, std::min(size, min_size)))};
   if (!is_complete || collector.get_contents().size() != 1)
-    result.failure = Error{ESPIPE, "the members have no common size"};
+    result.failure = Error{is_complete ? ESPIPE : EHOSTUNREACH, "the members have no common size"};
   return result;
 }
 

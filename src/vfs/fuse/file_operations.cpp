@@ -7,6 +7,7 @@
 #include "vfs/fuse/request.h"
 #include "vfs/fuse/split_write.h"
 #include "vfs/namespace/generated_file.h"
+#include "vfs/namespace/scoped_group.h"
 #include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
@@ -174,6 +175,7 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
 void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position, uint64_t start,
                 const SystemCall& call, bool moves_position = true) {
   MountState& state = get_state(request);
+  state.files.at(key).partial_size.reset();
   write_whole_call(request, key, data, position, start, call,
                    [weak_state = state.weak_from_this(), request, size = data.size(), position, start,
                     moves_position, key](const Status& status) {
@@ -194,6 +196,23 @@ void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_
                        written.write_position.record_write(position, kAmbiguousOffset);
                      reply_status(request, status);
                    });
+}
+
+// Calls `on_done` unless a member is larger than `max_size`, which the caller may have derived from
+// FileHandle::partial_size.
+void check_partial_size(fuse_req_t request, uint64_t key, uint64_t max_size,
+                        const std::function<void()>& on_done) {
+  MountState& state = get_state(request);
+  const Callback<void> finish =
+      make_callback<void>(request, OnInterrupt::kContinue, [&state, key, on_done, start_time = Clock::now()] {
+        state.files.at(key).partial_size.reset();
+        const ScopedGroup& group = *state.files.at(key).file->find_group();
+        group.get_service().set_write_wait(group.get_handle(), Clock::now() - start_time);
+        on_done();
+      });
+  state.files.at(key).file->read_group_size([max_size, finish](const Result<GroupSize>& group) {
+    finish(group && group->size > max_size ? make_error(ESPIPE, "fstat missed a larger member") : Status());
+  });
 }
 
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
@@ -243,6 +262,10 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
           if (inspected.file->has_group_size())
             return send_write(request, key, copy, position, kAmbiguousOffset, call);
         }
+        // A write at any other assumed size is ambiguous, but 0 is also the position after the open.
+        if (kind == TransferKind::kSequential && start == 0 && inspected.partial_size == uint64_t{0})
+          return check_partial_size(request, key, 0,
+                                    [=] { send_write(request, key, copy, position, start, transfer.call); });
         // A short count is right for a single file, as on a local disk.
         const bool needs_whole_call = kind == TransferKind::kAppend ||
                                       (inspected.file->has_group_size() &&
@@ -320,6 +343,10 @@ Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& 
 void truncate_open_file(fuse_req_t request, uint64_t key, uint64_t size) {
   MountState& state = get_state(request);
   const FileHandle& handle = state.files.at(key);
+  if (handle.partial_size && size > 0) {
+    return check_partial_size(request, key, std::max(size, *handle.partial_size),
+                              [=] { truncate_open_file(request, key, size); });
+  }
   const OpenFilePointer file = handle.file;
   const Callback<void> reply =
       [weak_state = state.weak_from_this(), key, size,

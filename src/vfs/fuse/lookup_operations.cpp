@@ -24,14 +24,17 @@ void reply_entry(fuse_req_t request, const InodePointer& parent, const std::stri
   if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
 }
 
+bool has_open_directory(fuse_req_t request, const InodePointer& inode) {
+  return std::ranges::any_of(get_state(request).directories, [&](const auto& entry) {
+    return entry.second.inode == inode && entry.second.thread == fuse_req_ctx(request)->pid;
+  });
+}
+
 void record_listed_lookup(fuse_req_t request, const InodePointer& parent, const std::string& path,
                           const FileStatus& status) {
   MountState& state = get_state(request);
   const pid_t thread = fuse_req_ctx(request)->pid;
-  const auto is_listing = [&](const auto& entry) {
-    return entry.second.inode == parent && entry.second.thread == thread;
-  };
-  if (!std::ranges::any_of(state.directories, is_listing)) return;
+  if (!has_open_directory(request, parent)) return;
   state.listed_lookup = {thread, path, status, std::chrono::steady_clock::now() + kListedLookupTimeout};
 }
 
@@ -109,10 +112,12 @@ void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
         if (!state.files.contains(key)) return reply_status(request, make_error(ESTALE, ""));
         FileHandle& handle = state.files.at(key);
         const bool has_real_files = result || result.error().code != ENODATA;
-        const GroupSize size = result.value_or(GroupSize{.is_uniform = !has_real_files});
+        const GroupSize size =
+            result.value_or(GroupSize{.is_uniform = !has_real_files, .is_complete = !has_real_files});
         if (is_seek && !size.is_uniform && (handle.flags & O_APPEND) == 0)
           return reply_status(request, make_error(ESPIPE, ""));
         handle.write_position.record_size(size.size, size.is_uniform);
+        handle.partial_size = size.is_complete ? std::nullopt : std::optional(size.size);
         if (!size.is_uniform && (handle.flags & O_APPEND) == 0)
           return reply_unequal_sizes(request, key, size);
         is_seek ? reply_seek_attributes(request, *handle.inode, size.size)
@@ -142,7 +147,10 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
         record_found_group(request, *inode);
         is_seek && inode->has_nominal_size ? reply_seek_attributes(request, *inode, status.size.value_or(0))
                                            : reply_attributes(request, *inode);
-      });
+      },
+      // No program repeats an fstat, and each listing has one, so a signal ends it with the last known
+      // status.
+      has_open_directory(request, inode) ? std::optional(make_stat(*inode)) : std::nullopt);
   if (!is_open) return state.file_system.stat_path(inode->path, reply);
   // The path may lead to another file by now.
   handle->second.file->read_version([reply, last_status = inode->status](const Result<FileVersion>& version) {

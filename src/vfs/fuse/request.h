@@ -28,6 +28,8 @@ struct FileHandle {
   pid_t thread = 0;  // That opened it.
   WritePosition write_position;
   SplitWrite split_write;
+  // The latest result of fstat if a member of the group did not answer, until the next change.
+  std::optional<uint64_t> partial_size;
   ByteRange written_range{0, 0};      // Of the latest consecutive requests, which may be parts of one call.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
@@ -97,9 +99,11 @@ enum class OnInterrupt : uint8_t { kFail, kContinue };
 // Returns a callback that answers `request` with an error, or passes the value to `on_value`, which answers
 // it. The callback does nothing once the request has failed with EINTR or the mount is gone.
 template <typename Value, typename Handler>
-Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value) {
+Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value,
+                              const std::optional<struct stat>& interrupt_attributes = std::nullopt) {
   MountState& state = get_state(request);
   auto watch = on_interrupt == OnInterrupt::kFail ? state.interrupts.watch_request(request) : nullptr;
+  if (watch) watch->attributes = interrupt_attributes;
   return [request, watch = std::move(watch), weak_state = state.weak_from_this(),
           on_value = std::move(on_value)](Result<Value> result) {
     if (weak_state.expired() || (watch && !watch->release_request())) return;

@@ -159,9 +159,9 @@ class MemberFile final : public GeneratedFile {
                                    [on_done = std::move(on_done)](const Result<FileContent>& content) {
                                      on_done(content.map([](const FileContent& size) {
                                        const std::string_view text = size.bytes.view;
-                                       return GroupSize{
-                                           parse_leading_number(text), !size.failure,
-                                           parse_leading_number(text.substr(text.find(' ') + 1))};
+                                       return GroupSize{parse_leading_number(text), !size.failure,
+                                                        parse_leading_number(text.substr(text.find(' ') + 1)),
+                                                        !size.failure || size.failure->code == ESPIPE};
                                      }));
                                    });
   }

@@ -22,9 +22,10 @@ struct OpenSettings {
 };
 
 struct GroupSize {
-  uint64_t size = 0;       // Of the largest member.
-  bool is_uniform = true;  // Every member is known to have it.
-  uint64_t min_size = 0;   // 0 if a member did not answer.
+  uint64_t size = 0;        // Of the largest member.
+  bool is_uniform = true;   // Every member is known to have it.
+  uint64_t min_size = 0;    // 0 if a member did not answer.
+  bool is_complete = true;  // Every member has answered.
 };
 
 inline constexpr uint64_t kMaxSourceBytes = 2 * kMaxWriteBytes;

@@ -2,7 +2,6 @@
 # A signal never ends `fstat` on the mount with EINTR, also for an open directory of an export. With trigger=0 the descriptor
 # is that of a file.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p export/directory

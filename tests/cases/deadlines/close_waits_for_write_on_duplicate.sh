@@ -1,0 +1,19 @@
+#!/bin/bash
+# The close of a descriptor on the mount returns while a write on a duplicate is blocked. With trigger=0 no write is pending.
+# user: root
+# packages: bindfs
+. "$CASE_COMMON"
+trigger=1
+mkdir remote storage
+bindfs -f storage remote &
+server_pid=$!
+wait_until mountpoint -q remote
+start_mounted_session --simulate 1 --export data=remote:rw
+exec 3> mnt/nodes/@all:timeout=80s/files/data/file
+kill -STOP "$server_pid"
+is_server_stopped() { ! grep -qv ') T ' /proc/"$server_pid"/task/*/stat; }
+wait_until is_server_stopped
+if ((trigger)); then echo line >&3; else sleep 80; fi &
+((!trigger)) || wait_until grep -Eq 'request_wait_answer|fuse' /proc/$!/wchan
+exec 3>&-
+has_states '[SD]' $! || fail_case 'the close returned only after the write'
