@@ -7,6 +7,9 @@ heap.
 
 **Cause.** The scan follows only the pointers in registers, on the stack and in globals.
 
-**Fix.** None. A scan of every loaded library would find a read in unrelated ones, and was not built.
+**Fix.** If the loop has a computed call, the scan follows pointers through three levels of objects (512 objects of 128
+bytes at each), and searches the first 64 instructions of each function that they name. The limits keep unrelated
+libraries out; a clock beyond them is still missed.
 
-**Test.** `tests/cases/false_hung/cycle_counter_in_other_library.sh`, an expected failure.
+**Test.** `tests/cases/false_hung/cycle_counter_in_other_library.sh`.
+Also `tests/cases/false_hung/cycle_counter_behind_virtual_call.sh`.

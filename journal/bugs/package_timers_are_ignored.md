@@ -8,8 +8,13 @@ child, from a thread that wakes periodically, or with a communication timeout ab
 **Cause.** The evidence equals that of a hang in a DataLoader, beside a progress bar's monitor, or in PyTorch's
 rendezvous.
 
-**Fix.** None. Counting the renewed waits kept `watch` from reporting any job with DataLoader workers
-(watch_misses_deadlocked_data_loader.md). The other two would have the same kind of cost, and were not built.
+**Fix.** A renewed wait has a possible deadline if the package's waiting function, or a direct caller in that package,
+names a clock; a DataLoader's do not. A package's thread counts as the program's if it is no daemon, because the program
+awaits it at its exit. A long timeout is a guard only if PyTorch itself makes the call. Cost: hangs with that evidence are
+now `undetermined`. Not fixed: a periodic daemon thread has the evidence of a progress bar's monitor, which most training
+jobs have. Counting every renewed wait kept `watch` from reporting any job with DataLoader workers
+(watch_misses_deadlocked_data_loader.md).
 
 **Test.** `tests/cases/false_hung/package_with_own_deadline.sh`, `tests/cases/false_hung/periodic_package_thread.sh`,
-`tests/cases/false_hung/package_call_with_long_timeout.sh`, all expected failures.
+`tests/cases/false_hung/package_call_with_long_timeout.sh`.
+`tests/cases/false_hung/periodic_daemon_thread_of_package.sh` is an expected failure.

@@ -6,6 +6,7 @@
 
 **Cause.** The rule of 74fe62a overlooks that an unhandled signal ends `pause` too.
 
-**Fix.** None attempted yet.
+**Fix.** Background commands count for every wait for a signal. Cost: a rank that pauses for ever beside an active monitor
+has the same evidence, and is now `undetermined`.
 
-**Test.** `tests/cases/false_hung/rank_awaits_termination_by_background_command.sh`, an expected failure.
+**Test.** `tests/cases/false_hung/rank_awaits_termination_by_background_command.sh`.

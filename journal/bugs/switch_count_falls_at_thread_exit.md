@@ -6,7 +6,7 @@
 
 **Cause.** /proc has these counts only for live threads.
 
-**Fix.** None. A sum over earlier reads would depend on who has read when, and still lack the last switches of each
-thread.
+**Fix.** An exited thread keeps the counts of the last read. Its later switches are unknown, so the sum is a lower bound.
+A node server keeps these counts for the 256 processes that were read last.
 
-**Test.** `tests/cases/missed_hangs/switch_count_falls_at_thread_exit.sh`, an expected failure.
+**Test.** `tests/cases/missed_hangs/switch_count_falls_at_thread_exit.sh`.

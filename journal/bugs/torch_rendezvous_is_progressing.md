@@ -6,7 +6,8 @@
 
 **Cause.** Rank 0 polls its own TCPStore. Those bytes are bulk traffic, and also bulk data of the server's thread.
 
-**Fix.** None. Two attempts failed and were removed: limiting the traffic between a process's own sockets to `little`, and
-then also the data of its library threads. `traffic` still became `bulk` in the fifth sample, for an unknown reason.
+**Fix.** While a rank moves data within one call of a store, the data of no communication call proves progress, so the job
+is `undetermined`. Two earlier attempts failed: limiting the traffic between a process's own sockets to `little`, and then
+also the data of its library threads.
 
-**Test.** `tests/cases/missed_hangs/torch_rendezvous_is_progressing.sh`, an expected failure.
+**Test.** `tests/cases/missed_hangs/torch_rendezvous_is_progressing.sh`.

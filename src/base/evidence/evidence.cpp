@@ -70,6 +70,9 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "loop") thread.loop_locations.emplace_back(value);
   if (name == "location") thread.location = value;
   if (name == "orphan") thread.is_orphan = value == "true";
+  if (name == "uncertain_origin") thread.has_uncertain_origin = value == "true";
+  if (name == "awaited_at_exit") thread.is_awaited_at_exit = value == "true";
+  if (name == "outside_peer") thread.has_outside_peer = value == "true";
   if (name == "busy") thread.is_busy = value == "true";
   if (name == "library_thread") thread.is_library_thread = value == "true";
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
@@ -125,6 +128,9 @@ std::string format_evidence(const Evidence& evidence) {
     if (thread.memory_change != MemoryChange::kUnknown)
       append_field(text, "memory_change", kMemoryChangeNames[static_cast<size_t>(thread.memory_change)]);
     if (thread.is_orphan) append_field(text, "orphan", "true");
+    if (thread.has_uncertain_origin) append_field(text, "uncertain_origin", "true");
+    if (thread.is_awaited_at_exit) append_field(text, "awaited_at_exit", "true");
+    if (thread.has_outside_peer) append_field(text, "outside_peer", "true");
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
     if (thread.may_have_deadline) append_field(text, "possible_deadline", "true");

@@ -84,15 +84,18 @@ enum class Volume : uint8_t { kNone, kUnknown, kLittle, kBulk };
 struct Thread {
   std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.
   uint32_t index = 0;
-  bool is_orphan = false;  // It is of a command that the rank has left in the background.
+  bool is_orphan = false;             // It is of a command that the rank has left in the background.
+  bool has_uncertain_origin = false;  // The rank's script or a neighbor may have left that command.
   Activity activity = Activity::kUnknown;
   MemoryChange memory_change = MemoryChange::kUnknown;
   Volume moved_data = Volume::kNone;
-  bool is_busy = false;                  // It computed in most samples, in contrast to waiting or polling.
-  bool is_library_thread = false;        // It has only frames of installed libraries.
-  bool has_pending_timer = false;        // The observation has not outlasted its timeout.
-  bool may_have_deadline = false;        // Its loop reads a clock or awaits an alarm, or that is unknown.
-  bool handles_signals = false;          // It waits for a signal, and one from a user would end the wait.
+  bool is_busy = false;             // It computed in most samples, in contrast to waiting or polling.
+  bool is_library_thread = false;   // It has only frames of installed libraries.
+  bool is_awaited_at_exit = false;  // It is a Python thread that is no daemon.
+  bool has_outside_peer = false;   // Beside `wait.peer`, it awaits a descriptor that the job may not control.
+  bool has_pending_timer = false;  // The observation has not outlasted its timeout.
+  bool may_have_deadline = false;  // Its loop reads a clock or awaits an alarm, or that is unknown.
+  bool handles_signals = false;    // It waits for a signal, and one from a user would end the wait.
   bool may_await_shared_memory = false;  // Another process may end its wait or loop through shared memory.
   uint32_t program_frame_count = 0;  // This many outer frames are no communication call, despite their names.
   Wait wait;

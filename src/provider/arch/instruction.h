@@ -51,6 +51,11 @@ std::span<const size_t> list_call_sizes(uint64_t return_address);
 // Whether `code` starts with an instruction that reads the processor's cycle counter or timer.
 bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code);
 
+// If `code` starts with an instruction that sets the number of a system call, or the first argument of a
+// function such as `syscall`, to a constant, returns that constant.
+std::optional<uint64_t> decode_call_number(const std::array<uint8_t, kMaxInstructionBytes>& code);
+bool is_system_call(const std::array<uint8_t, kMaxInstructionBytes>& code);
+
 // Whether a perf breakpoint counts each execution of an instruction, and has no other effect on the thread.
 bool has_transparent_breakpoints();
 

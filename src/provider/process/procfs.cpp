@@ -27,6 +27,7 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
   return ProcessStat{.command = std::string(text.substr(command_start, command_end - command_start)),
                      .state = fields[0][0],
                      .parent_pid = static_cast<pid_t>(get_number(4)),
+                     .process_group_id = static_cast<pid_t>(get_number(5)),
                      .session_id = static_cast<pid_t>(get_number(6)),
                      .is_kernel_thread = (get_number(9) & kKernelThreadFlag) != 0,
                      .is_forked = (get_number(9) & kForkedFlag) != 0,

@@ -18,6 +18,7 @@ struct ProcessStat {
   std::string command;
   char state = 0;
   pid_t parent_pid = 0;
+  pid_t process_group_id = 0;
   pid_t session_id = 0;
   bool is_kernel_thread = false;
   bool is_forked = false;   // It has not called exec since it was forked.

@@ -151,4 +151,31 @@ std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& fram
   return collector.collect_leaves();
 }
 
+bool has_clock_name(ObjectReader& reader, const Frame& frame) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"time", "time_ns", "monotonic", "monotonic_ns", "perf_counter",
+                                       "perf_counter_ns", "default_timer", "clock", "now", "utcnow"});
+  constexpr size_t kMaxNameLength = 16;
+  const bool has_name = std::ranges::any_of(read_name_objects(reader, frame), [&](uint64_t object) {
+    const std::string name = reader.read_string(object, kMaxNameLength);
+    return std::ranges::count(kNames, name.substr(name.starts_with('_') ? 1 : 0)) > 0;
+  });
+  reader.take_failure();
+  return has_name;
+}
+
+bool starts_awaited_thread(ObjectReader& reader, const Frame& frame) {
+  if (!frame.code->name.ends_with("_bootstrap_inner") || !frame.code->file.ends_with("/threading.py"))
+    return false;
+  bool is_awaited = false;
+  for (const Attribute& local : read_locals(reader, frame).variables) {
+    if (local.name != "self") continue;
+    for (const Attribute& attribute : list_attributes(reader, local.value, kMaxAttributeCount))
+      is_awaited |=
+          attribute.name == "_daemonic" && format_value(read_value(reader, attribute.value)) == "False";
+  }
+  reader.take_failure();
+  return is_awaited;
+}
+
 }  // namespace tgfs::python

@@ -25,4 +25,9 @@ inline constexpr size_t kMaxStateLeafCount = 512;
 std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame,
                                          std::vector<StateLeaf>* references = nullptr);
 
+// Whether the frame's code uses a global or an attribute with the name of a clock, such as `time.monotonic`.
+bool has_clock_name(ObjectReader& reader, const Frame& frame);
+// Whether the frame starts a `threading.Thread` that is no daemon.
+bool starts_awaited_thread(ObjectReader& reader, const Frame& frame);
+
 }  // namespace tgfs::python

@@ -30,7 +30,7 @@ std::string make_position_key(const Finding& finding) {
 }  // namespace
 
 std::vector<RankGroup> group_ranks(const Observation& observation) {
-  JobContext context;
+  JobContext context(!observation.unanswered_ranks.empty());
   for (const EvidenceClass& evidence_class : observation.classes) context.add_rank(evidence_class.evidence);
 
   std::map<std::pair<State, std::string>, RankGroup> groups_by_position;

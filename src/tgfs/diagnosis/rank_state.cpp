@@ -48,11 +48,11 @@ bool awaits_only_job(const Thread& thread) {
     case WaitKind::kChild:
       return true;
     case WaitKind::kCondition:
-    case WaitKind::kSignal:
-      return thread.activity == Activity::kIdle && !thread.may_await_shared_memory && !thread.handles_signals;
+      return thread.activity == Activity::kIdle && !thread.may_await_shared_memory;
     default:
-      return wait.peer.kind != Peer::Kind::kUnknown && wait.peer.kind != Peer::Kind::kOtherProcess &&
-             wait.peer.kind != Peer::Kind::kOtherHost && wait.peer.kind != Peer::Kind::kSelf;
+      return !thread.has_outside_peer && wait.peer.kind != Peer::Kind::kUnknown &&
+             wait.peer.kind != Peer::Kind::kOtherProcess && wait.peer.kind != Peer::Kind::kOtherHost &&
+             wait.peer.kind != Peer::Kind::kSelf;
   }
 }
 
@@ -101,8 +101,8 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
   const bool recurs = is_polling ? memory >= MemoryChange::kNone && memory <= MemoryChange::kIntegers
                                  : activity == Activity::kRepeats && memory == MemoryChange::kNone;
   if (context.has_lock_retries()) traffic = std::min(traffic, Volume::kLittle);
-  const Volume data =
-      std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);
+  Volume data = std::max(thread.moved_data, call || activity >= Activity::kChanges ? traffic : Volume::kNone);
+  if (context.has_store_retries() && call) data = std::min(data, Volume::kLittle);
   const std::initializer_list<std::pair<bool, State>> rows = {
       {is_idle && thread.wait.kind == WaitKind::kStopped, State::kStopped},
       {data == Volume::kBulk, State::kAdvances},
@@ -127,12 +127,22 @@ const Thread* find_owner(const Evidence& evidence, const Thread& waiter) {
   return owner == evidence.threads.end() ? nullptr : &*owner;
 }
 
+// Whether another process can wake this thread of the program.
+bool awaits_other_process(const Thread& thread) {
+  if (thread.child_index || thread.is_library_thread) return false;
+  if (thread.wait.kind == WaitKind::kCondition) return thread.may_await_shared_memory;
+  if (thread.wait.kind == WaitKind::kMutex) return thread.wait.peer.kind >= Peer::Kind::kOtherHost;
+  return thread.wait.kind != WaitKind::kJoin && thread.wait.kind != WaitKind::kGil;
+}
+
 // Whether a thread outside `chain` may still unlock a mutex.
 bool has_active_thread(const Evidence& evidence, std::span<const Thread* const> chain,
                        const JobContext& context) {
   return evidence.has_unobserved_work || std::ranges::any_of(evidence.threads, [&](const Thread& thread) {
            return !thread.is_orphan && std::ranges::count(chain, &thread) == 0 &&
-                  classify_thread(thread, find_call(thread), evidence.traffic, context) < State::kDeadlocked;
+                  (awaits_other_process(thread) ||
+                   classify_thread(thread, find_call(thread), evidence.traffic, context) <
+                       State::kDeadlocked);
          });
 }
 
@@ -160,10 +170,11 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
 // `is_in_call` tells whether that wait is a communication call.
 bool may_work_independently(const Thread& thread, bool is_in_call, bool is_dispatcher) {
   // At its timer, any thread can end the awaited child, or write to or shut down the awaited descriptor.
-  if (thread.has_pending_timer && !is_in_call) return true;
+  const bool awaits_alarm = thread.may_have_deadline && thread.wait.kind == WaitKind::kSignal;
+  if ((thread.has_pending_timer || awaits_alarm) && !is_in_call) return true;
   // A thread with only frames of the standard library, such as a `threading.Timer`, acts for the program.
   const bool is_delegated_timer = thread.has_pending_timer && thread.location.empty();
-  if (thread.is_library_thread && !thread.child_index &&
+  if (thread.is_library_thread && !thread.child_index && !thread.is_awaited_at_exit &&
       !((is_dispatcher || is_delegated_timer) &&
         std::ranges::any_of(thread.frames, evidence::is_python_frame)))
     return false;
@@ -176,7 +187,10 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
                                               const JobContext& context) {
   const Thread& thread = other.get_last_thread();
   const Thread& waiter = own.get_last_thread();
-  if (thread.is_orphan && !thread.is_busy) {
+  // Such a command only excludes `hung`. So do unanswered ranks, which are the better suspects.
+  if (thread.has_uncertain_origin && (other.state >= State::kDeadlocked || context.has_unanswered_ranks()))
+    return std::nullopt;
+  if (thread.is_orphan && (!thread.is_busy || thread.has_uncertain_origin)) {
     // It may only be a monitor, so it never proves progress.
     if (!context.may_await_orphan()) return std::nullopt;
     if (other.state == State::kAdvances) return State::kChanges;
@@ -233,6 +247,9 @@ void JobContext::add_rank(const Evidence& evidence) {
   has_lock_retries_ |=
       finding.call && finding.get_last_thread().activity != Activity::kAdvances &&
       (finding.call->name.starts_with("MPI_Win_lock") || finding.call->name.ends_with("_set_lock"));
+  has_store_retries_ |= finding.call && finding.get_last_thread().activity != Activity::kAdvances &&
+                        evidence.traffic >= Volume::kLittle &&
+                        finding.call->name.find("Store::") != std::string::npos;
   if (finding.state != State::kCommunicates) {
     may_await_orphan_ |= std::ranges::any_of(
         evidence.threads, [](const Thread& thread) { return !thread.is_orphan && !awaits_only_job(thread); });
@@ -242,7 +259,10 @@ void JobContext::add_rank(const Evidence& evidence) {
   may_await_orphan_ |= !awaits_only_job(finding.get_last_thread());
   has_library_calls_ |= finding.call.has_value();
   for (const Thread& thread : evidence.threads) {
-    if (std::ranges::count(finding.chain, &thread) == 0) background_threads_.insert(make_thread_key(thread));
+    if (std::ranges::count(finding.chain, &thread) > 0) continue;
+    background_threads_.insert(make_thread_key(thread));
+    // Such a thread may send the awaited message when its own wait ends.
+    may_await_orphan_ |= !thread.child_index && !thread.is_library_thread && !awaits_only_job(thread);
   }
 }
 
@@ -264,7 +284,7 @@ Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   const bool has_only_own_wait = finding.state == State::kAwaitsOwnThreads && finding.chain.size() == 1;
   for (const Thread& thread : evidence.threads) {
     if (finding.unusual_threads.size() < kMaxUnusualThreadCount && !thread.location.empty() &&
-        (!thread.is_orphan || context.may_await_orphan()) &&
+        (!thread.is_orphan || context.may_await_orphan()) && !thread.has_uncertain_origin &&
         std::ranges::count(finding.chain, &thread) == 0 &&
         (has_only_own_wait || !context.is_background_thread(thread))) {
       finding.unusual_threads.push_back(&thread);

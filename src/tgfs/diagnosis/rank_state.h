@@ -46,21 +46,29 @@ struct Finding {
 // What the other ranks tell about a rank's threads.
 class JobContext {
  public:
+  explicit JobContext(bool has_unanswered_ranks = false) : has_unanswered_ranks_(has_unanswered_ranks) {}
+
   void add_rank(const evidence::Evidence& evidence);
 
+  bool has_unanswered_ranks() const { return has_unanswered_ranks_; }
   // Whether the job communicates through a library. Its own sockets to other hosts are then I/O.
   bool has_library_calls() const { return has_library_calls_; }
   // Whether a rank waits for the lock of a window. Its retries are traffic for every rank that has the
   // window.
   bool has_lock_retries() const { return has_lock_retries_; }
+  // Whether a rank moves data while it stays in one call of a key-value store. It may only repeat a request,
+  // which is also traffic for the rank that serves the store.
+  bool has_store_retries() const { return has_store_retries_; }
   // Whether a command that any rank has left in the background may end the wait or loop of a rank.
   bool may_await_orphan() const { return may_await_orphan_; }
   // Whether ranks that wait for other ranks have such a thread too, such as a heartbeat or an idle worker.
   bool is_background_thread(const evidence::Thread& thread) const;
 
  private:
+  bool has_unanswered_ranks_;
   bool has_library_calls_ = false;
   bool has_lock_retries_ = false;
+  bool has_store_retries_ = false;
   bool may_await_orphan_ = false;
   std::set<std::string> background_threads_;
 };

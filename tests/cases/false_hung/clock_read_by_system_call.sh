@@ -1,6 +1,5 @@
 #!/bin/bash
 # A loop that reads a clock through `syscall` until a deadline is not `hung`. With trigger=0 it calls `clock_gettime`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DUSES_SYSCALL=$trigger << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Rank 0 selects on the socket of rank 1 and on the output of its background command, which copies a checkpoint at 1 MB/s.
 # The end of that command ends the wait, so the job is not `hung`. With trigger=0 the command is a child.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > copy_checkpoint.py << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A loop sleeps until a deadline, and reads the cycle counter in a library, through a pointer that is only on the heap.
 # It is not `hung`. Needs x86-64. With trigger=0 a global variable also has the pointer.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c clock.so -O2 -shared -fPIC << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # An installed package waits 15 min for an optional key of PyTorch's store. The job is not `hung`.
 # With trigger=0 the package is not installed.
-# expected_failure: race
 # conda: python=3.12 pytorch-cpu numpy
 . "$CASE_COMMON"
 trigger=1

@@ -1,7 +1,6 @@
 #!/bin/bash
 # An installed package gives up on a child after 10 min, and checks that deadline after each timed wait. The job is not
 # `hung`. With trigger=0 the package is not installed.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then package_directory=$PWD/site-packages; else package_directory=$PWD/source; fi

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank pauses until its background command, which copies a checkpoint at 1 MB/s, sends it SIGTERM. The job is not `hung`.
 # With trigger=0 the command is a child.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > copy_checkpoint.py << 'END'

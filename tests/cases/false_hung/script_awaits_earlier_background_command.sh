@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank's script detaches a computing command that holds a lock, and then awaits it with `flock`. The job is not `hung`.
 # With trigger=0 the script replaces itself with `flock`, so the rank's process is older than the command.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > rank.sh << 'END'

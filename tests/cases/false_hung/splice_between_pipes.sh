@@ -1,6 +1,5 @@
 #!/bin/bash
 # A loop that moves data between two pipes with `splice` is not `hung`. With trigger=0 it uses `read` and `write`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DUSES_SPLICE=$trigger << 'END'

@@ -1,6 +1,5 @@
 #!/bin/bash
 # `voluntary_switches` in `progress` does not fall when a thread exits. With trigger=0 the thread stays.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DEXITS=$trigger << 'END'

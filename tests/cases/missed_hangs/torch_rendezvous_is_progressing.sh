@@ -1,7 +1,6 @@
 #!/bin/bash
 # Rank 1 deadlocks before `init_process_group`, in which rank 0 polls its own TCPStore for it. Nothing advances, so the
 # job is not `progressing`. With trigger=0 rank 1 deadlocks after that call.
-# expected_failure: race
 # conda: python=3.12 pytorch-cpu numpy
 . "$CASE_COMMON"
 trigger=1

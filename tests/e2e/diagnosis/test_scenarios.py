@@ -10,6 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tgfs_testing import wait_until
@@ -18,6 +19,7 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
 RANK_COUNT = 4
+MESSAGE_STEP_TICK_COUNT = 3  # More CPU time than a rank needs for one step of a collective.
 IS_EMULATED = "TGFS_TEST_GUEST" in os.environ
 NOT_HUNG = "progressing|undetermined"
 # Each value is a pattern of the verdict, and the first suspect.
@@ -134,9 +136,37 @@ def build_program(program, *command):
     program.chmod(0o755)
 
 
+def read_runnable_cpu_ticks() -> dict[Path, int]:
+    """Return the CPU time of each thread of a descendant that is runnable or waits for a disk."""
+    ticks = {}
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for path in Path(f"/proc/{process.pid}/task").iterdir():
+                fields = (path / "stat").read_text().rpartition(")")[2].split()
+                if fields[0] in "RD":
+                    ticks[path] = int(fields[11]) + int(fields[12])
+    return ticks
+
+
+def has_each_thread_run(first_ticks: dict[Path, int]) -> bool:
+    current_ticks = read_runnable_cpu_ticks()
+    for path, ticks in list(first_ticks.items()):
+        if path not in current_ticks or current_ticks[path] >= ticks + MESSAGE_STEP_TICK_COUNT:
+            del first_ticks[path]
+    return not first_ticks
+
+
+def wait_for_last_messages() -> None:
+    """A rank signals before its last call, whose messages can pass every rank in turn."""
+    for _ in range(RANK_COUNT):
+        condition = functools.partial(has_each_thread_run, read_runnable_cpu_ticks())
+        wait_until(condition, "CPU time for each runnable thread", interval_s=0.01)
+
+
 def check_diagnosis(session, directory, source, scenario, expected, has_perf=True):
     (directory / "started").touch()
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
+    wait_for_last_messages()
     is_undecidable = scenario in (UNDECIDABLE_SCENARIOS if has_perf else BREAKPOINT_SCENARIOS)
     verdict, culprits = ("undetermined", None) if is_undecidable else expected
     diagnosis = diagnose_job(session, has_perf)

@@ -20,14 +20,20 @@ using evidence::WaitKind;
 constexpr size_t kMaxPeerLookupCount = 256;
 constexpr size_t kMaxHolderCount = 64;
 
+bool is_wakeup_channel(const Wait& wait) {
+  return wait.peer.kind == Peer::Kind::kSelf && wait.object.empty();
+}
+
 // An event loop always waits for its own wake-up pipe, and a server for its next connection.
 int get_relevance(const Wait& wait) {
   if (wait.peer.is_rank() || wait.peer.kind == Peer::Kind::kOtherHost) return 5;
   if (wait.peer.kind == Peer::Kind::kChild || wait.peer.kind == Peer::Kind::kParent) return 3;
   if (wait.kind == WaitKind::kConnection) return 2;
   if (wait.kind == WaitKind::kEvent) return 0;
-  return wait.peer.kind == Peer::Kind::kSelf && wait.object.empty() ? 1 : 4;
+  return is_wakeup_channel(wait) ? 1 : 4;
 }
+
+bool is_in_job(const Peer& peer) { return peer.kind > Peer::Kind::kSelf; }
 
 // Returns the descriptions of the locks for which `waiter_pid` waits, which is -1 for F_OFD_SETLKW. In
 // /proc/locks, the lines of the waiters follow that of the lock, and have `->` after the number.
@@ -75,8 +81,13 @@ MeasuredWait describe_socket(pid_t pid, const SocketInfo& info, const EvidenceSo
   // The address of another rank would give each rank another text.
   const bool is_numbered = info.peer_address.find(':') != std::string::npos;
   const bool shows_address = !peer.is_rank() && (is_numbered || !info.is_peer_remote);
-  return {{.kind = WaitKind::kSocket, .object = shows_address ? info.peer_address : "", .peer = peer},
-          info.byte_count};
+  MeasuredWait wait{
+      {.kind = WaitKind::kSocket, .object = shows_address ? info.peer_address : "", .peer = peer},
+      info.byte_count};
+  const auto sockets = sources.get_sockets();
+  if (const auto other_end = sockets->find(format_socket_link(info.peer_inode)); other_end != sockets->end())
+    wait.queued_byte_count = other_end->second.unread_byte_count;
+  return wait;
 }
 
 MeasuredWait describe_descriptor(const Process& process, pid_t thread_id, int number,
@@ -114,21 +125,26 @@ MeasuredWait describe_descriptors(const Process& process, pid_t thread_id, std::
                                   const EvidenceSources& sources) {
   Wait wait{.kind = numbers.empty() ? WaitKind::kSleep : WaitKind::kEvent};
   uint64_t byte_count = 0;
+  uint64_t queued_byte_count = 0;
   bool has_unknown_count = false;
   std::optional<uint64_t> timeout_ms;
   bool awaits_alarm = false;
+  bool has_outside_peer = false;
   EvidenceSources part_sources = sources;
   for (size_t index = 0; index < std::min(numbers.size(), kMaxDescriptorCount); ++index) {
     part_sources.finds_holders &= index < kMaxPeerLookupCount;
     const MeasuredWait part = describe_descriptor(process, thread_id, numbers[index], part_sources);
     byte_count += part.byte_count;
+    queued_byte_count += part.queued_byte_count;
     has_unknown_count |= part.has_unknown_count;
     if (get_relevance(part) > get_relevance(wait)) wait = part;
+    has_outside_peer |= part.kind != WaitKind::kEvent && !is_in_job(part.peer) && !is_wakeup_channel(part);
     if (part.kind != WaitKind::kEvent) continue;
     // The targets of an epoll descriptor, the signals of a signalfd, or the remaining time of a timerfd.
     const std::string text =
         process.read_thread_file(thread_id, fmt::format("fdinfo/{}", numbers[index])).value_or("");
     for (std::string_view line : split_fields(text, '\n')) {
+      has_outside_peer |= line.starts_with("inotify ");
       if (consume_prefix(line, "tfd:"))
         numbers.push_back(static_cast<int>(parse_leading_number(trim_text(line))));
       if (consume_prefix(line, "sigmask:\t"))
@@ -138,7 +154,11 @@ MeasuredWait describe_descriptors(const Process& process, pid_t thread_id, std::
     }
   }
   wait.timeout_ms = timeout_ms;
-  return {wait, byte_count, has_unknown_count, awaits_alarm || numbers.size() > kMaxDescriptorCount};
+  MeasuredWait result{wait, byte_count, has_unknown_count,
+                      awaits_alarm || numbers.size() > kMaxDescriptorCount};
+  result.queued_byte_count = queued_byte_count;
+  result.has_outside_peer = has_outside_peer && is_in_job(wait.peer);
+  return result;
 }
 
 std::string read_descriptor_link(const Process& process, pid_t thread_id, int number) {

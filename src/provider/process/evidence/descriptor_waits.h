@@ -42,6 +42,8 @@ struct MeasuredWait : evidence::Wait {
   bool is_guessed = false;                    // The thread may be in another call.
   std::optional<SocketOption> socket_option;  // The timeout of the call, if it has not been read.
   uint64_t flushed_byte_count = 0;  // That the node has written back, if the call waits for a writeback.
+  uint64_t queued_byte_count = 0;   // That the peers of the awaited Unix sockets have not read.
+  bool has_outside_peer = false;    // As in evidence::Thread.
 };
 
 // A wait for more descriptors has an unknown timeout.

@@ -22,27 +22,80 @@ Bytes format_with_names(const ByteRange& range, QueryContext& queries,
   return select_range(make_bytes(format_content(queries)), range);
 }
 
-std::string format_counters(const Process& process, const ProcessStat& stat) {
-  uint64_t voluntary_count = 0;
-  uint64_t involuntary_count = 0;
-  for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
-    const ThreadStatus status = read_thread_status(process, thread_id).value_or(ThreadStatus());
-    voluntary_count += status.sleep_count;
-    involuntary_count += status.preemption_count;
-  }
+std::string format_counters(const Process& process, const ProcessStat& stat, SwitchCounter::Counts switches) {
   std::string text =
       fmt::format("cpu_time_ms: {}\nvoluntary_switches: {}\ninvoluntary_switches: {}\n",
-                  stat.cpu_ticks * 1000 / sysconf(_SC_CLK_TCK), voluntary_count, involuntary_count);
+                  stat.cpu_ticks * 1000 / sysconf(_SC_CLK_TCK), switches.voluntary, switches.involuntary);
   const std::string io = process.read_file("io").value_or("");
   if (const auto count = find_field(io, "rchar")) text += fmt::format("read_bytes: {}\n", *count);
   if (const auto count = find_field(io, "wchar")) text += fmt::format("written_bytes: {}\n", *count);
   return text;
 }
 
+bool is_own_program(const ProcessInfo& info) { return info.stat.command.starts_with("tgfs"); }
+
+std::string read_descriptor_target(const Descriptor& descriptor) {
+  std::error_code error;
+  return std::filesystem::read_symlink(descriptor.get_path("fd"), error);
+}
+
+// Whether `parent` has adopted `child`, which has no launcher's variables, from the process group of
+// `rank_info`.
+bool is_orphan_of_process_group(const ProcessTree& tree, const ProcessInfo& rank_info,
+                                const ProcessInfo& parent, const ProcessInfo& child) {
+  // A child inherits its session, so a parent in another session has adopted it.
+  if (child.has_claims() || child.stat.process_group_id != rank_info.stat.process_group_id ||
+      (parent.pid != 1 && parent.stat.session_id == child.stat.session_id))
+    return false;
+  const ProcessInfo* leader = tree.find_process(child.stat.process_group_id);
+  if (leader != nullptr && leader->has_claims()) return true;
+  // The group is that of a script, which has other commands than the job.
+  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int number) {
+    const std::string target = read_descriptor_target({child.pid, number});
+    return !target.empty() && target != "/dev/null" &&
+           target == read_descriptor_target({rank_info.pid, number});
+  });
+}
+
+// Returns the children of `wrapper` that share a pipe or file with the rank, directly or through each other,
+// and have not inherited it. Its other children are not the rank's.
+ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const ProcessInfo& wrapper,
+                                               const ProcessInfo& rank_info) {
+  ProcessTree::Processes commands;
+  if (tree.get_children(wrapper.pid).size() < 2) return commands;
+  std::map<const ProcessInfo*, DescriptorTable> candidates;
+  for (const ProcessInfo* child : tree.get_children(wrapper.pid))
+    candidates[child] = list_descriptors(child->pid);
+  const DescriptorTable inherited = list_descriptors(wrapper.pid);
+  DescriptorTable connected = list_descriptors(rank_info.pid);
+  const auto is_connection = [&](const auto& entry) {
+    return connected.contains(entry.first) && !inherited.contains(entry.first) &&
+           !entry.first.starts_with("/dev/") && !entry.first.starts_with("anon_inode:");
+  };
+  for (auto candidate = candidates.begin(); candidate != candidates.end();) {
+    if (std::ranges::none_of(candidate->second, is_connection)) {
+      ++candidate;
+      continue;
+    }
+    commands.push_back(candidate->first);
+    connected.merge(candidate->second);
+    candidates.erase(candidate);
+    candidate = candidates.begin();
+  }
+  return commands;
+}
+
+struct Orphan {
+  const ProcessInfo* info;
+  bool has_uncertain_origin;
+};
+
 // Returns the commands that the rank `rank_info` has left in the background, as with `system("command &")`,
 // and their descendants. They have its variables or write to one of its own pipes, and one of its ancestors
-// has adopted them.
-ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
+// has adopted them. The origin is uncertain if they precede the rank's process, or only share its process
+// group.
+// So is that of the commands of the rank's script that may end its wait.
+std::vector<Orphan> list_orphans(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
   const ProcessTree& tree = snapshot.tree;
   const auto has_same_claims = [&](const ProcessInfo& info) {
     return !info.initial_claims.empty() &&
@@ -52,12 +105,11 @@ ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const Proce
                               });
   };
   const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
-  ProcessTree::Processes orphans;
+  std::vector<Orphan> orphans;
   if (!is_rank(&rank_info)) return orphans;
   std::optional<DescriptorTable> descriptors;
   const auto is_own_pipe = [&](const Descriptor& output) {
-    std::error_code error;
-    const std::string link = std::filesystem::read_symlink(output.get_path("fd"), error);
+    const std::string link = read_descriptor_target(output);
     if (!link.starts_with("pipe:")) return false;
     if (!descriptors) descriptors = list_descriptors(rank_info.pid);
     const auto [begin, end] = descriptors->equal_range(link);
@@ -66,38 +118,54 @@ ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const Proce
            std::all_of(begin, end, [](const auto& entry) { return entry.second.number > STDERR_FILENO; }) &&
            !list_descriptors(rank_info.stat.parent_pid).contains(link);
   };
+  const auto add_command = [&](const ProcessInfo& command, bool has_uncertain_origin) {
+    ProcessTree::Processes members = tree.list_descendants(command.pid);
+    members.push_back(&command);
+    // The groups of MPI_Comm_spawn can have equal variables.
+    if (std::ranges::any_of(members, is_rank)) return;
+    for (const ProcessInfo* member : members) {
+      if (!is_own_program(*member)) orphans.push_back({member, has_uncertain_origin});
+    }
+  };
+  uint64_t first_key = rank_info.get_key();  // Of the rank's outermost wrapper.
   for (const ProcessInfo* ancestor = tree.find_parent(rank_info); ancestor != nullptr;
        ancestor = tree.find_parent(*ancestor)) {
-    // The other children of a wrapper are not the rank's.
-    if (has_same_claims(*ancestor)) continue;
+    if (has_same_claims(*ancestor)) {
+      for (const ProcessInfo* command : list_connected_commands(tree, *ancestor, rank_info))
+        add_command(*command, true);
+      // The timer of a wrapper, such as `timeout`, may only end one step of a script.
+      const ProcessInfo* script = tree.find_parent(*ancestor);
+      if (script != nullptr && has_same_claims(*script) &&
+          !read_file(fmt::format("/proc/{}/timers", ancestor->pid)).value_or("").empty())
+        orphans.push_back({ancestor, true});
+      first_key = ancestor->get_key();
+      continue;
+    }
     for (const ProcessInfo* child : tree.get_children(ancestor->pid)) {
-      if (child->get_key() <= rank_info.get_key() || child->stat.is_zombie() ||
-          child->network_namespace != rank_info.network_namespace ||
-          child->stat.command.starts_with("tgfs") ||
-          !(has_same_claims(*child) || is_own_pipe({child->pid, STDOUT_FILENO})))
+      if (child->get_key() <= first_key || child->stat.is_zombie() ||
+          child->network_namespace != rank_info.network_namespace || is_own_program(*child))
         continue;
-      ProcessTree::Processes members = tree.list_descendants(child->pid);
-      members.push_back(child);
-      // The groups of MPI_Comm_spawn can have equal variables.
-      if (std::ranges::none_of(members, is_rank))
-        orphans.insert(orphans.end(), members.begin(), members.end());
+      const bool is_related = has_same_claims(*child) || is_own_pipe({child->pid, STDOUT_FILENO});
+      if (!is_related && !is_orphan_of_process_group(tree, rank_info, *ancestor, *child)) continue;
+      add_command(*child, !is_related || child->get_key() < rank_info.get_key());
     }
   }
   return orphans;
 }
 
-// Adds the keys of the orphans to `orphan_keys`.
+// Adds the key of each orphan to `orphan_keys`, with whether its origin is uncertain.
 Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSnapshot& snapshot,
                                                                  const Process& process,
-                                                                 std::set<uint64_t>& orphan_keys) {
+                                                                 std::map<uint64_t, bool>& orphan_keys) {
   auto processes = snapshot.list_descendants(process);
   if (!processes) return processes;
-  for (const ProcessInfo* info : list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
+  for (const auto& [info, has_uncertain_origin] :
+       list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
     auto orphan = snapshot.open_process(info->pid);
     if (!orphan && orphan.error().code != ESRCH && info->access != Access::kHidden)
       return forward_error(orphan);
     if (!orphan) continue;
-    orphan_keys.insert((*orphan)->get_key());
+    orphan_keys[(*orphan)->get_key()] = has_uncertain_origin;
     processes->push_back(std::move(*orphan));
   }
   return processes;
@@ -119,6 +187,21 @@ Result<std::string> read_waits(const Process& process, const EvidenceSources& so
   return text;
 }
 
+SwitchCounter::Counts SwitchCounter::read_counts(const Process& process) {
+  auto previous_counts = std::exchange(thread_counts_, {});
+  for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
+    Counts& counts = thread_counts_[thread_id] = previous_counts[thread_id];
+    const auto status = read_thread_status(process, thread_id);
+    if (!status) continue;
+    // A lower count is that of a new thread with the same ID.
+    if (status->sleep_count < counts.voluntary || status->preemption_count < counts.involuntary) counts = {};
+    total_counts_.voluntary += status->sleep_count - counts.voluntary;
+    total_counts_.involuntary += status->preemption_count - counts.involuntary;
+    counts = {status->sleep_count, status->preemption_count};
+  }
+  return total_counts_;
+}
+
 Result<Bytes> ProgressTracker::read_progress(const Process& process, const EvidenceSources& sources,
                                              const ByteRange& range, QueryContext& queries) {
   const auto stat = process.read_stat();
@@ -128,13 +211,15 @@ Result<Bytes> ProgressTracker::read_progress(const Process& process, const Evide
   const auto baseline =
       std::make_shared<Baseline>(Baseline{previous ? previous->mutex : std::make_shared<std::mutex>()});
   const std::lock_guard lock(*baseline->mutex);
+  if (previous) baseline->switches = previous->switches;
   if (previous && !previous->observer.start_round(process, sources, queries)) previous = nullptr;
   baselines_.store_value(process.get_key(),
                          baseline->observer.start_round(process, sources, queries) ? baseline : nullptr);
 
   return format_with_names(
       range, queries, baseline->mutex,
-      [=, counters = format_counters(process, *stat)](QueryContext& context) {
+      [=, counters = format_counters(process, *stat, baseline->switches.read_counts(process))](
+          QueryContext& context) {
         baseline->observer.finish_round(context);
         auto activity = evidence::Activity::kUnknown;
         bool may_have_changed = false;
@@ -161,7 +246,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   const std::lock_guard lock(*mutex_);
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
-  std::set<uint64_t> orphan_keys;
+  std::map<uint64_t, bool> orphan_keys;
   const auto descendants = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
     return list_descendants_and_orphans(*snapshot, process, orphan_keys);
   });
@@ -176,7 +261,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
     if (status) entry = std::move(observer);
     if (!status && status.error().code == ESRCH) children_.erase(child->get_key());
   }
-  const auto list_descendant_keys = [](const auto& children, const std::set<uint64_t>& excluded_keys) {
+  const auto list_descendant_keys = [](const auto& children, const auto& excluded_keys) {
     std::vector<uint64_t> keys;
     for (const auto& [key, observer] : children) {
       if (!excluded_keys.contains(key)) keys.push_back(key);
@@ -212,6 +297,7 @@ std::string EvidenceReader::finish_round(QueryContext& queries) {
     for (evidence::Thread& thread : threads) {
       thread.child_index = index;
       thread.is_orphan = is_orphan;
+      thread.has_uncertain_origin = is_orphan && orphan_keys_.at(child->first);
       evidence.threads.push_back(std::move(thread));
     }
   }

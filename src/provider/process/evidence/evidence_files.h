@@ -9,6 +9,22 @@ namespace tgfs::process {
 
 Result<std::string> read_waits(const Process& process, const EvidenceSources& sources);
 
+// The context switches of a process. /proc has only those of live threads, so an exited thread keeps its last
+// counts.
+class SwitchCounter {
+ public:
+  struct Counts {
+    uint64_t voluntary = 0;
+    uint64_t involuntary = 0;
+  };
+
+  Counts read_counts(const Process& process);
+
+ private:
+  std::map<pid_t, Counts> thread_counts_;
+  Counts total_counts_;
+};
+
 // Compares each read of a process's `progress` with the previous one. Thread-safe.
 class ProgressTracker {
  public:
@@ -19,6 +35,7 @@ class ProgressTracker {
   struct Baseline {
     std::shared_ptr<std::mutex> mutex;  // Shared with the previous baseline, which the same read uses.
     ProcessObserver observer;
+    SwitchCounter switches;
   };
 
   // By process key. The reads of one process do not overlap.
@@ -39,7 +56,8 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
   bool has_read_ = false;
   bool have_children_changed_ = false;  // Since the first read.
   bool have_orphans_changed_ = false;
-  std::set<uint64_t> orphan_keys_;  // Those of `children_` that are no descendants.
+  // Those of `children_` that are no descendants, each with whether its origin is uncertain.
+  std::map<uint64_t, bool> orphan_keys_;
   // By process key, which is the order of their start. Null for one that could not be read.
   std::map<uint64_t, std::unique_ptr<ProcessObserver>> children_;
 };

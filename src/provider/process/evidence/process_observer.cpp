@@ -134,6 +134,8 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
       verifier_ = std::make_unique<MemoryVerifier>(
           has_interpreter_ ? std::optional(python::HeapDigester(*interpreter, memory)) : std::nullopt);
     }
+    for (const auto& [thread_id, observed] : threads_)
+      thread_memory_.addresses -= observed.tracker.get_shared_stack_addresses();
     const TimePoint pause_time =
         std::min(Clock::now() + kMinVerificationTime * (1 << paused_pass_count_), get_phase_deadline());
     verifier_->continue_pass(memory, list_writable_memory(process, thread_memory_), round_count_, pause_time);
@@ -166,7 +168,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     name_frames(sample, queries);
     ObservedThread& observed = threads_[sample.thread_id];
     if (!observed.clock_reads && observed.tracker.needs_memory_verification())
-      observed.clock_reads = find_clock_reads(*address_space, sample);
+      observed.clock_reads = find_clock_reads(process, *address_space, sample);
     observed.pending_counters.can_reach_clock_read =
         observed.clock_reads && observed.clock_reads->has_uncounted_read;
     observed.pending_samples.push_back(std::move(sample));
@@ -263,6 +265,8 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   if (thread.activity != Activity::kIdle && observed.tracker.needs_memory_verification()) {
     thread.may_have_deadline |= descriptor_state_.has_armed_timer();
     // /proc/PID/io counts neither `splice` nor `send` and `recv`.
+    if (observed.clock_reads && observed.clock_reads->has_uncounted_transfer)
+      thread.moved_data = std::max(thread.moved_data, Volume::kUnknown);
     if (descriptor_state_.has_advanced() || (socket_traffic_ == Volume::kBulk && is_only_writer))
       thread.moved_data = std::max(thread.moved_data, Volume::kLittle);
   }

@@ -97,12 +97,18 @@ std::string format_socket_link(uint64_t inode) { return fmt::format("socket:[{}]
 SocketTable read_socket_table() {
   SocketTable table;
   add_tcp_sockets(table);
-  const unix_diag_req request{
-      .sdiag_family = AF_UNIX, .udiag_states = kLiveStates, .udiag_show = UDIAG_SHOW_PEER};
+  unix_diag_req request{.sdiag_family = AF_UNIX, .udiag_states = kLiveStates, .udiag_show = UDIAG_SHOW_PEER};
   dump_sockets<unix_diag_msg, uint32_t>(request, UNIX_DIAG_PEER, [&](const auto& reply, uint32_t peer) {
     table[format_socket_link(reply.udiag_ino)] = {.peer_inode = peer,
                                                   .is_listening = reply.udiag_state == kListenState};
   });
+  request.udiag_show = UDIAG_SHOW_RQLEN;
+  dump_sockets<unix_diag_msg, unix_diag_rqlen>(
+      request, UNIX_DIAG_RQLEN, [&](const auto& reply, const unix_diag_rqlen& lengths) {
+        if (const auto entry = table.find(format_socket_link(reply.udiag_ino));
+            entry != table.end() && reply.udiag_ino != 0)
+          entry->second.unread_byte_count = lengths.udiag_rqueue;
+      });
   return table;
 }
 

@@ -34,7 +34,9 @@ bool is_near_second(uint64_t value, uint64_t second) {
 }
 
 // Whether `words[index]` is the present time in seconds or nanoseconds, or the fraction of such a second.
-bool is_current_time(std::span<const StateWord> words, size_t index) {
+// `earlier_value` is the previous value of that word, `elapsed_time` ago.
+bool is_current_time(std::span<const StateWord> words, size_t index, uint64_t earlier_value,
+                     Duration elapsed_time) {
   const auto now = static_cast<uint64_t>(std::time(nullptr));
   const auto uptime = static_cast<uint64_t>(Clock::now().time_since_epoch() / std::chrono::seconds(1));
   const auto is_clock_offset = [&](const StateWord& word) {
@@ -44,6 +46,10 @@ bool is_current_time(std::span<const StateWord> words, size_t index) {
     return is_near_second(value, now) || is_near_second(value, uptime);
   };
   const uint64_t value = words[index].value;
+  // A counter can pass the uptime, but not at the rate of a clock.
+  if (is_near_second(value, uptime))
+    return is_near_second(earlier_value,
+                          uptime - static_cast<uint64_t>(elapsed_time / std::chrono::seconds(1)));
   if (is_second(value) || is_clock_offset(words[index])) return true;
   if (value >= std::nano::den) return is_second(value / std::nano::den);
   // libevent keeps microseconds without their second, shortly before the offset between the two clocks.
@@ -81,7 +87,8 @@ Change compare_samples(const StateSample& earlier, const StateSample& later,
     if (match->value == word.value) continue;
     const bool is_flag =
         word.is_global && (word.value ^ match->value) == 1 && static_cast<uint32_t>(word.value) <= 1;
-    if (is_flag || is_current_time(later_words, &word - later_words.data())) {
+    if (is_flag ||
+        is_current_time(later_words, &word - later_words.data(), match->value, later.time - earlier.time)) {
       change = std::max(change, Change::kClocks);
       continue;
     }

@@ -40,6 +40,7 @@ class StateHistory {
   // For a thread that mostly waits, returns the least change from the first round to the last. The samples of
   // a busy thread are at random points of its loop, so any recent one is compared with the first half.
   Change get_change(bool is_busy) const;
+  size_t get_distinct_state_count() const { return first_rounds_.size(); }
   size_t get_later_sample_count() const { return later_sample_count_; }
   // Returns the number of samples since the last one with a change below Change::kOther.
   size_t get_unmatched_sample_count() const { return later_sample_count_ - last_match_number_; }

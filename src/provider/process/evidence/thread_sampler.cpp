@@ -23,7 +23,7 @@ const re2::LazyRE2 kSystemLibraryName{
     "^(lib(c|m|pthread|rt|gcc_s|gfortran|ifcore|ffi|(std)?c\\+\\+)[.-]|libpython|ld-|vdso|(_.*|select)\\."
     "cpython-)"};
 const re2::LazyRE2 kInstalledLibraryPath{"/lib(64)?/.*\\.so"};
-const re2::LazyRE2 kPythonPackagePath{"/(site|dist)-packages/"};
+const re2::LazyRE2 kPythonPackagePath{"/(?:site|dist)-packages/([^/]*)"};
 const re2::LazyRE2 kPythonLibraryPath{"/python3\\.|^<frozen"};
 
 CodeOrigin classify_python_file(const std::string& path) {
@@ -34,6 +34,7 @@ CodeOrigin classify_python_file(const std::string& path) {
 std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack) {
   std::vector<FrameSample> samples(stack.frames.size());
   size_t value_count = 0;
+  std::optional<std::string> innermost_package;
   for (size_t index = samples.size(); index-- > 0;) {
     const python::Frame& frame = stack.frames[index];
     FrameSample& sample = samples[index];
@@ -42,6 +43,12 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
     sample.instruction = frame.code->address + (uint64_t(frame.line.value_or(0)) << 48);
     sample.is_interpreted = true;
     sample.is_event_loop = frame.code->file.find("/asyncio/") != std::string::npos;
+    sample.is_awaited_at_exit = python::starts_awaited_thread(reader, frame);
+    if (sample.origin == CodeOrigin::kInstalled) {
+      RE2::PartialMatch(frame.code->file, *kPythonPackagePath, &sample.package);
+      if (!innermost_package) innermost_package = sample.package;
+      sample.names_clock = sample.package == innermost_package && python::has_clock_name(reader, frame);
+    }
     // The frames of packages leave room for those of the program.
     const size_t max_count = kMaxPythonValueCount * (sample.origin == CodeOrigin::kProgram ? 2 : 1);
     if (sample.origin == CodeOrigin::kSystem || value_count >= max_count) continue;

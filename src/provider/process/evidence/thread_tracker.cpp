@@ -27,7 +27,8 @@ constexpr uint64_t kMaxPollingSleepMs = 1000;
 // Of a communication call. PyTorch's defaults, from 5 min on, are guards against a hang.
 constexpr uint64_t kMaxCallTimeoutMs = 240'000;
 constexpr uint64_t kMaxBreakpointSkidBytes = 64;
-constexpr uint64_t kMinPollCount = 8;  // Open MPI reads the clock in one of this many polls.
+constexpr uint64_t kMinPollCount = 8;             // Open MPI reads the clock in one of this many polls.
+constexpr size_t kMaxStateCountBetweenPolls = 3;  // More samples without a poll are of a computation.
 // The stops of one round cost a thread less.
 constexpr Duration kMinIterationCpuTime = std::chrono::milliseconds(5);
 
@@ -86,13 +87,23 @@ bool is_poll_near_location(const ThreadSample& sample, std::string_view location
   return name == evidence::get_function_name(sample.lines[call->frame_index - 1]);
 }
 
-// Whether a long timeout of the sample's communication call only guards against a hang. The program can
-// handle the expiry of a call that it has made itself, except in Gloo, which then closes all its connections.
+// Whether a long timeout of the sample's communication call only guards against a hang. A program or package
+// can handle the expiry of a call that it has made itself, unlike one that PyTorch makes, except in Gloo,
+// which then closes all its connections.
 bool is_guard_timeout(const ThreadSample& sample) {
   const auto caller =
       std::ranges::find_if(sample.frames.rbegin(), sample.frames.rend(), &FrameSample::is_interpreted);
-  return (caller != sample.frames.rend() && caller->origin == CodeOrigin::kInstalled) ||
+  return (caller != sample.frames.rend() && caller->package == "torch") ||
          std::ranges::any_of(sample.lines, [](auto& line) { return line.find("gloo::") != line.npos; });
+}
+
+// Whether the last of `frames`, or one of its direct callers in the same package, may read a clock.
+bool may_package_read_clock(std::span<const FrameSample> frames) {
+  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
+    if (frame->is_interpreted && frame->package != frames.back().package) break;
+    if (frame->names_clock) return true;
+  }
+  return false;
 }
 
 // Sets the locations of `thread` from the first `line_count` lines. Returns the number of frames up to the
@@ -190,6 +201,7 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
     *this = {};
   // Or on one instruction between two polls, to which no later sample is comparable.
   if (round_count_ == 1 && computing_count_ == sample_count_ &&
+      frame_history_.get_distinct_state_count() <= kMaxStateCountBetweenPolls &&
       is_poll_near_location(samples.front(), shown_thread_.location)) {
     frame_history_ = {};
     sample_count_ = running_count_ = computing_count_ = copying_count_ = 0;
@@ -259,7 +271,10 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
       (counters.may_have_timer && wait.kind == WaitKind::kSocket) ||
       (counters.is_throttled && counters.storage_byte_count == counters_.storage_byte_count);
   if (is_transfer && evidence::Wait(wait) == last_wait_) {
-    if ((has_woken_in_call && !may_have_no_data) || wait.byte_count > last_wait_.byte_count)
+    // The sender on a Unix socket wakes only when a quarter of its buffer is left.
+    const bool has_peer_read = !has_timeout && counters.wake_count <= counters_.wake_count &&
+                               wait.queued_byte_count < last_wait_.queued_byte_count;
+    if ((has_woken_in_call && !may_have_no_data) || wait.byte_count > last_wait_.byte_count || has_peer_read)
       ++transfer_round_count_;
     has_unexplained_wake_ |= has_woken_in_call && may_have_no_data;
     if (last_wait_.flushed_byte_count > 0 && wait.flushed_byte_count > 0)
@@ -286,6 +301,8 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
                           .program_frame_count = program_line_count,
                           .wait = sample.wait,
                           .frames = sample.lines};
+  thread.has_outside_peer = !call && sample.wait.has_outside_peer;
+  thread.is_awaited_at_exit = std::ranges::any_of(sample.frames, &FrameSample::is_awaited_at_exit);
   if (is_running && !call && is_spinning_in_runtime(sample)) thread.wait.kind = WaitKind::kCondition;
   const bool is_waking = is_running && !call && !sample.lines.empty() &&
                          sample.frames.back().origin == CodeOrigin::kSystem &&
@@ -340,6 +357,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const bool is_cyclic = is_poll && poll_cycle_.add_sample(round, state) && has_inner_loop() && !has_counter_;
   if (is_cyclic) state.cyclic_word_count = state.words.size();
   frame_history_.add_sample(round, std::move(state));
+  stack_range_ = {sample.stack_address, sample.stack_address + sample.stack_words.size() * sizeof(uint64_t)};
   // A thread that mostly waits is rarely sampled twice at one point between its waits.
   if (memory_epoch_ && !thread.location.empty() && (!is_computing || is_busy())) {
     const bool has_registers = is_computing || knows_registers(*own_frame);
@@ -362,11 +380,19 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
                                sample.wait.timeout_ms &&
                                sample.wait.peer.kind >= evidence::Peer::Kind::kParent &&
                                std::ranges::none_of(sample.frames, &FrameSample::is_event_loop);
+  has_package_deadline_ |=
+      is_package_wait && may_package_read_clock(std::span(sample.frames).first(own_frame_count));
   is_in_library_wait_ &= is_running || is_package_wait || sample.wait.kind == WaitKind::kGil;
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
   // A loop is shown where it polls or waits.
   if ((!is_computing && !is_waking) || (is_busy() && !has_polled()) || shown_thread_.frames.empty())
     shown_thread_ = std::move(thread);
+}
+
+RangeSet ThreadTracker::get_shared_stack_addresses() const {
+  const Change change = frame_history_.get_change(false);
+  if (has_run() || is_interpreting_ || change == Change::kNone || change == Change::kUnknown) return {};
+  return RangeSet::from_range(stack_range_.begin, stack_range_.end);
 }
 
 bool ThreadTracker::is_cycling() const {
@@ -516,7 +542,7 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   thread.may_have_deadline =
       is_interruptible && (counters_.may_have_timer || last_wait_.has_unknown_timeout ||
                            last_wait_.socket_option || (has_guessed_wait_ && !has_run()));
-  thread.may_have_deadline |= has_unknown_call_timeout_;
+  thread.may_have_deadline |= has_unknown_call_timeout_ || has_package_deadline_;
   // A mutex that its owner locks again can serve as a semaphore, which the handler of a timer unlocks.
   thread.may_have_deadline |= counters_.may_have_timer && kind == WaitKind::kMutex &&
                               thread.wait.peer == evidence::Peer{evidence::Peer::Kind::kThread, thread.index};

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/evidence/calls.h"
+#include "base/sets/range_set.h"
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/evidence/descriptor_waits.h"
 #include "provider/process/evidence/loop_probe.h"
@@ -28,6 +29,9 @@ struct FrameSample {
   bool is_event_loop = false;         // It runs coroutines, whose variables are on no stack while they wait.
   std::vector<StateWord> variables;   // Of an interpreted frame.
   std::vector<StateWord> references;  // The identities of the shared objects among its variables.
+  std::string package;                // The top-level name of its installed Python package.
+  bool names_clock = false;           // The code of that package's function has the name of a clock.
+  bool is_awaited_at_exit = false;    // It is the start of a Python thread that is no daemon.
 };
 
 struct ThreadSample {
@@ -100,9 +104,12 @@ class ThreadTracker {
   bool is_unchanged(const SchedulerCounters& schedule) const {
     return !has_run() && schedule.run_count > 0 && schedule == first_counters_.schedule &&
            !last_wait_.socket_option &&
-           (is_library_thread() ||
-            (last_wait_.byte_count == 0 && last_wait_.kind != evidence::WaitKind::kFile));
+           (is_library_thread() || (last_wait_.byte_count == 0 && last_wait_.queued_byte_count == 0 &&
+                                    last_wait_.kind != evidence::WaitKind::kFile));
   }
+  // Returns the sampled stack if its frames have changed although the thread has not run. They then hold the
+  // state of another thread.
+  RangeSet get_shared_stack_addresses() const;
   size_t count_bytes() const {
     return frame_history_.count_bytes() + full_history_.count_bytes() + poll_cycle_.count_bytes();
   }
@@ -139,6 +146,7 @@ class ThreadTracker {
   std::string poll_frame_;  // The call with which it was last seen to poll.
   std::set<std::string> locations_;
   StateHistory frame_history_;
+  Range stack_range_{};  // Of the last sample.
   PollCycle poll_cycle_;
 
   // The same with all other state of the process, in one epoch of its memory.
@@ -168,6 +176,7 @@ class ThreadTracker {
   bool has_used_cpu_ = false;     // In one round, more than its stops cost.
   bool has_read_clock_ = false;
   bool has_unknown_call_timeout_ = false;
+  bool has_package_deadline_ = false;  // The package that renews its wait may read a clock in between.
   bool has_guessed_wait_ = false;
   bool has_counter_ = false;  // Beside the index of its inner loop.
   bool has_unknown_registers_ = false;

@@ -56,6 +56,20 @@ TEST(ThreadTrackerTest, FirstRoundBetweenPollsIsNoProgress) {
   EXPECT_EQ(get_activity("compute_step"), evidence::Activity::kAdvances);
 }
 
+TEST(ThreadTrackerTest, ComputationBeforeTheFirstPollIsProgress) {
+  std::vector<ThreadSample> samples;
+  for (uint64_t value = 0; value < 8; ++value) {
+    samples.push_back({.lines = {"main"}, .frame_indexes = {0}, .is_complete = true});
+    samples.back().frames = {{.instruction = kSecondCallSite}};
+    samples.back().registers.resize(unwind::kRegisterCount, value);
+  }
+  ThreadTracker tracker;
+  tracker.add_round(0, samples, {}, std::nullopt);
+  for (uint32_t round = 1; round < 10; ++round)
+    tracker.add_round(round, std::vector{make_poll_sample(kFirstCallSite, 0)}, {}, std::nullopt);
+  EXPECT_EQ(tracker.describe_thread(true).activity, evidence::Activity::kAdvances);
+}
+
 TEST(ThreadTrackerTest, SampleAtTheBreakpointHidesNoReturn) {
   ThreadSample in_call = make_poll_sample(kFirstCallSite, 0);
   in_call.lines.back() = "MPI_Barrier";
@@ -89,6 +103,19 @@ TEST(ThreadTrackerTest, SleepingLoopWithoutBreakpointsHasNoPendingProof) {
     EXPECT_EQ(thread.may_have_deadline, is_refused);
     EXPECT_EQ(thread.memory_change, is_refused ? MemoryChange::kUnknown : MemoryChange::kPending);
   }
+}
+
+TEST(StateHistoryTest, CounterThatPassesTheUptimeIsNoClock) {
+  const auto get_change = [](uint64_t step) {
+    const TimePoint now = Clock::now();
+    const auto uptime = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
+    StateHistory history;
+    history.add_sample(0, {.words = {{1, false, uptime - step}}, .time = now - std::chrono::seconds(5)});
+    history.add_sample(1, {.words = {{1, false, uptime}}, .time = now});
+    return history.get_change(false);
+  };
+  EXPECT_EQ(get_change(5), Change::kClocks);
+  EXPECT_EQ(get_change(250), Change::kCounter);
 }
 
 TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {

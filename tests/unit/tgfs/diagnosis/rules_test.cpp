@@ -53,6 +53,26 @@ TEST(Rules, LoopingRankIsNamedWithItsLine) {
             "MPI_Allreduce from main at a.c:10.");
 }
 
+TEST(Rules, OrphanCountsIfAThreadBesideTheCallMayAwaitIt) {
+  const std::string orphan = make_thread("child 0 thread 0", "changes", "copy", "  orphan: true\n");
+  const std::string reader =
+      make_thread("thread 1", "idle", "load", "  waits_for: pipe\n  peer: other process\n");
+  EXPECT_EQ(diagnose_classes({{"0", make_caller("PMPI_Recv") + orphan}}).verdict, Verdict::kHung);
+  EXPECT_EQ(diagnose_classes({{"0", make_caller("PMPI_Recv") + reader + orphan}}).verdict,
+            Verdict::kUndetermined);
+}
+
+TEST(Rules, OrphanOfUncertainOriginIsNeitherProgressNorACause) {
+  const auto diagnose_beside = [](std::string_view activity, const std::string& fields) {
+    return diagnose_classes(
+        {{"0", make_thread("thread 0", "repeats", "solve", "  busy: true\n  memory_change: none\n") +
+                   make_thread("child 0 thread 0", activity, "monitor",
+                               "  orphan: true\n  uncertain_origin: true\n" + fields)}});
+  };
+  EXPECT_EQ(diagnose_beside("advances", "  busy: true\n").verdict, Verdict::kUndetermined);
+  EXPECT_THAT(diagnose_beside("idle", "  waits_for: socket\n").suspects.at(0).frames, ElementsAre("solve"));
+}
+
 TEST(Rules, OneAdvancingRankIsProgress) {
   const Diagnosis diagnosis =
       diagnose_classes({{"1-511999", make_caller("PMPI_Barrier")},

@@ -1,0 +1,13 @@
+# Counter near uptime is clock
+
+**Found by** `test_mpi_job[wait_beside_heartbeat-openmpi]`, once, in an emulated machine.
+
+**Symptom.** A job with a counting thread was `hung`.
+
+**Cause.** A changed word within 10 of the uptime in seconds passed for a clock. The guest had run tests for 265 s, and
+the counter took 50 steps a second for over 5 s. The failure itself was not reproduced.
+worker_state_on_stack_of_idle_thread.md hid the counter of the fourth rank.
+
+**Fix.** The earlier value must also be the uptime at the earlier sample.
+
+**Test.** `StateHistoryTest.CounterThatPassesTheUptimeIsNoClock`.
