@@ -8,6 +8,7 @@ writes nothing.
 **Cause.** libgfortran seeks to the size from `fstat`, and ignores the error of its write at `CLOSE`.
 
 **Fix.** None. A program that writes record N to a group, one of whose members missed record N - 1, sends the same
-requests. An append would put its record at the wrong offset and report success, so the write is refused.
+requests. An append would put its record at the wrong offset and report success, so the write is refused. `strace` shows the same calls for
+`position="append"` and `access="direct"`.
 
 **Test.** `tests/cases/file_writes/fortran_append_to_group_is_lost.sh`, an expected failure.

@@ -28,6 +28,11 @@ Result<OpenFilePointer> select_file(const Reopen& reopen) {
   const Result<FileVersion>& version = *reopen.new_version;
   if (version && has_same_file(reopen, *version)) return reopen.new_file;
   if (*reopen.pinned_version && reopen.sharable_file) return reopen.sharable_file;
+  // A file of `upload/` has no version, and pins none.
+  const auto is_unreadable = [](const Result<FileVersion>& result) {
+    return !result && result.error().code == EACCES;
+  };
+  if (is_unreadable(*reopen.pinned_version) && is_unreadable(version)) return reopen.new_file;
   if (!version && version.error().code != ENOENT) return forward_error(version);
   return make_error(ESTALE, "the path leads to another file");
 }
