@@ -6,8 +6,8 @@
 
 **Cause:** Only the end of the socket releases them.
 
-**Fix:** None. Closing a connection once the process that connected has exited passes the case, but the cleanup process of
-`tgfs stacks --stop` relies on its inherited socket to keep the group: after a kill of the tool, its `release` could find
-none, and the job would stay stopped until the lease expires. That process first needs a descriptor of its own.
+**Fix.** Each second, the front end checks whether the process that last used a connection has exited, and then releases
+its files and groups. The connection stays, so a client that becomes a daemon can go on. `tgfs stacks --stop` opts out,
+because its cleanup process needs the group for `release`.
 
-**Test:** `tests/cases/named_groups/forked_child_keeps_groups_of_killed_client.sh`.
+**Test.** `tests/cases/named_groups/forked_child_keeps_groups_of_killed_client.sh`.

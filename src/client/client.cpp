@@ -121,6 +121,11 @@ Result<std::string> Session::create_group(const std::string& selection) {
   return take_string(tgfs_create_group(session_.get(), selection.c_str()));
 }
 
+Status Session::share_with_children() {
+  return session_->connection->send_request(client_protocol::ShareConnectionRequest{}, get_reply_timeout(""))
+      .map([](client_protocol::EmptyReply /*reply*/) {});
+}
+
 Result<std::vector<std::string>> expand_set(const std::string& set) {
   const std::unique_ptr<tgfs_names, decltype(&tgfs_free_names)> names(tgfs_expand_set(set.c_str()),
                                                                       tgfs_free_names);

@@ -68,6 +68,8 @@ class Session {
   Status remove_directory(const std::string& path);
   // Returns the path of a new named group, which is removed when this connection ends.
   Result<std::string> create_group(const std::string& selection);
+  // Keeps the files and groups after the exit of this process, until its forked children have exited.
+  Status share_with_children();
 
  private:
   explicit Session(tgfs_session* session) : session_(session, tgfs_disconnect) {}

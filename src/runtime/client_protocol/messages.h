@@ -101,6 +101,11 @@ struct TemporaryGroupRequest {
   using Reply = std::string;
 };
 
+// The files and temporary groups then outlast the client while a child of it has the socket.
+struct ShareConnectionRequest {
+  using Reply = EmptyReply;
+};
+
 struct TopologyRequest {
   using Reply = std::vector<DaemonStatus>;
 };
@@ -144,10 +149,11 @@ struct FormatNodesRequest {
   using Reply = std::string;
 };
 
-using Request = std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest,
-                             CloseRequest, MakeDirectoryRequest, RemoveDirectoryRequest,
-                             TemporaryGroupRequest, TopologyRequest, CountersRequest, RemoveDaemonsRequest,
-                             ShutDownRequest, GuessJobsRequest, SurveyRequest, FormatNodesRequest>;
+using Request =
+    std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest, CloseRequest,
+                 MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest, TopologyRequest,
+                 CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest, SurveyRequest,
+                 FormatNodesRequest, ShareConnectionRequest>;
 
 // The body of a reply's frame.
 template <typename Reply>

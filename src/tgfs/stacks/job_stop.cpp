@@ -37,6 +37,7 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
     take_snapshot();  // It names the cause.
     return true;
   }
+  std::ignore = session.share_with_children();  // A front end of 0.3.0 neither knows nor needs it.
   const auto get_control_path = [&](std::string_view timeout) {
     return fmt::format("{}/@all:format=json:timeout={}/ctl", *group, timeout);
   };

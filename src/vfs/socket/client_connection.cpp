@@ -1,6 +1,7 @@
 #include "vfs/socket/client_connection.h"
 
 #include "base/common/chunked_content.h"
+#include "base/common/process_state.h"
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "vfs/namespace/scoped_group.h"
@@ -9,6 +10,8 @@
 namespace tgfs {
 
 namespace protocol = client_protocol;
+
+constexpr Duration kClientCheckInterval = std::chrono::seconds(1);
 
 ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket,
                                    std::function<void()> on_closed)
@@ -20,14 +23,28 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
             body ? dispatch_request(*body) : send_status(forward_error(body));
           },
           std::bind_front(&ClientConnection::get_max_wait, this),
-          std::bind_front(&ClientConnection::cancel_waiting_writes, this), std::move(on_closed)) {}
+          std::bind_front(&ClientConnection::cancel_waiting_writes, this), std::move(on_closed)),
+      client_check_timer_(context.loop.create_timer([this] { check_client(); })) {
+  client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
+}
 
-ClientConnection::~ClientConnection() {
+ClientConnection::~ClientConnection() { release_resources(); }
+
+void ClientConnection::check_client() {
+  if ((!files_.empty() || !temporary_groups_.empty()) && has_process_exited(stream_.get_sender_pid()))
+    release_resources();
+  client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
+}
+
+void ClientConnection::release_resources() {
   for (const auto& [id, file] : files_) file->cancel_writes();
   cancel_waiting_writes();
-  for (const auto& [id, file] : files_) file->abandon_reads();
+  for (const auto& [id, file] : std::map(files_)) file->abandon_reads();  // May finish a pending close.
   // Another client may have removed a group already.
   for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);
+  temporary_groups_.clear();
+  read_only_file_ids_.clear();
+  files_.clear();
 }
 
 void ClientConnection::cancel_waiting_writes() {
@@ -171,6 +188,11 @@ void ClientConnection::handle_request(const protocol::TemporaryGroupRequest& /*r
   if (!status) return send_status(status);
   temporary_groups_.insert(path);
   send_reply(path);
+}
+
+void ClientConnection::handle_request(const protocol::ShareConnectionRequest& /*request*/) {
+  client_check_timer_.reset();
+  send_status({});
 }
 
 void ClientConnection::handle_request(const protocol::TopologyRequest& /*request*/) {

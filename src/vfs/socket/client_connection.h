@@ -29,6 +29,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   Duration get_max_wait(std::string_view body_prefix) const;
   // A waiting write would overwrite what other clients write from now on.
   void cancel_waiting_writes();
+  void release_resources();
+  // A forked child may keep the socket open after the client has exited.
+  void check_client();
   void dispatch_request(std::string_view body);
   void handle_request(const client_protocol::StatRequest& request);
   void handle_request(const client_protocol::ListRequest& request);
@@ -39,6 +42,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const client_protocol::MakeDirectoryRequest& request);
   void handle_request(const client_protocol::RemoveDirectoryRequest& request);
   void handle_request(const client_protocol::TemporaryGroupRequest& request);
+  void handle_request(const client_protocol::ShareConnectionRequest& request);
   void handle_request(const client_protocol::TopologyRequest& request);
   void handle_request(const client_protocol::CountersRequest& request);
   void handle_request(const client_protocol::RemoveDaemonsRequest& request);
@@ -64,6 +68,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
       read_only_file_ids_;  // They take nothing of the memory that is kept for `ctl`.
   client_protocol::FileId last_file_id_ = 0;
   std::set<std::string> temporary_groups_;
+  std::unique_ptr<Timer> client_check_timer_;
 };
 
 }  // namespace tgfs

@@ -32,11 +32,28 @@ FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr
   // A large result then takes few turns of the loop. The kernel clamps the size to net.core.wmem_max.
   const int send_buffer_bytes = 4 << 20;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &send_buffer_bytes, sizeof send_buffer_bytes);
+  const int passes_credentials = 1;
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_PASSCRED, &passes_credentials, sizeof passes_credentials);
   watch_ = loop.watch_descriptor(
       socket_.get(), [this, on_closed = std::move(on_closed)](bool is_readable, bool is_writable) {
         if (is_writable) flush_output();
         if (is_readable && !(receive_input() && deliver_request())) on_closed();
       });
+}
+
+ssize_t FrameStream::receive_bytes(std::span<char> buffer) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr message{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (size > 0 && header != nullptr && header->cmsg_type == SCM_CREDENTIALS) {
+    ucred sender{};
+    std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+    sender_pid_ = sender.pid;
+  }
+  return size;
 }
 
 // Reads until the socket is empty, so that the request of a client that has already timed out and closed its
@@ -54,7 +71,7 @@ bool FrameStream::receive_input() {
       input_.resize(sizeof(FrameHeader));
       input_.shrink_to_fit();
     }
-    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    const ssize_t size = receive_bytes(buffer);
     if (size <= 0) return size < 0 && errno == EAGAIN;
     input_.append(buffer.data(), size);
     if (input_.starts_with(client_protocol::get_cancellation_frame())) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include <optional>
+#include <span>
 #include "base/common/chunked_content.h"
 #include "base/common/file_descriptor.h"
 #include "base/common/memory_budget.h"
@@ -36,8 +37,11 @@ class FrameStream {
   void send_reply(std::string frame, const ChunkedContent& payload = {});
   // Returns how long the pending request waited in the socket.
   Duration get_wait_duration() const { return wait_duration_; }
+  // Returns the process that sent the latest request, or 0 if it is unknown.
+  pid_t get_sender_pid() const { return sender_pid_; }
 
  private:
+  ssize_t receive_bytes(std::span<char> buffer);
   // Both return false if the connection has ended.
   bool receive_input();
   bool deliver_request();
@@ -64,6 +68,7 @@ class FrameStream {
   std::string input_;
   std::deque<Bytes> output_;
   ChunkedContent payload_;  // The part that is not yet in `output_`. Empty if that is.
+  pid_t sender_pid_ = 0;
   bool is_request_pending_ = false;
 };
 
