@@ -108,7 +108,9 @@ class HostNetwork:
 
     def list_tgfs_processes(self):
         """Return the command lines on all hosts: the login host's PID namespace contains the others."""
-        return self.run_command("pgrep", "--list-full", "^tgfs", expected_status=None).stdout.splitlines()
+        lines = self.run_command("pgrep", "--list-full", "^tgfs", expected_status=None).stdout.splitlines()
+        # Only the host's init can collect a reaper that has exited.
+        return [line for line in lines if "[tgfs-reaper]" not in line]
 
     @contextmanager
     def drop_packets(self, hosts, match="", verdict="drop"):
