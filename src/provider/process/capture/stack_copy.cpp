@@ -73,7 +73,7 @@ void StackCopy::copy_sample(StackSample sample) {
   sample_address_ = *sample.registers[unwind::kStackPointer];
   if (!reserve_bytes(sample.bytes.size())) return;
   byte_count_ = sample.bytes.size();
-  ranges_.emplace(sample_address_, std::move(sample.bytes));
+  if (!sample.bytes.empty()) ranges_.emplace(sample_address_, std::move(sample.bytes));
 }
 
 bool StackCopy::is_unchanged() const {

@@ -50,7 +50,7 @@ class StackCopy : public unwind::Memory {
   RemoteMemory* source_;
   MemoryReservation memory_{get_process_budget()};
   Status status_;
-  std::map<uint64_t, std::string> ranges_;  // By start. Disjoint.
+  std::map<uint64_t, std::string> ranges_;  // By start. Disjoint, and not empty.
   size_t byte_count_ = 0;
   uint64_t sample_address_ = 0;  // 0 unless the copy is a sample.
   uint64_t read_end_ = 0;
