@@ -12,7 +12,8 @@ constexpr Duration kRetryTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-Status CommandRetrier::run_command(ModuleCache& modules, absl::FunctionRef<Status()> command) {
+Status CommandRetrier::run_command(ModuleCache& modules, bool awaits_reads,
+                                   absl::FunctionRef<Status()> command) {
   ++started_count_;
   Status status = command();
   ++finished_count_;
@@ -28,7 +29,7 @@ Status CommandRetrier::run_command(ModuleCache& modules, absl::FunctionRef<Statu
     const bool is_admitted = ++running_retry_count_ <= kMaxConcurrentRetryCount;
     if (is_admitted) repeat_command();
     --running_retry_count_;
-    return is_admitted && (is_decided() || started_count_ == finished_count);
+    return is_admitted && (is_decided() || (!awaits_reads && started_count_ == finished_count));
   };
   if (!is_decided() && !wait_until(kRetryTimeout, try_command)) repeat_command();
   return status;

@@ -9,8 +9,8 @@ namespace tgfs::process {
 class CommandRetrier {
  public:
   // Calls `command`, which must have no effect if it returns EMFILE. Closes the descriptors that reads have
-  // cached before each further call.
-  Status run_command(ModuleCache& modules, absl::FunctionRef<Status()> command);
+  // cached before each further call. With `awaits_reads`, also waits for those of running reads.
+  Status run_command(ModuleCache& modules, bool awaits_reads, absl::FunctionRef<Status()> command);
 
  private:
   // Of first attempts.

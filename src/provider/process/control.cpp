@@ -195,7 +195,7 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
     if (!is_extended) return forward_error(is_extended);
     if (*is_extended && is_debugged_lease) return {};
     if (*is_extended && (*state == StopState::kStopped || joins_debugged_stop)) {
-      Status status = wait_until_stopped(*process, std::move(state_lock));
+      Status status = wait_until_stopped(*process, std::move(state_lock), lease_expiry);
       if (status || status.error().code != EINPROGRESS || !joins_debugged_stop) return status;
       return make_error(
           EINPROGRESS,
@@ -204,7 +204,8 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
     if (!*is_extended) state = read_stop_state(*process);  // A lease may have expired after the first check.
   }
   if (!state) return forward_error(state);
-  if (*state == StopState::kStopping) return wait_until_stopped(*process, std::move(state_lock));
+  if (*state == StopState::kStopping)
+    return wait_until_stopped(*process, std::move(state_lock), lease_expiry);
   if (!needs_signal(*state)) return {};
   if (*state == StopState::kRunning) remove_from_other_records(*process);
   const auto origin =
@@ -219,7 +220,7 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   return send_stop_signal(process, SIGSTOP, origin, owner, lease_expiry).and_then([&] {
     // No thread runs, and the first that the tracer continues takes the signal.
     if (state == StopState::kDebugged && lease_expiry != kNever) return Status();
-    return wait_until_stopped(*process, std::move(state_lock));
+    return wait_until_stopped(*process, std::move(state_lock), lease_expiry);
   });
 }
 
@@ -230,12 +231,14 @@ bool ProcessController::is_held_by_other_session(const Process& process) {
          (stop_record_ && stop_record_->is_in_other_record(process.get_key(), StopRecord::kMaxListingAge));
 }
 
-Status ProcessController::wait_until_stopped(const Process& process, FileDescriptor state_lock) {
+Status ProcessController::wait_until_stopped(const Process& process, FileDescriptor state_lock,
+                                             TimePoint lease_expiry) {
   Result<StopState> state;
   const TimePoint unlock_time = Clock::now() + kStateLockTimeout / 2;
   const bool is_decided = wait_until(kStopTimeout, [&] {
     if (Clock::now() > unlock_time) state_lock.reset();
     state = read_stop_state(process);
+    if (state == StopState::kRunning && Clock::now() > lease_expiry) return true;
     return state ? *state == StopState::kStopped : state.error().code == ESRCH;
   });
   if (!is_decided) {
@@ -246,6 +249,8 @@ Status ProcessController::wait_until_stopped(const Process& process, FileDescrip
         kStopTimeout.count());
   }
   if (!state) return forward_error(state);
+  if (*state == StopState::kRunning)
+    return make_error(EINPROGRESS, "the lease expired before every thread was seen to be stopped");
   const Confirmation confirmation = read_confirmation(process);
   state_lock.reset();
   bool has_other_holder = false;
@@ -294,15 +299,21 @@ void ProcessController::observe_main_thread(Stop& stop) {
   Confirmation& confirmation = *stop.confirmation;
   const TimePoint previous_time = std::exchange(confirmation.observation_time, Clock::now());
   // An attach wakes the thread.
-  const uint64_t run_count = read_scheduler_counters(process, process.get_pid()).run_count;
-  if (std::exchange(confirmation.run_count, run_count) == run_count && run_count != 0 &&
+  const SchedulerCounters counters = read_scheduler_counters(process, process.get_pid());
+  if (std::exchange(confirmation.counters, counters) == counters && counters.run_count != 0 &&
       !confirmation.may_be_debugged)
     return;
   const ThreadStatus status = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
-  confirmation.has_slept |= status.state == 'S' && status.tracer_id == 0;
-  if (confirmation.has_slept) return;
-  confirmation.may_be_debugged |= Clock::now() - previous_time > kMaxObservationGap ||
-                                  (status.tracer_id != 0 && is_debugger(status.tracer_id));
+  confirmation.has_left_stop |= status.state == 'S' && status.tracer_id == 0;
+  if (confirmation.has_left_stop) return;
+  if (Clock::now() - previous_time > kMaxObservationGap ||
+      (status.tracer_id != 0 && is_debugger(status.tracer_id))) {
+    confirmation.may_be_debugged = true;
+    confirmation.cpu_time = counters.cpu_time;
+    confirmation.sleep_count = status.sleep_count;
+  }
+  confirmation.has_left_stop = status.state == 'R' && status.tracer_id == 0 &&
+                               confirmation.has_computed(counters.cpu_time, status.sleep_count);
   if (!confirmation.may_be_debugged || status.state != 'T') return;
   const TimePoint stop_time = confirmation.time;
   confirmation = read_confirmation(process);
@@ -316,16 +327,22 @@ bool ProcessController::was_resumed(Stop& stop) {
   const Confirmation& first = *stop.confirmation;
   if (was_resumed_since(process, first.time)) return true;
   observe_main_thread(stop);
-  if (first.has_slept) return true;
+  if (first.has_left_stop) return true;
   const Confirmation last = read_confirmation(process);
   // A counter is 0 if it was unreadable.
   const auto status = read_thread_status(process, process.get_pid());
   if (!status || status->has_exited() || first.may_be_debugged || first.sleep_count == 0 ||
       first.cpu_time == Duration() || last.sleep_count < first.sleep_count)
     return false;
-  const auto wakeup_count = static_cast<int64_t>(last.sleep_count - first.sleep_count);
   return (first.context && last.context && first.context != last.context) ||
-         last.cpu_time - first.cpu_time > kMaxStoppedCpuTime + wakeup_count * kMaxWakeupCpuTime;
+         first.has_computed(last.cpu_time, last.sleep_count);
+}
+
+bool ProcessController::Confirmation::has_computed(Duration later_cpu_time,
+                                                   uint64_t later_sleep_count) const {
+  const auto wakeup_count = static_cast<int64_t>(later_sleep_count - sleep_count);
+  return sleep_count != 0 && cpu_time != Duration() && wakeup_count >= 0 &&
+         later_cpu_time - cpu_time > kMaxStoppedCpuTime + wakeup_count * kMaxWakeupCpuTime;
 }
 
 Status ProcessController::send_stop_signal(const ProcessPointer& process, int signal_number,
@@ -500,7 +517,12 @@ void ProcessController::resume_process(Stops::iterator stop, std::string_view ca
   // The hold of a crashed node server has ended, but not its `stop`.
   const bool is_held = stop_record_ && stop->second.hold->has_seen_permanent_holder() &&
                        stop_record_->is_in_other_record(stop->first);
-  if (!is_held && !was_resumed(stop->second) && stop->second.hold->end_hold())
+  // SIGCONT would discard a signal whose handler has yet to run.
+  const Process& process = stop->second.hold->get_process();
+  const bool awaits_handler = stop->second.signal_number != 0 && signaled_processes_.contains(stop->first) &&
+                              has_pending_signal(process, stop->second.signal_number) &&
+                              read_stop_state(process) == StopState::kRunning;
+  if (!is_held && !awaits_handler && !was_resumed(stop->second) && stop->second.hold->end_hold())
     log_event("resumed PID {} {}", extract_pid(stop->first), cause);
   remove_stop(stop);
 }
@@ -518,7 +540,7 @@ bool ProcessController::observe_stop(Stop& stop) {
   if ((!stop.confirmation || stop.confirmation->may_be_debugged) && is_resume_pending(process)) return false;
   if (stop.confirmation) {
     observe_main_thread(stop);
-    return !stop.confirmation->has_slept;
+    return !stop.confirmation->has_left_stop;
   }
   const ThreadStatus thread = read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
   if (thread.state == 'T') confirm_stop(stop, read_confirmation(process));
@@ -530,7 +552,7 @@ bool ProcessController::observe_stop(Stop& stop) {
   if ((thread.blocked_signals & get_signal_bit(stop.signal_number)) != 0 || thread.tracer_id != 0 ||
       thread.state == 'D')
     stop.handler_deadline = Clock::now() + kHandlerTimeout;
-  return Clock::now() < stop.handler_deadline;
+  return Clock::now() < stop.handler_deadline || has_stopped_thread(process);
 }
 
 void ProcessController::adopt_late_stops() {

@@ -39,9 +39,12 @@ class ProcessController {
     std::optional<BlockedContext> context;
     // Of the last search for a debugger.
     TimePoint observation_time = time;
-    uint64_t run_count = 0;
+    SchedulerCounters counters;
     bool may_be_debugged = false;  // A debugger may have run the thread since `context` was read.
-    bool has_slept = false;        // Outside the stop, and without a debugger.
+    bool has_left_stop = false;    // Without a debugger.
+
+    // Whether the thread has since used more CPU time than a stopped one does.
+    bool has_computed(Duration later_cpu_time, uint64_t later_sleep_count) const;
   };
   struct Stop {
     std::shared_ptr<StopHold> hold;
@@ -66,7 +69,7 @@ class ProcessController {
   // Whether another program or session has resumed the process, even if it is stopped again.
   static bool was_resumed(Stop& stop);
   // A debugger runs a thread without ending the stop, and /proc shows that only while it is attached. Updates
-  // the confirmation after it has detached. Also notices a main thread that has left the stop for a sleep.
+  // the confirmation after it has detached. Also notices a main thread that has left the stop.
   static void observe_main_thread(Stop& stop);
 
   // `lease_expiry` is kNever for a stop without a lease.
@@ -76,7 +79,7 @@ class ProcessController {
                           LeaseOwner owner, TimePoint lease_expiry);
   Status send_other_signal(const Process& process, int signal_number);
   // Releases `state_lock`, of lock_stop_state, after the wait.
-  Status wait_until_stopped(const Process& process, FileDescriptor state_lock);
+  Status wait_until_stopped(const Process& process, FileDescriptor state_lock, TimePoint lease_expiry);
   // `renew` if `expiry` is set, else `release`.
   Status change_lease(const Process& process, LeaseOwner owner, std::span<const LeaseOwner> open_owners,
                       std::optional<TimePoint> expiry);

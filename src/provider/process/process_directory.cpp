@@ -141,7 +141,7 @@ class ProcessFile : public ProcessEntry {
     if (!continues_stop(request.data)) {
       if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
     }
-    return state_->command_retrier.run_command(state_->modules, [&] {
+    return state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
       return state_->controller.apply_command(process_, request.data, request.lease_owner,
                                               request.open_lease_owners);
     });

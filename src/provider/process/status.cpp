@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/common/text.h"
+#include "provider/process/polling.h"
 #include "provider/process/stop_state.h"
 
 namespace tgfs::process {
@@ -10,6 +11,9 @@ namespace {
 
 // CPU time has a resolution of 10 ms, so a shorter interval repeats the previous percentage.
 constexpr double kMinIntervalSeconds = 0.2;
+constexpr Duration kExecTimeout = std::chrono::seconds(1);
+// `cmdline` is also empty for a moment after execve has set the address of the environment.
+constexpr Duration kEmptyArgumentsDelay = std::chrono::milliseconds(200);
 
 Result<std::string_view> read_state_name(const Process& process, const ThreadStatus& main_thread) {
   if (!main_thread.has_exited())
@@ -67,8 +71,19 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
 }
 
 Result<std::string> read_command_line(const Process& process) {
-  auto arguments = process.read_file("cmdline");
-  if (arguments == "") arguments = process.read_file(find_memory_directory(process) + "cmdline");
+  Result<std::string> arguments;
+  TimePoint exec_end_time = kNever;  // Since then, the process was not seen in execve.
+  const bool is_decided = wait_until(kExecTimeout, [&] {
+    const bool is_settled = Clock::now() - exec_end_time > kEmptyArgumentsDelay;
+    arguments = process.read_file("cmdline");
+    if (arguments == "") arguments = process.read_file(find_memory_directory(process) + "cmdline");
+    if (arguments != "") return true;
+    const auto stat = process.read_stat();
+    if (!stat || stat->is_exiting) return true;
+    exec_end_time = stat->environment_address == 0 ? kNever : std::min(exec_end_time, Clock::now());
+    return is_settled && exec_end_time != kNever;
+  });
+  if (!is_decided) return make_error(EAGAIN, "the process is in execve, and has no arguments yet");
   if (!arguments) return forward_error(arguments);
   return escape_control_characters(fmt::format("{}", fmt::join(split_fields(*arguments, '\0'), " "))) + '\n';
 }

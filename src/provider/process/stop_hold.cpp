@@ -101,6 +101,11 @@ bool StopHold::has_other_holder() const {
   return find_lock(lock_file_, start_offset_ + convert_to_offset(Clock::now()), 1).has_value();
 }
 
+bool StopHold::has_external_stop() const {
+  return !has_own_pending_signal_ &&
+         (read_later_signals(*process_, is_confirmed_) & get_signal_bit(SIGSTOP)) != 0;
+}
+
 bool StopHold::observe_other_holders() {
   const off_t last_offset = convert_to_offset(kNever) - 1;
   if (!find_lock(lock_file_, start_offset_ + std::min(convert_to_offset(expiry_), last_offset), 1))

@@ -48,6 +48,8 @@ class StopHold {
   bool try_expire(TimePoint time);
   // Whether another session has an unexpired hold on the same stop.
   bool has_other_holder() const;
+  // Whether another program has sent SIGSTOP during the stop.
+  bool has_external_stop() const;
   // Returns whether another session holds the same stop for longer.
   bool observe_other_holders();
   // Whether such a call has found another session's `stop`.

@@ -12,6 +12,7 @@ namespace {
 
 // After an expiry, the node server has this long to end the lease itself, and to log that.
 constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
+constexpr Duration kExternalStopPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kHelperStartTimeout = std::chrono::seconds(1);
 // Sent at the exit of the helper's parent thread, so also if another thread hangs.
 constexpr int kParentDeathSignal = SIGPWR;
@@ -29,9 +30,18 @@ struct LeaseWatchdog::Lease {
       fcntl(descriptor, F_SETFL, is_enabled ? O_ASYNC : 0);
   }
 
+  bool poll_external_stop() const {
+    if (Clock::now() < poll_time + kExternalStopPollInterval) return has_external_stop;
+    poll_time = Clock::now();
+    return has_external_stop = hold->has_external_stop();
+  }
+
   std::shared_ptr<StopHold> hold;
   DescriptorPair pipe;
-  mutable bool is_signal_enabled = true;  // Only for the helper.
+  // Only for the helper.
+  mutable bool is_signal_enabled = true;
+  mutable bool has_external_stop = false;
+  mutable TimePoint poll_time = Clock::now();
 };
 
 struct LeaseWatchdog::Slot {
@@ -110,7 +120,7 @@ void LeaseWatchdog::end_overdue_leases(pid_t server_pid) {
       examined_slot_ = slot;
       const Lease* lease = slot->lease;
       if (lease == nullptr || lease->hold->has_ended()) continue;
-      lease->enable_signal(!lease->hold->observe_other_holders());
+      lease->enable_signal(!lease->hold->observe_other_holders() && !lease->poll_external_stop());
       if (is_server_alive && lease->hold->get_expiry() > Clock::now() - kExpiryDelay) continue;
       const auto state_lock = lock_stop_state(lease->hold->get_process(), lock_deadline);
       // The holder of that lock may have extended the lease.

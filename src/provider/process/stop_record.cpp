@@ -125,14 +125,27 @@ Status StopRecord::adopt_record(const StopRecord& previous) const {
   return {};
 }
 
+bool StopRecord::overwrite_key(uint64_t key) const {
+  const FileDescriptor file = open_file(O_RDWR);
+  const uint64_t removal = key | kResumedFlag;
+  off_t offset = 0;
+  for (const uint64_t entry : read_entries(file)) {
+    if (entry == key && pwrite(file.get(), &removal, sizeof removal, offset) != sizeof removal) return false;
+    offset += sizeof entry;
+  }
+  return static_cast<bool>(file);
+}
+
 Status StopRecord::save_key(uint64_t key, bool is_stopped) const {
   // To load_keys, the namespace and the incarnation are removals of keys that no process has.
-  const std::array entries = {is_stopped ? key : key | kResumedFlag, get_namespace_entry(),
-                              incarnation_ | kResumedFlag};
-  const size_t stop_size = sizeof entries - (incarnation_ != 0 ? 0 : sizeof entries[0]);
-  const auto size = static_cast<ssize_t>(is_stopped ? stop_size : sizeof entries[0]);
+  std::vector<uint64_t> entries;
+  if (is_stopped) entries.push_back(get_namespace_entry());
+  if (is_stopped && incarnation_ != 0) entries.push_back(incarnation_ | kResumedFlag);
+  entries.push_back(is_stopped ? key : key | kResumedFlag);  // Last, so that a short write omits it.
+  const auto size = static_cast<ssize_t>(std::span(entries).size_bytes());
   const FileDescriptor file = open_file(O_WRONLY | O_APPEND | (is_stopped ? O_CREAT : 0));
-  if (file && ::write(file.get(), entries.data(), size) == size) return {};
+  if (file && (::write(file.get(), entries.data(), size) == size || (!is_stopped && overwrite_key(key))))
+    return {};
   return make_system_error("'stop' needs a record, unlike 'stop_for': cannot write " + path_);
 }
 

@@ -49,6 +49,8 @@ class StopRecord {
   std::vector<StopRecord> find_other_records(uint64_t key, Duration max_age) const;
   FileDescriptor open_file(int flags) const;
   std::vector<uint64_t> load_entries() const;
+  // Removes `key` without growing the file, for a full file system.
+  bool overwrite_key(uint64_t key) const;
 
   std::string path_;
   uint64_t incarnation_ = 0;

@@ -210,6 +210,15 @@ bool has_stopped_itself(const Process& process) {
   });
 }
 
+bool has_stopped_thread(const Process& process) {
+  for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
+    // The start of a group stop ends every interruptible sleep.
+    const auto status = read_thread_status(process, thread_id);
+    if (status && (status->state == 'T' || status->state == 'S')) return status->state == 'T';
+  }
+  return false;
+}
+
 bool has_pending_signal(const Process& process, int number, bool default_value) {
   const std::string text = process.read_thread_file(process.get_pid(), ThreadFile::kStatus).value_or("");
   if (text.empty()) return default_value;
@@ -285,8 +294,10 @@ Result<StopState> read_stop_state(const Process& process) {
   }
   if (states.find_first_not_of('T') == std::string::npos) return StopState::kStopped;
   if (states.find_first_not_of("Tt") == std::string::npos) return StopState::kDebugged;
-  return states.find('T') != std::string::npos || has_pending_signal(process, SIGSTOP) ? StopState::kStopping
-                                                                                       : StopState::kRunning;
+  return states.find('T') != std::string::npos || has_pending_signal(process, SIGSTOP) ||
+                 (states.ends_with('R') && has_stopped_thread(process))
+             ? StopState::kStopping
+             : StopState::kRunning;
 }
 
 bool was_resumed_since(const Process& process, TimePoint time) {

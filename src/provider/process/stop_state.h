@@ -12,6 +12,8 @@ namespace tgfs::process {
 bool is_stop_signal(int number);
 // Whether the process is stopped, with a thread at the return of a call that has sent a stop signal.
 bool has_stopped_itself(const Process& process);
+// Whether a group stop has begun. A thread joins it only after its system call.
+bool has_stopped_thread(const Process& process);
 // Whether the process has a signal that no thread has taken yet, or `default_value` if that is unreadable.
 bool has_pending_signal(const Process& process, int number, bool default_value = false);
 

@@ -20,7 +20,6 @@ write_command second resume
 write_command second 'stop_for 1h'
 expect_status 0
 server_pid=$(TGFS_SESSION=$PWD/first get_daemon_pid login)
-has_no_hold() { [[ -z $(find "/proc/$server_pid/fd" -lname "/proc/${rank_pids[0]}/fd" 2> /dev/null || true) ]]; }
-poll_until 30 has_no_hold || fail_case 'the first session holds a stop that was resumed'
+poll_until 30 has_no_hold "$server_pid" "${rank_pids[0]}" || fail_case 'the first session holds a stop that was resumed'
 detach_debugger
 poll_until 3 has_states T "${rank_pids[0]}" || fail_case 'the rank runs during its confirmed lease'

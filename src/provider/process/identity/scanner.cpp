@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "provider/process/polling.h"
+
 namespace tgfs::process {
 namespace {
 
 constexpr Duration kMaxSnapshotAge = std::chrono::milliseconds(100);
+// Running reads can have the last descriptors, also during the open for a `resume`.
+constexpr Duration kDescriptorTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -71,7 +75,16 @@ Result<SnapshotPointer> ProcessScanner::scan_processes(Blocking blocking) {
   if (SnapshotPointer snapshot = get_snapshot_since(call_time)) return snapshot;
   const TimePoint start_time = Clock::now();
   if (has_unopened_rank_ && blocking == Blocking::kForbidden) return make_would_block_error();
-  const auto has_changed = table_.refresh_entries(blocking);
+  Result<bool> has_changed;
+  const auto refresh_entries = [&] {
+    has_changed = table_.refresh_entries(blocking);
+    return has_changed || has_changed.error().code != EMFILE;
+  };
+  if (!refresh_entries()) {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    PolledFile::close_all_files();
+    wait_until(call_time + kDescriptorTimeout - Clock::now(), refresh_entries);
+  }
   if (!has_changed) return forward_error(has_changed);
   SnapshotPointer snapshot = get_snapshot_since({});
   if (*has_changed || has_unopened_rank_) snapshot = build_snapshot(snapshot.get());

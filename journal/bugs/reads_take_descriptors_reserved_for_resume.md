@@ -1,0 +1,11 @@
+# Reads take descriptors reserved for resume
+
+**Found by** an independent tester (a model), on 6ca3076.
+
+**Symptom.** At the descriptor limit, `resume` failed with `EMFILE` while another client read stacks.
+
+**Cause.** The reads took the descriptors that stops leave free.
+
+**Fix.** `resume`, `release`, `renew` and the scan of an open each wait up to 2 s for descriptors.
+
+**Test.** `tests/cases/leases/reads_take_descriptors_reserved_for_resume.sh`.

@@ -1,0 +1,16 @@
+#!/bin/bash
+# A rank has a lease, and another program sends SIGSTOP, as `scontrol suspend` does. Later the node server is killed
+# together with its helper processes. The rank stays stopped. With trigger=0 the helpers are not killed.
+. "$CASE_COMMON"
+trigger=1
+start_job 1 sleep 600
+start_session
+server_pid=$(get_daemon_pid login)
+tgfs write jobs/job/@all/ctl 'stop_for 1h'
+kill -STOP "${rank_pids[0]}"
+has_no_armed_pipe() { ! grep -Eqs '^flags:.*[26].{4}$' /proc/"$server_pid"/fdinfo/*; }  # O_ASYNC
+poll_until 30 has_no_armed_pipe || fail_case 'the exit of the node server would send SIGCONT'
+read -ra helper_pids <<< "$(cat /proc/"$server_pid"/task/*/children 2> /dev/null || true)"
+if ((trigger)); then kill -KILL "${helper_pids[@]}" "$server_pid"; else kill -KILL "$server_pid"; fi
+wait_until is_daemon_absent login
+expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
