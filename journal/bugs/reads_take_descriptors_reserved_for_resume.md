@@ -6,6 +6,6 @@
 
 **Cause.** The reads took the descriptors that stops leave free.
 
-**Fix.** `resume`, `release`, `renew` and the scan of an open each wait up to 2 s for descriptors.
+**Fix.** `resume`, `release`, `renew` and the scan of an open each close the cached ones, and wait up to 2 s for the others.
 
 **Test.** `tests/cases/leases/reads_take_descriptors_reserved_for_resume.sh`.

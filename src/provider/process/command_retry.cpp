@@ -12,6 +12,11 @@ constexpr Duration kRetryTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
+void close_cached_files(ModuleCache& modules) {
+  modules.remove_all_targets();
+  PolledFile::close_all_files();
+}
+
 Status CommandRetrier::run_command(ModuleCache& modules, bool awaits_reads,
                                    absl::FunctionRef<Status()> command) {
   ++started_count_;
@@ -19,8 +24,7 @@ Status CommandRetrier::run_command(ModuleCache& modules, bool awaits_reads,
   ++finished_count_;
   const auto is_decided = [&] { return status || status.error().code != EMFILE; };
   const auto repeat_command = [&] {
-    modules.remove_all_targets();
-    PolledFile::close_all_files();
+    close_cached_files(modules);
     status = command();
   };
   // A failure is final unless a first attempt ran meanwhile, because their number has no limit.

@@ -5,6 +5,9 @@
 
 namespace tgfs::process {
 
+// Closes the descriptors that reads have cached.
+void close_cached_files(ModuleCache& modules);
+
 // Thread-safe.
 class CommandRetrier {
  public:

@@ -15,7 +15,8 @@ namespace tgfs::process {
 struct ProviderState : std::enable_shared_from_this<ProviderState> {
   ProviderState(std::string name, std::string slurm_job)
       : node_name(std::move(name)),
-        scanner({std::bind_front(probe_process, node_name)}, std::move(slurm_job)) {}
+        scanner({std::bind_front(probe_process, node_name)}, std::move(slurm_job),
+                [this] { close_cached_files(modules); }) {}
 
   std::string node_name;
   ProcessScanner scanner;

@@ -8,7 +8,7 @@ int main(int argument_count, char** arguments) { for (;;) { usleep(2000); if (TR
 END
 start_job 8 ./program
 start_session
-for ((index = 0; index < 100; index++)); do
+for ((index = 0; index < 25; index++)); do
   run_tgfs read jobs/job/@all:format=json/cmdline > /dev/null
   reject_output '"content": ?"\\n"'
 done

@@ -82,8 +82,10 @@ Result<SnapshotPointer> ProcessScanner::scan_processes(Blocking blocking) {
   };
   if (!refresh_entries()) {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    PolledFile::close_all_files();
-    wait_until(call_time + kDescriptorTimeout - Clock::now(), refresh_entries);
+    wait_until(call_time + kDescriptorTimeout - Clock::now(), [&] {
+      if (close_cached_files_) close_cached_files_();
+      return refresh_entries();
+    });
   }
   if (!has_changed) return forward_error(has_changed);
   SnapshotPointer snapshot = get_snapshot_since({});

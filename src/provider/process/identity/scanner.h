@@ -30,9 +30,12 @@ struct RankIdentity {
 // Thread-safe.
 class ProcessScanner {
  public:
-  // A nonempty `slurm_job` hides the jobs that belong to another Slurm job.
-  ProcessScanner(ProcessReader reader, std::string slurm_job)
-      : slurm_job_(std::move(slurm_job)), table_(std::move(reader)) {}
+  // A nonempty `slurm_job` hides the jobs that belong to another Slurm job. `close_cached_files` is called if
+  // a scan lacks descriptors.
+  ProcessScanner(ProcessReader reader, std::string slurm_job, std::function<void()> close_cached_files = {})
+      : slurm_job_(std::move(slurm_job)),
+        close_cached_files_(std::move(close_cached_files)),
+        table_(std::move(reader)) {}
 
   // Includes every process that started before the call. A process whose read blocks delays one scan by 0.2
   // s. With kForbidden, returns EWOULDBLOCK unless the previous snapshot is current.
@@ -55,6 +58,7 @@ class ProcessScanner {
   SnapshotPointer get_snapshot_since(TimePoint time);
 
   const std::string slurm_job_;
+  const std::function<void()> close_cached_files_;
   std::mutex scan_mutex_;  // Guards the next two members.
   ProcessTable table_;
   bool has_unopened_rank_ = false;
