@@ -6,6 +6,8 @@
 
 **Cause.** Since 6ca3076, a first round without a poll was discarded if the second one was in a poll of the same function.
 
-**Fix.** It is discarded only if it has at most three distinct states.
+**Fix.** It is discarded only if it has at most three distinct states. A thread that has only computed in the rounds
+before its first poll gets no proof in that observation. Otherwise those samples made it busy, and a busy thread needs a
+recurrence only from the first half of the observation. That rule remains for a loop without a poll.
 
 **Test.** `ThreadTrackerTest.ComputationBeforeTheFirstPollIsProgress`.

@@ -85,6 +85,18 @@ ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const Pr
   return commands;
 }
 
+// `is_script_step` tells whether `wrapper` has a wrapper itself, which may go on after its exit.
+bool may_wrapper_end_wait(const ProcessSnapshot& snapshot, const ProcessInfo& wrapper,
+                          const ProcessInfo& rank_info, bool is_script_step) {
+  // A known wrapper only waits for its command, unless it has a timer, as `timeout` does.
+  if (wrapper.kind != ProgramKind::kOther || rank_info.is_started_by_bootloader)
+    return is_script_step && !read_file(fmt::format("/proc/{}/timers", wrapper.pid)).value_or("").empty();
+  // Any other program may compute the rank's input, unless it is a launcher.
+  const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
+  return !wrapper.launcher && !is_own_program(wrapper) && !is_rank(&wrapper) &&
+         std::ranges::count_if(snapshot.tree.list_descendants(wrapper.pid), is_rank) == 1;
+}
+
 struct Orphan {
   const ProcessInfo* info;
   bool has_uncertain_origin;
@@ -133,10 +145,8 @@ std::vector<Orphan> list_orphans(const ProcessSnapshot& snapshot, const ProcessI
     if (has_same_claims(*ancestor)) {
       for (const ProcessInfo* command : list_connected_commands(tree, *ancestor, rank_info))
         add_command(*command, true);
-      // The timer of a wrapper, such as `timeout`, may only end one step of a script.
       const ProcessInfo* script = tree.find_parent(*ancestor);
-      if (script != nullptr && has_same_claims(*script) &&
-          !read_file(fmt::format("/proc/{}/timers", ancestor->pid)).value_or("").empty())
+      if (may_wrapper_end_wait(snapshot, *ancestor, rank_info, script != nullptr && has_same_claims(*script)))
         orphans.push_back({ancestor, true});
       first_key = ancestor->get_key();
       continue;

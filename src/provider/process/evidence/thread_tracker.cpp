@@ -220,12 +220,15 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   if (!last_sample.wait.socket_option)
     timer_expiry_ = std::min(
         timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
+  const bool has_only_computed = !has_polled() && computing_count_ == sample_count_ &&
+                                 frame_history_.get_distinct_state_count() > kMaxStateCountBetweenPolls;
   if (!has_polled()) poll_frame_ = counters.loop.poll_function;
   record_transfer(last_sample, counters);
   has_used_cpu_ |= counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinIterationCpuTime;
   counters_ = counters;
   last_time_ = last_sample.time;
   for (const ThreadSample& sample : samples) add_sample(round, sample);
+  has_computed_before_poll_ |= has_only_computed && has_polled();
   const bool has_iterated =
       mostly_sleeps() ? counters.wake_count > epoch_counters_.wake_count
                       : counters.schedule.cpu_time > epoch_counters_.schedule.cpu_time + kMinIterationCpuTime;
@@ -575,6 +578,8 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
     thread.memory_change = MemoryChange::kIntegers;
   if (thread.may_have_deadline && has_polled() && loop.is_counting && loop.iteration_count < kMinPollCount)
     thread.memory_change = MemoryChange::kPending;
+  // The states of a busy thread need to recur only from the first half of the observation.
+  if (has_computed_before_poll_) thread.memory_change = MemoryChange::kOther;
   for (const std::string& location : locations_) {
     if (!has_polled() && location != thread.location && !location.empty())
       thread.loop_locations.push_back(location);

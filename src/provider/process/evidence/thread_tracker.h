@@ -172,8 +172,9 @@ class ThreadTracker {
 
   std::optional<uint64_t> first_position_;
   bool has_other_position_ = false;
-  bool is_interpreting_ = false;  // In its last sample.
-  bool has_used_cpu_ = false;     // In one round, more than its stops cost.
+  bool is_interpreting_ = false;           // In its last sample.
+  bool has_used_cpu_ = false;              // In one round, more than its stops cost.
+  bool has_computed_before_poll_ = false;  // In all rounds before its first poll.
   bool has_read_clock_ = false;
   bool has_unknown_call_timeout_ = false;
   bool has_package_deadline_ = false;  // The package that renews its wait may read a clock in between.

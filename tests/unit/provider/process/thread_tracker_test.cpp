@@ -57,17 +57,22 @@ TEST(ThreadTrackerTest, FirstRoundBetweenPollsIsNoProgress) {
 }
 
 TEST(ThreadTrackerTest, ComputationBeforeTheFirstPollIsProgress) {
-  std::vector<ThreadSample> samples;
-  for (uint64_t value = 0; value < 8; ++value) {
-    samples.push_back({.lines = {"main"}, .frame_indexes = {0}, .is_complete = true});
-    samples.back().frames = {{.instruction = kSecondCallSite}};
-    samples.back().registers.resize(unwind::kRegisterCount, value);
-  }
-  ThreadTracker tracker;
-  tracker.add_round(0, samples, {}, std::nullopt);
-  for (uint32_t round = 1; round < 10; ++round)
-    tracker.add_round(round, std::vector{make_poll_sample(kFirstCallSite, 0)}, {}, std::nullopt);
-  EXPECT_EQ(tracker.describe_thread(true).activity, evidence::Activity::kAdvances);
+  const auto describe_thread = [](uint64_t computing_count) {
+    std::vector<ThreadSample> samples;
+    for (uint64_t value = 0; value < computing_count; ++value) {
+      samples.push_back({.lines = {"main"}, .frame_indexes = {0}, .is_complete = true});
+      samples.back().frames = {{.instruction = kSecondCallSite}};
+      samples.back().registers.resize(unwind::kRegisterCount, value);
+    }
+    ThreadTracker tracker;
+    tracker.add_round(0, samples, {}, std::nullopt);
+    for (uint32_t round = 1; round < 10; ++round)
+      tracker.add_round(round, std::vector{make_poll_sample(kFirstCallSite, 0)},
+                        {.loop = {.is_counting = true, .iteration_count = 100}}, std::nullopt);
+    return tracker.describe_thread(true);
+  };
+  EXPECT_EQ(describe_thread(8).activity, evidence::Activity::kAdvances);
+  EXPECT_EQ(describe_thread(32).memory_change, MemoryChange::kOther);
 }
 
 TEST(ThreadTrackerTest, SampleAtTheBreakpointHidesNoReturn) {
