@@ -65,11 +65,10 @@ process::StopRecord open_stop_record(const DaemonConfig& config, uint64_t incarn
                                      uint64_t replaced_incarnation) {
   // A launched server's record outlives the front end's address, and `tgfs down` finds it.
   const char* session_tag = std::getenv(process::kSessionTagVariable);
-  process::StopRecord record =
-      session_tag != nullptr
-          ? process::StopRecord(session_tag)
-          : process::StopRecord(format_server_id(config.join_address, config.identity.name), incarnation);
-  // The predecessor may have joined another address of the front end.
+  process::StopRecord record(
+      session_tag != nullptr ? session_tag : format_server_id(config.join_address, config.identity.name),
+      incarnation);
+  // The predecessor may have been started in the other way, or have joined another address of the front end.
   const auto previous = process::StopRecord::find_record(replaced_incarnation);
   Status status = previous ? record.adopt_record(*previous) : Status();
   if (!status) log_event("{}", status.error().message);

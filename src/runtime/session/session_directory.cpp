@@ -173,10 +173,15 @@ Result<SessionDirectory> SessionDirectory::open_for_shutdown(const std::string& 
   Result<SessionDirectory> session = open(option);
   if (session || session.error().code != EACCES) return session;
   SessionDirectory pinned(resolve_session_path(option));
-  // Another user's link could lead to another session of this user.
-  if (!*pinned.handle_ || !has_only_trusted_links(pinned.path_)) return session;
-  // Unlike /proc/self, this path also serves a child process.
+  if (!*pinned.handle_) return session;
   std::error_code error;
+  // Another user's link could lead to another session of this user.
+  if (!has_only_trusted_links(pinned.path_)) {
+    return make_error(EACCES,
+                      "{}\nthe path now leads to {:?}; if that is the session to end, pass it as --session",
+                      session.error().message, std::filesystem::canonical(pinned.path_, error).string());
+  }
+  // Unlike /proc/self, this path also serves a child process.
   pinned.path_ = fmt::format("{}/{}", std::filesystem::canonical("/proc/self/fd", error).string(),
                              pinned.handle_->get());
   if (error || !open(pinned.path_)) return session;

@@ -6,6 +6,7 @@
 
 #include "base/common/lines.h"
 #include "provider/process/capture/trace_refusal.h"
+#include "provider/process/stop_record.h"
 #include "runtime/anchor/protocol.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
@@ -15,6 +16,7 @@
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/ssh_launcher.h"
 #include "tgfs/launch/step_secret.h"
+#include "tgfsd/node_name_lock.h"
 
 namespace tgfs {
 namespace {
@@ -112,6 +114,9 @@ Status stop_daemons(const AgentRequest& request) {
       request.stop_policy == StopPolicy::kHandOver
           ? end_session_processes(get_host_tag(request))
           : end_session_on_host(get_host_tag(request), request.stop_policy == StopPolicy::kResume);
+  // The record of a node server that was restarted by hand.
+  if (request.stop_policy == StopPolicy::kResume)
+    process::StopRecord(format_server_id(request.join_address, request.host)).discard(/*should_resume=*/true);
   print_report({.host = request.host, .error = ended ? "" : ended.error().message, .was_reached = true});
   return launch_with_ssh(request, print_report);
 }

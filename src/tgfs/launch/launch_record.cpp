@@ -47,6 +47,12 @@ LaunchRecord load_launch_record(const SessionDirectory& session) {
       .value_or(LaunchRecord{});
 }
 
+Status save_inherited_hosts(const SessionDirectory& session, std::vector<std::string> hosts) {
+  LaunchRecord record = load_launch_record(session);
+  record.inherited_hosts = std::move(hosts);
+  return save_launch_record(session, record);
+}
+
 Result<SessionDirectory> open_original_directory(const SessionDirectory& session) {
   return SessionDirectory::open(get_tag_path(load_launch_record(session).session_tag));
 }

@@ -25,6 +25,7 @@ struct LaunchRecord {
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record);
 // Returns an empty record if none is saved.
 LaunchRecord load_launch_record(const SessionDirectory& session);
+Status save_inherited_hosts(const SessionDirectory& session, std::vector<std::string> hosts);
 // Opens the directory that now has the path at which `session` was launched.
 Result<SessionDirectory> open_original_directory(const SessionDirectory& session);
 

@@ -122,6 +122,7 @@ Result<MessagesByName> stop_tagged_daemons(const SessionDirectory& session, cons
   AgentRequest request{.should_stop = true,
                        .stop_policy = stop_policy,
                        .session_tag = tag,
+                       .join_address = session.load_state(SavedState::kAddress).value_or(""),
                        .remote = plan.remote,
                        .fan_out = plan.fan_out,
                        .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,

@@ -130,14 +130,18 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
   return get_exit_status(failures.empty());
 }
 
+bool has_option(const StartRequest& request, std::string_view name) {
+  return std::ranges::count(request.given_options, name) > 0;
+}
+
 Status check_same_options(const SessionDirectory& session, const LaunchPlan& saved,
                           const StartRequest& request) {
   LaunchPlan requested = request.plan;
   for (const std::string& alias : load_launch_record(session).aliases) std::erase(requested.hosts, alias);
   // Slurm takes a failed node out of a `--no-kill` job.
-  const auto is_given = [&](const char* name) { return std::ranges::count(request.given_options, name) > 0; };
   const std::set<std::string> saved_hosts(saved.hosts.begin(), saved.hosts.end());
-  if (!requested.remote.slurm_job.empty() && !is_given("--hosts") && !is_given("--hostfile") &&
+  if (!requested.remote.slurm_job.empty() && !has_option(request, "--hosts") &&
+      !has_option(request, "--hostfile") &&
       std::ranges::all_of(requested.hosts,
                           [&](const std::string& host) { return saved_hosts.contains(host); }))
     requested.hosts = saved.hosts;
@@ -193,21 +197,25 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
                                    const StartRequest& request) {
   Status checked = check_same_options(session, plan, request);
   if (checked) checked = restore_missing_key(session, request);
-  if (checked && has_incompatible_roster(session)) {
-    LaunchRecord record = load_launch_record(session);
-    record.inherited_hosts = plan.hosts;
-    checked = save_launch_record(session, record);
-  }
+  const bool is_upgrade = has_incompatible_roster(session);
+  if (checked && is_upgrade) checked = save_inherited_hosts(session, plan.hosts);
   if (!checked) return forward_error(checked);
   // The plan lacks the mount of a front end that was started with `tgfsd`.
-  if (plan.mount_point.empty()) plan.mount_point = session.load_state(SavedState::kMountPoint).value_or("");
+  const std::string saved_mount_point = session.load_state(SavedState::kMountPoint).value_or("");
+  if (plan.mount_point.empty()) plan.mount_point = saved_mount_point;
   if (!request.plan.mount_point.empty()) plan.mount_point = request.plan.mount_point;
-  if (request.plan.has_launcher()) plan.remote = request.plan.remote;
+  if (request.plan.has_launcher()) {
+    const RemoteSettings saved = std::exchange(plan.remote, request.plan.remote);
+    if (plan.remote.ssh_command == "ssh" && !has_option(request, "--ssh-command"))
+      plan.remote.ssh_command = saved.ssh_command;
+    if (!is_upgrade && !has_option(request, "--remote-tgfs")) plan.remote.tgfs_path = saved.tgfs_path;
+  }
   Result<ExitStatus> status = reattach_daemons(session, plan, request);
   if (status) return status;
   kill_front_end(session);
   end_abandoned_front_end(get_session_tag(session));
-  std::ignore = remove_stale_mount(session);
+  if (remove_stale_mount(session))
+    std::ignore = session.save_state(SavedState::kMountPoint, saved_mount_point);
   return make_error(status.error().code,
                     "{}\nthe session in {} is kept; continue it with `tgfs up`, or end it with `tgfs down`",
                     status.error().message, session.get_path());

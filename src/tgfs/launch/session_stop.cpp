@@ -36,6 +36,16 @@ bool has_joined(const DaemonStatus& daemon) {
 
 HostList list_names(const Names& names) { return {names.begin(), names.end()}; }
 
+std::vector<DaemonIdentity> load_saved_daemons(const SessionDirectory& session) {
+  Roster roster;
+  if (!roster.restore_daemons(session.load_state(SavedState::kRoster).value_or(""))) return {};
+  std::vector<DaemonIdentity> daemons;
+  for (const RosterEntry& entry : roster.get_entries()) {
+    if (entry.has_joined()) daemons.push_back(entry.identity);
+  }
+  return daemons;
+}
+
 class SessionShutdown {
  public:
   SessionShutdown(const SessionDirectory& session, bool should_resume, bool is_new_session)
@@ -46,6 +56,8 @@ class SessionShutdown {
   }
 
   Result<StopOutcome> run() {
+    // The front end of an earlier release deletes the state that a further call would need.
+    if (has_incompatible_roster(session_)) std::ignore = save_inherited_hosts(session_, plan_.hosts);
     if (const Status status = shut_down_tree(); !status) return forward_error(status);
     // Without the record, as on a full disk, a further call starts again from the roster.
     if (has_plan_ || has_saved_roster(session_)) save_record();
@@ -116,8 +128,10 @@ class SessionShutdown {
   Status shut_down_with_new_front_end() {
     if (Status removed = remove_stale_mount(session_); !removed) return removed;
     if (plan_.kind == SessionKind::kSimulated) return {};
-    // The daemons of another release cannot join.
-    if (has_plan_ && has_incompatible_roster(session_)) {
+    // The daemons of another release cannot join. The attempt makes them resume their processes and exit,
+    // which is the only way to reach those that were started by hand.
+    const bool needs_attempt = plan_.kind == SessionKind::kFrontEndOnly && should_resume_;
+    if (has_plan_ && has_incompatible_roster(session_) && !needs_attempt) {
       return plan_.is_single_host() ? Status() : make_error(EPROTO, "another release of tgfs has started it");
     }
     const bool is_roster_lost = !has_saved_roster(session_);
@@ -140,11 +154,7 @@ class SessionShutdown {
   // front end can tell whether that roster is complete.
   void add_saved_daemons() {
     unconfirmed_nodes_ = {kUnknownNodes};
-    Roster roster;
-    if (!key_ || !roster.restore_daemons(session_.load_state(SavedState::kRoster).value_or(""))) return;
-    for (const RosterEntry& entry : roster.get_entries()) {
-      if (entry.has_joined()) unconfirmed_daemons_.push_back(entry.identity);
-    }
+    if (key_) unconfirmed_daemons_ = load_saved_daemons(session_);
   }
 
   // A removed node cannot confirm the shutdown, and may have stopped processes before it became silent.
@@ -158,7 +168,7 @@ class SessionShutdown {
   }
 
   void add_inherited_hosts() {
-    for (const std::string& host : load_launch_record(session_).inherited_hosts) {
+    for (const std::string& host : launch_record_.inherited_hosts) {
       if (!joined_daemons_.contains(host)) unconfirmed_nodes_.insert(host);
     }
   }
@@ -188,12 +198,15 @@ class SessionShutdown {
     if (plan_.kind == SessionKind::kSimulated) return;
     const std::string address = session_.load_state(SavedState::kAddress).value_or("");
     const std::string host = get_host_name();
+    // The session that has taken over the tag also has the record of a launched node server.
+    const bool has_lost_tag =
+        !launch_record_.session_tag.empty() && launch_record_.session_tag != launch_tag_;
     for (const DaemonIdentity& daemon : unconfirmed_daemons_) {
       if (daemon.host != host) continue;
       const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
       if (daemon.role == Role::kNode) {
         end_lock_holders(lock_id, {SIGKILL});
-        process::StopRecord::find_record(daemon.incarnation)
+        process::StopRecord::find_record(has_lost_tag ? 0 : daemon.incarnation)
             .value_or(process::StopRecord(format_server_id(address, daemon.name)))
             .discard(should_resume_);
       } else {
@@ -321,6 +334,7 @@ class SessionShutdown {
   const bool is_new_session_;
   const std::string tag_ = get_session_tag(session_);
   const std::string launch_tag_ = get_launch_tag(session_);
+  const LaunchRecord launch_record_ = load_launch_record(session_);
   const Result<SessionKey> key_ = load_key(session_.find_key_file());
   LaunchPlan plan_;
   bool has_plan_ = false;
@@ -365,6 +379,16 @@ Result<StopOutcome> undo_launch(const SessionDirectory& session) {
 Status hand_over_stop_record(const SessionDirectory& session) {
   const process::StopRecord previous(get_launch_tag(session));
   const process::StopRecord next(get_session_tag(session));
+  // A node server that was started by hand has its own record.
+  if (load_plan(session).value_or(LaunchPlan{}).kind == SessionKind::kLocal) {
+    for (const DaemonIdentity& daemon : load_saved_daemons(session)) {
+      const auto record = process::StopRecord::find_record(daemon.incarnation);
+      if (!record ||
+          record->get_path() == process::StopRecord(load_launch_record(session).session_tag).get_path())
+        continue;
+      if (Status adopted = next.adopt_record(*record); !adopted) return adopted;
+    }
+  }
   if (previous.get_path() == next.get_path()) return {};
   return next.adopt_record(previous);
 }
