@@ -6,7 +6,7 @@
 
 **Cause.** The node maps all members together, and starts only at its deadline.
 
-**Fix.** None. An earlier deadline would cost every plug-in read its slow members. The node would have to map the
-finished members early, and merge the others' state into theirs.
+**Fix.** A second before its deadline, the node maps the members that have finished, and later merges the others' state
+into theirs.
 
-**Test.** `tests/cases/deadlines/stuck_member_with_slow_plugin.sh`, an expected failure.
+**Test.** `tests/cases/deadlines/stuck_member_with_slow_plugin.sh` and `late_member_with_plugin.sh`.

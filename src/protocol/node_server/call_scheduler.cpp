@@ -57,6 +57,13 @@ void CallScheduler::expire_batch(const CallBatch& calls) {
   }
 }
 
+CallScheduler::Results CallScheduler::copy_results(const CallBatch& calls) const {
+  for (const auto& batch : batches_) {
+    if (batch->calls.get() == &calls) return batch->results;
+  }
+  return {calls.get_count(), make_not_started_error()};
+}
+
 void CallScheduler::enqueue_call(const std::shared_ptr<PendingBatch>& batch, size_t index, CallSteps steps) {
   const TimePoint now = environment_.get_time();
   const uint64_t key = batch->calls->get_ordering_key(index);

@@ -49,6 +49,8 @@ class CallScheduler {
                  std::function<void(Results)> on_done);
   // Moves the deadline of `calls` to the present.
   void expire_batch(const CallBatch& calls);
+  // Returns the results so far of `calls`, whose batch has not ended. A pending call has an error.
+  Results copy_results(const CallBatch& calls) const;
   void advance_time();
   TimePoint get_wakeup() const;
   bool is_idle() const { return queues_.empty(); }

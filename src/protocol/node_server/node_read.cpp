@@ -20,6 +20,8 @@ constexpr uint64_t kMaxEventLoopBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaxEventLoopFileBytes = uint64_t{256} << 10;
 // A larger content is shared by the members that have it.
 constexpr uint64_t kMaxSmallContentBytes = uint64_t{16} << 10;
+// The time limit of a plug-in's call.
+constexpr Duration kMaxMapTime = std::chrono::seconds(1);
 
 class NodeRead : public std::enable_shared_from_this<NodeRead> {
  public:
@@ -47,27 +49,87 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   }
 
   void read_all_members() {
+    TimePoint early_map_time = kNever;
+    if (filter_->may_block()) {
+      const Duration timeout = context_.deadline - resources_.environment.get_time();
+      early_map_time = context_.deadline - std::min(kMaxMapTime, timeout * 3 / 4);
+    }
     run_calls(
         {shared_from_this(), &calls_},
         [this](size_t index, const Error& cause) { undecided_causes_[index] = cause; },
         [this](CallScheduler::Results contents) {
           contents_ = std::move(contents);
           retry_refused_members(contents_.size());
-        });
+        },
+        early_map_time);
   }
 
  private:
+  // The state of the members that were mapped while others were pending.
+  struct EarlyState {
+    std::string state;
+    std::map<size_t, Bytes> contents;  // By member index, before the transforms.
+  };
+
   // `calls` shares the ownership of this object, so the callbacks need none, and take no allocation.
   void run_calls(const std::shared_ptr<MemberCalls>& calls,
                  std::function<void(size_t, const Error&)> on_undecided,
-                 std::function<void(CallScheduler::Results)> on_done) {
+                 std::function<void(CallScheduler::Results)> on_done, TimePoint early_map_time = kNever) {
     resources_.queries.run_batch({.node = context_.node,
                                   .operation_number = context_.number,
                                   .deadline = context_.deadline,
                                   .calls = calls,
                                   .suspended_reads = MemberCalls::get_suspended_reads(calls),
                                   .on_undecided = std::move(on_undecided),
-                                  .on_done = std::move(on_done)});
+                                  .on_done = std::move(on_done),
+                                  .early_result_time = early_map_time,
+                                  .on_early_results = [this](CallScheduler::Results contents) {
+                                    map_early_contents(std::move(contents));
+                                  }});
+  }
+
+  // A stuck member would otherwise leave a plug-in no time for the others. After a failure, `map_contents`
+  // maps them again.
+  void map_early_contents(CallScheduler::Results contents) {
+    if (std::ranges::none_of(contents, [](const Result<Bytes>& content) { return content.has_value(); }))
+      return;
+    is_early_map_running_ = true;
+    resources_.filter_jobs.run_job<EarlyState>(
+        filter_name_, context_.deadline,
+        [self = shared_from_this(), contents = std::move(contents)] {
+          return self->compute_early_state(contents);
+        },
+        [this, self = shared_from_this()](Result<EarlyState> state) {
+          is_early_map_running_ = false;
+          if (state) early_state_ = std::move(*state);
+          if (has_ended_) map_contents();
+        });
+  }
+
+  Result<EarlyState> compute_early_state(const CallScheduler::Results& inputs) const {
+    CallScheduler::Results contents = inputs;
+    transform_generated_contents(contents);
+    MemoryReservation request_memory(budget_);
+    reserve_copies(contents, request_memory);
+    std::vector<RetainedContent> retained;
+    auto state = filter_->map_transformed(context_.node, contents, retained);
+    if (!state) return forward_error(state);
+    EarlyState early{std::move(*state)};
+    for (size_t index = 0; index < contents.size(); ++index) {
+      if (contents[index]) early.contents[index] = *inputs[index];
+    }
+    return early;
+  }
+
+  // Invariant: each member is in one state. Those of the early one get an error, which a filter skips.
+  EarlyState take_early_state(CallScheduler::Results& contents) {
+    EarlyState early = std::exchange(early_state_, {});
+    for (const auto& [index, content] : early.contents) {
+      if (!contents[index] || contents[index]->view != content.view) return {};
+    }
+    for (const auto& [index, content] : early.contents)
+      contents[index] = make_error(EALREADY, "already mapped");
+    return early;
   }
 
   Result<Bytes> read_member(size_t index, SuspendedReads& reads, size_t call_index, Entry& file,
@@ -159,6 +221,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 
   void map_contents() {
     has_ended_ = true;
+    if (is_early_map_running_) return;
     {
       const std::lock_guard lock(mutex_);
       shared_contents_.clear();
@@ -188,6 +251,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     // A call that is still blocked keeps this object, so it gives up the contents now.
     CallScheduler::Results contents = std::exchange(contents_, {});
     NodeResult result;
+    const EarlyState early = take_early_state(contents);
     const auto memory = reserve_generated_contents(contents);
     if (!is_whole) transform_generated_contents(contents);
     // A plug-in's request holds a copy of the contents.
@@ -195,7 +259,12 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     if (filter_->may_block()) reserve_copies(contents, request_memory);
     auto state = is_whole ? filter_->map_members(context_.node, contents, result.retained)
                           : filter_->map_transformed(context_.node, contents, result.retained);
+    if (state && !early.state.empty()) {
+      state = state->empty() ? early.state
+                             : filter_->merge_states(std::array<std::string_view, 2>{early.state, *state});
+    }
     if (!state) return forward_error(state);
+    for (const auto& [index, content] : early.contents) contents[index] = content;
     result.state = std::move(*state);
     result.hold_reservation(memory);
     result.failures = collect_failures(context_.node, contents, /*is_write=*/false);
@@ -255,6 +324,8 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   std::map<uint32_t, Error> undecided_causes_;  // By member index.
   TransformChain chain_;
   CallScheduler::Results contents_;
+  EarlyState early_state_;
+  bool is_early_map_running_ = false;
   // An element is written by its member's call, and read only after that call has returned a content.
   absl::InlinedVector<uint8_t, 64> is_transformed_;
   uint64_t event_loop_byte_count_ = 0;

@@ -112,6 +112,8 @@ TimePoint QueryClient::finish_event() {
     } else {
       // Without results, the scheduler has its own timer for the deadline.
       if ((*position)->results) wakeup = std::min(wakeup, (*position)->batch.deadline);
+      if ((*position)->batch.early_result_time <= environment_.get_time()) report_early_results(**position);
+      wakeup = std::min(wakeup, (*position)->batch.early_result_time);
       ++position;
     }
   }
@@ -267,6 +269,16 @@ void QueryClient::set_answer(PendingBatch& pending, const Digest& key, const std
     // Otherwise a worker thread is using the member's context.
     if (!member.is_running) member.queries->set_answer(key, answer, failure);
   }
+}
+
+void QueryClient::report_early_results(PendingBatch& pending) {
+  pending.batch.early_result_time = kNever;
+  auto results = pending.results ? *pending.results : scheduler_.copy_results(*pending.batch.calls);
+  for (const auto& [index, member] : pending.members) {
+    if (member.content) results[index] = *member.content;
+    if (!member.is_finished) results[index] = tl::unexpected(make_answer_timeout_error());
+  }
+  pending.batch.on_early_results(std::move(results));
 }
 
 void QueryClient::finish_batch(PendingBatch& pending) {

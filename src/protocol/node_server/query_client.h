@@ -54,6 +54,9 @@ struct QueryingBatch {
   // Gets each content that depends on a failed lookup. Without it, the cause replaces such a content.
   std::function<void(size_t index, const Error& cause)> on_undecided;
   std::function<void(CallScheduler::Results)> on_done;
+  // If the batch is still running at this time, gets its results so far, with an error for each pending one.
+  TimePoint early_result_time = kNever;
+  std::function<void(CallScheduler::Results)> on_early_results;
 };
 
 class QueryClient {
@@ -116,6 +119,7 @@ class QueryClient {
   bool poll_searches(PendingBatch& pending);
   static void set_answer(PendingBatch& pending, const Digest& key, const std::optional<Bytes>& answer,
                          const std::optional<Error>& failure);
+  void report_early_results(PendingBatch& pending);
   void finish_batch(PendingBatch& pending);
   void raise_generation(uint64_t generation);
   void clear_answers();

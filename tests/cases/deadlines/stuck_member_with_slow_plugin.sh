@@ -1,7 +1,6 @@
 #!/bin/bash
 # A plug-in needs 0.5 s of its 1 s for a node's ranks. One stuck rank costs only itself: the node's other ranks are
 # `ok`. With trigger=0 the plug-in needs no time.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 compile_plugin analyze "usleep($((trigger ? 16000 : 0)))" ''
