@@ -6,7 +6,7 @@
 
 **Cause:** Only the end of the socket releases them.
 
-**Fix.** Each second, the front end checks whether the process that last used a connection has exited, and then releases
+**Fix.** Each second, the front end checks whether the processes that made and last used a connection have exited, and then releases
 its files and groups. The connection stays, so a client that becomes a daemon can go on. `tgfs stacks --stop` opts out,
 because its cleanup process needs the group for `release`.
 

@@ -31,7 +31,8 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
 ClientConnection::~ClientConnection() { release_resources(); }
 
 void ClientConnection::check_client() {
-  if ((!files_.empty() || !temporary_groups_.empty()) && has_process_exited(stream_.get_sender_pid()))
+  if ((!files_.empty() || !temporary_groups_.empty()) &&
+      std::ranges::all_of(std::array{client_pid_, opener_pid_, stream_.get_sender_pid()}, has_process_exited))
     release_resources();
   client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
 }
@@ -129,6 +130,7 @@ void ClientConnection::handle_request(const protocol::ListRequest& request) {
 
 void ClientConnection::handle_request(const protocol::OpenRequest& request) {
   const bool is_read_only = (request.flags & O_ACCMODE) == O_RDONLY;
+  opener_pid_ = stream_.get_sender_pid();
   const size_t file_count = files_.size() - (is_read_only ? 0 : read_only_file_ids_.size());
   const auto add_file = [this, is_read_only](OpenFilePointer file) {
     files_.emplace(++last_file_id_, std::move(file));

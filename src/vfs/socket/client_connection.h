@@ -62,6 +62,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   ServerContext& context_;
   pid_t client_pid_;
+  pid_t opener_pid_ =
+      client_pid_;  // Of the latest file. A client may become a daemon after it has connected.
   FrameStream stream_;
   std::map<client_protocol::FileId, OpenFilePointer> files_;
   std::set<client_protocol::FileId>
