@@ -41,7 +41,7 @@ build-tests: configure-tests
 # Runs the unit tests and the end-to-end tests.
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
-	$(PYTHON) -m pytest --numprocesses=logical --maxprocesses=12 -m "not exclusive" $(PYTEST_OPTIONS)
+	$(PYTHON) -m pytest --numprocesses=$(shell nproc) --maxprocesses=12 -m "not exclusive" $(PYTEST_OPTIONS)
 	$(PYTHON) -m pytest -m exclusive tests/cases
 
 # Runs the unit tests and some end-to-end tests under ASan with UBSan, and under TSan. See docs/testing.md.
