@@ -148,17 +148,20 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
   std::unique_lock lock(mutex_);
   const auto stop = find_stop(process);
   if (stop == stops_.end()) {
+    const auto will_be_retried = [&] { return !status && status.error().code == EMFILE; };
+    if (will_be_retried()) return status;
     LeaseSet& leases = external_leases_[process.get_key()].leases;
     if (!expiry) leases.release_lease(owner, open_owners);
     const bool has_expired = expiry && !leases.renew_lease(owner, open_owners, *expiry);
     lock.unlock();
     status = status.and_then(check_stopped);  // Detects a lease that expired after the first check.
+    if (!expiry && will_be_retried()) return {};
     return status && has_expired ? make_expired_lease_error() : status;
   }
   if (stop->second.is_permanent && owner == kNoLeaseOwner) return {};
   LeaseSet& leases = stop->second.leases;
   if (expiry && !(leases.renew_lease(owner, open_owners, *expiry) &&
-                  stop->second.hold->set_expiry(leases.get_expiry())))
+                  (stop->second.is_permanent || stop->second.hold->set_expiry(leases.get_expiry()))))
     return make_expired_lease_error();
   if (!expiry) leases.release_lease(owner, open_owners);
   if (stop->second.is_permanent) return {};

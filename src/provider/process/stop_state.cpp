@@ -252,16 +252,19 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
 }
 
 void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop) {
+  bool was_woken = false;
+  bool is_woken = false;
   get_records().update_record(thread_id, [&](ThreadRecord& record) {
     if (!is_group_stop) record.running_time = record.update_time;
-    const bool was_woken = record.traced_state != 'R';
+    was_woken = record.traced_state != 'R';
     record.traced_state = record.resting_state = is_group_stop ? 'T' : record.seized_state;
-    if (was_woken || record.traced_state != 'R')
-      process.set_wakeup_mark(thread_id, record.traced_state != 'R');
+    is_woken = record.traced_state != 'R';
     if (record.traced_state == 'S') ++record.interrupted_sleep_count;
     record.stop_number = record.seizure_number;
     record.update_time = Clock::now();
   });
+  // Without a lock, because SIGKILL ends a tracer mostly at the return of a system call.
+  if (was_woken || is_woken) process.set_wakeup_mark(thread_id, is_woken);
 }
 
 uint64_t count_interrupted_sleeps(pid_t thread_id) {
@@ -295,7 +298,7 @@ Result<StopState> read_stop_state(const Process& process) {
   if (states.find_first_not_of('T') == std::string::npos) return StopState::kStopped;
   if (states.find_first_not_of("Tt") == std::string::npos) return StopState::kDebugged;
   return states.find('T') != std::string::npos || has_pending_signal(process, SIGSTOP) ||
-                 (states.ends_with('R') && has_stopped_thread(process))
+                 has_stopped_thread(process)
              ? StopState::kStopping
              : StopState::kRunning;
 }
