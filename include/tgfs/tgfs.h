@@ -7,7 +7,7 @@
  * debugger has stopped the front end for a second, the call fails with ETIMEDOUT at that time, and the
  * session stays usable. If the front end is silent for another reason, or the request exceeds the socket's
  * buffer, the call fails two seconds later and the connection is closed. The outcome of such a write is
- * unknown.
+ * unknown, and its file then fails with ENOTCONN.
  *
  * Threads may share a session, whose calls then run one at a time, in order. A call that waits for the others
  * for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its `timeout` starts when its

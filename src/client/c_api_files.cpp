@@ -11,9 +11,16 @@ static_assert(TGFS_O_READ_AT_OPEN == tgfs::kReadAtOpenFlag);
 
 namespace {
 
+// The front end may have the report of the canceled write, of an earlier one, or none.
+tl::unexpected<tgfs::Error> make_canceled_write_error() {
+  return tgfs::make_error(ENOTCONN,
+                          "a write of this file has timed out without a report; open the file again");
+}
+
 // Returns the number of bytes received.
 Result<size_t> read_range(tgfs_file& file, uint64_t offset, uint64_t size,
                           const tgfs::Connection::PayloadAllocator& allocate) {
+  if (file.has_canceled_write) return make_canceled_write_error();
   size_t received_size = 0;
   // A write that has taken effect must not lose its report.
   const auto reply = file.connection->send_request(
@@ -71,6 +78,7 @@ const char* tgfs_read_all(tgfs_file* file, size_t* size) {
 
 ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset) {
   return run_api_call<ssize_t>(-1, {file, size > 0 ? data : ""}, [&]() -> Result<ssize_t> {
+    if (file->has_canceled_write) return make_canceled_write_error();
     const std::string_view bytes(static_cast<const char*>(data), size);
     if (file->is_select_file) file->timeout = std::max(file->timeout, tgfs::get_reply_timeout(bytes));
     // A long write to a single file takes several operations.
@@ -80,7 +88,8 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
     file->has_unsent_write = !reply;
     file->has_written = true;
     file->has_deferred_work = file->is_select_file && bytes.find('\n') == std::string_view::npos;
-    if (!reply && (file->connection->is_closed() || file->connection->has_canceled_request()) &&
+    file->has_canceled_write = !reply && file->connection->is_cancellation(reply.error());
+    if (!reply && (file->connection->is_closed() || file->has_canceled_write) &&
         (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
       file->is_complete = false;
       return tgfs::make_error(reply.error().code, "{}; the outcome of the write is unknown for every member",

@@ -11,6 +11,7 @@ namespace {
 
 constexpr auto kStatePollInterval = std::chrono::milliseconds(50);
 constexpr int kMinStoppedPollCount = 20;  // A pause of under a second is no failure.
+constexpr Duration kRemovalTimeout = std::chrono::seconds(5) + kReplyMargin;
 
 tl::unexpected<Error> make_stopped_error(pid_t pid) {
   return make_error(ETIMEDOUT, "the front end (PID {}) is stopped, and did not answer before the deadline",
@@ -47,6 +48,11 @@ Result<Connection::Turn> Connection::take_turn(TimePoint deadline) {
   }
   lock.unlock();
   return Turn(this, [this](void* /*connection*/) {
+    while (!deferred_removals_.empty() && !has_canceled_request_) {
+      std::ignore = run_request(client_protocol::RemoveDirectoryRequest{deferred_removals_.front()},
+                                kRemovalTimeout, /*part_count=*/1, {});
+      deferred_removals_.pop_front();
+    }
     std::unique_lock end_lock(mutex_);
     for (; !deferred_closes_.empty() && !has_canceled_request_; deferred_closes_.pop_front()) {
       const auto& [request, timeout] = deferred_closes_.front();
@@ -107,7 +113,14 @@ Result<std::string> Connection::run_request(const client_protocol::Request& requ
   const auto* close_request = std::get_if<client_protocol::CloseRequest>(&request);
   if (close_request != nullptr && has_canceled_request_)
     queue_close({.file = close_request->file, .should_finish = false}, timeout);
+  const auto* removal = std::get_if<client_protocol::RemoveDirectoryRequest>(&request);
+  if (removal != nullptr && has_canceled_request_ && removal->path.starts_with("groups/temporary-"))
+    deferred_removals_.emplace_back(removal->path);
   return body;
+}
+
+bool Connection::is_cancellation(const Error& error) const {
+  return error == make_stopped_error(front_end_pid_).value();
 }
 
 Status Connection::discard_canceled_reply(Duration timeout) {

@@ -67,7 +67,7 @@ class Connection {
   Status wait_until_closed(Duration timeout);
   void close();
   bool is_closed() const { return is_closed_; }
-  bool has_canceled_request() const { return has_canceled_request_; }
+  bool is_cancellation(const Error& error) const;
 
  private:
   // Its owner has the exclusive use of the socket.
@@ -92,6 +92,7 @@ class Connection {
   std::mutex mutex_;                          // Guards `turns_` and `deferred_closes_`.
   std::list<std::condition_variable> turns_;  // The first is that of the running call.
   std::list<std::pair<client_protocol::CloseRequest, Duration>> deferred_closes_;  // Each with its timeout.
+  std::list<std::string> deferred_removals_;  // Of temporary groups, whose removal was canceled.
   FileDescriptor socket_;
   std::atomic<bool> is_closed_ = false;
   bool can_cancel_ = false;

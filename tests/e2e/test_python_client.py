@@ -125,13 +125,13 @@ def test_write_that_timed_out_at_a_paused_front_end_never_runs(cluster, client):
 
 
 def test_session_outlasts_timeouts_at_a_paused_front_end(cluster, client):
-    control = client.open("jobs/sim/@all/ctl", os.O_RDWR, timeout="1s")
+    controls = [client.open("jobs/sim/@all/ctl", os.O_RDWR, timeout="1s") for _ in range(2)]
     stacks = client.open("jobs/sim/@all/stack", timeout="30s")
     cluster.pause_daemons(*cluster.get_daemons("front_end"))
-    for _ in range(2):
+    for control in controls:
         with pytest.raises(TimeoutError, match=r"is stopped.*unknown"):
             control.write("step")
-    control.close()
+        control.close()
     cluster.resume_daemons()
     check_stacks(stacks.read(), cluster.model)
 
