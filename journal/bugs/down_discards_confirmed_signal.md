@@ -6,6 +6,7 @@
 
 **Cause.** It sent SIGCONT for the stop that the signal might cause.
 
-**Fix.** It sends none to a running process whose handled signal is pending.
+**Fix.** None. Omitting the SIGCONT was undone, because [a handler can then stop the rank after the
+session](pending_stop_signal_stops_rank_after_down.md).
 
 **Test.** `tests/cases/leases/down_discards_confirmed_signal.sh`.

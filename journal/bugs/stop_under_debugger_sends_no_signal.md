@@ -6,7 +6,7 @@
 
 **Cause.** Since [an earlier fix](stop_under_debugger_outlasts_all_holders.md), it joined any stop that preceded the debugger.
 
-**Fix.** It joins only another session's stop, and then says so. A session that joins later takes the pending signal for a
-holder's.
+**Fix.** Only the message is corrected. Sending the signal unless another session holds the stop was undone: it stayed pending
+after the detach, and [left the rank stopped](repeated_stop_under_debugger_outlasts_holders.md).
 
 **Test.** `tests/cases/leases/stop_under_debugger_sends_no_signal.sh`.

@@ -213,7 +213,7 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
   remove_members_of_ambiguous_ranks(path, *membership);
   record_ambiguous_ranks(path, *membership, targets.missing_nodes);
   remove_ranks_claimed_by(targets.missing_nodes, path, *membership);
-  remove_ambiguous_implied_ranks(targets.missing_nodes, *membership);
+  remove_ambiguous_implied_ranks(roster, targets.missing_nodes, *membership);
   apply_earlier_job_sizes(!targets.missing_nodes.empty());
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
@@ -401,8 +401,9 @@ void MembershipBuilder::remove_ranks_claimed_by(const RangeSet& missing_nodes, c
   membership = select_indexes(membership, RangeSet::from_range(0, names.size()) - ambiguous);
 }
 
-void MembershipBuilder::remove_ambiguous_implied_ranks(const RangeSet& missing_nodes,
+void MembershipBuilder::remove_ambiguous_implied_ranks(const Roster& roster, const RangeSet& missing_nodes,
                                                        Membership& membership) {
+  if (implied_ranks_.empty()) return;
   const MemberTable& table = membership.table;
   RankClaims claims;
   for (const auto& [node, ranks] : implied_ranks_) {
@@ -413,7 +414,8 @@ void MembershipBuilder::remove_ambiguous_implied_ranks(const RangeSet& missing_n
         claims.add_claim(rank->second, node, RangeSet::from_range(index, index + 1));
     }
   }
-  const RankConflict conflict = claims.find_conflict(history_, missing_nodes);
+  const RankConflict conflict =
+      claims.find_conflict(history_, roster.get_nodes() - missing_nodes, missing_nodes);
   if (conflict.indexes.empty()) return;
   undecided_[conflict.cause] = {table.names.select_runs(conflict.indexes), conflict.nodes};
   membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - conflict.indexes);

@@ -77,7 +77,8 @@ class MembershipBuilder {
   // Moves each rank whose other claimant was on one of `missing_nodes` from `membership` to `undecided_`.
   void remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path, Membership& membership);
   // As `remove_ambiguous_ranks`, for the members in `implied_ranks_`.
-  void remove_ambiguous_implied_ranks(const RangeSet& missing_nodes, Membership& membership);
+  void remove_ambiguous_implied_ranks(const Roster& roster, const RangeSet& missing_nodes,
+                                      Membership& membership);
   void apply_earlier_job_sizes(bool has_missing_nodes);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
   void explain_missing_members(const Path& path, const std::vector<NameRun>& missing, const Roster& roster,

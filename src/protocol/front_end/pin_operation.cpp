@@ -71,6 +71,30 @@ Status add_pin_records(std::string_view state, const Membership& membership, Pin
   });
 }
 
+// A node with several claimants fails its lookup, and claims no rank. That makes the rank ambiguous in the
+// same directory of each other node.
+void add_local_conflicts(const Accounting& accounting, const Roster& roster, const RangeSet& claimed_indexes,
+                         RankConflict& conflict) {
+  const MemberTable& table = accounting.get_membership().table;
+  const auto get_unqualified_name = [&](uint64_t index) {
+    const std::string prefix = roster.get_entries()[table.get_node(index)].identity.name + '/';
+    const std::string name = table.names.get_name(index);
+    return name.substr(name.starts_with(prefix) ? prefix.size() : 0);
+  };
+  std::set<std::string> ambiguous_names;
+  for (const ErrorRecord& record : accounting.get_errors()) {
+    if (record.error.code != ENOTUNIQ || record.members.empty()) continue;
+    table.names.find_indexes(NameSet::parse(record.members).value()).for_each([&](uint64_t index) {
+      ambiguous_names.insert(get_unqualified_name(index));
+    });
+  }
+  claimed_indexes.for_each([&](uint64_t index) {
+    if (!ambiguous_names.contains(get_unqualified_name(index))) return;
+    conflict.indexes.insert(index);
+    conflict.nodes.insert(table.get_node(index));
+  });
+}
+
 Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& roster,
                                const Coverage& coverage, const RankClaims& claims, PinnedFiles files) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
@@ -86,10 +110,12 @@ Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& ro
                       fmt::join(parameters.operation.files.relative_path, "/"));
   }
   const RangeSet late_nodes = parameters.membership->nodes - coverage.covered;
-  const RankConflict conflict =
-      parameters.job_history != nullptr
-          ? claims.find_conflict(*parameters.job_history, late_nodes | roster.get_failed_daemons())
-          : RankConflict();
+  RankConflict conflict;
+  if (parameters.job_history != nullptr) {
+    conflict = claims.find_conflict(*parameters.job_history, coverage.covered,
+                                    late_nodes | roster.get_failed_daemons());
+    add_local_conflicts(accounting, roster, claims.collect_indexes(), conflict);
+  }
   files.membership = select_pinned_files(parameters.membership, late_nodes, conflict, roster);
   if (files.membership->nodes.empty())
     return make_no_match_error("no member has the file", files.membership->undecided);

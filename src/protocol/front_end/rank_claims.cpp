@@ -8,12 +8,21 @@ void RankClaims::add_claim(const QualifiedRank& rank, NodeId node, const RangeSe
   claims.nodes.insert(node);
 }
 
-RankConflict RankClaims::find_conflict(JobHistory& history, const RangeSet& missing_nodes) const {
+RangeSet RankClaims::collect_indexes() const {
+  RangeSet indexes;
+  for (const auto& [qualified_rank, claims] : claims_) indexes |= claims.indexes;
+  return indexes;
+}
+
+RankConflict RankClaims::find_conflict(JobHistory& history, const RangeSet& answering_nodes,
+                                       const RangeSet& missing_nodes) const {
   RankConflict conflict;
   for (const auto& [qualified_rank, claims] : claims_) {
     RangeSet nodes = claims.nodes;
     if (nodes.size() > 1) history.add_ambiguous_rank(qualified_rank.job_name, qualified_rank.rank, nodes);
-    const JobObservations* job = history.find_job(qualified_rank.job_name);
+    JobObservations* job = history.find_job(qualified_rank.job_name);
+    if (job != nullptr && nodes.size() == 1 && answering_nodes.includes(job->claiming_nodes))
+      job->ambiguous_ranks -= RangeSet::from_range(qualified_rank.rank, uint64_t{qualified_rank.rank} + 1);
     if (job != nullptr && job->ambiguous_ranks.contains(qualified_rank.rank))
       nodes |= job->claiming_nodes & missing_nodes;
     if (nodes.size() == 1) continue;

@@ -17,8 +17,11 @@ class RankClaims {
   // `indexes` are those of the members of `node` that belong to `rank`. They are empty if `where` has
   // rejected the match.
   void add_claim(const QualifiedRank& rank, NodeId node, const RangeSet& indexes);
-  // Also counts the earlier claims of `missing_nodes` in `history`, and adds the new conflicts to it.
-  RankConflict find_conflict(JobHistory& history, const RangeSet& missing_nodes) const;
+  // Also counts the earlier claims of `missing_nodes` in `history`, and updates it.
+  RankConflict find_conflict(JobHistory& history, const RangeSet& answering_nodes,
+                             const RangeSet& missing_nodes) const;
+  // Returns those of all claims.
+  RangeSet collect_indexes() const;
 
  private:
   struct Claims {

@@ -191,8 +191,8 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   const bool is_debugged_lease = state == StopState::kDebugged && lease_expiry != kNever;
   // A stop that preceded the debugger outlasts it. A second signal would stay pending, and the other holders
   // would take it for another program's.
-  const bool joins_debugged_stop = state == StopState::kDebugged && signal_number == SIGSTOP &&
-                                   is_in_group_stop(*process) && is_held_by_other_session(*process);
+  const bool joins_debugged_stop =
+      state == StopState::kDebugged && signal_number == SIGSTOP && is_in_group_stop(*process);
   if (state && (!needs_signal(*state) || is_debugged_lease || joins_debugged_stop)) {
     const Result<bool> is_extended = extend_stop(process, owner, lease_expiry, *state, !needs_signal(*state));
     if (!is_extended) return forward_error(is_extended);
@@ -200,9 +200,8 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
     if (*is_extended && (*state == StopState::kStopped || joins_debugged_stop)) {
       Status status = wait_until_stopped(*process, std::move(state_lock), lease_expiry);
       if (status || status.error().code != EINPROGRESS || !joins_debugged_stop) return status;
-      return make_error(
-          EINPROGRESS,
-          "the process is in another session's stop, but its debugger can run it until the detach");
+      return make_error(EINPROGRESS,
+                        "the process is in an earlier stop, but its debugger can run it until the detach");
     }
     if (!*is_extended) state = read_stop_state(*process);  // A lease may have expired after the first check.
   }
@@ -225,13 +224,6 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
     if (state == StopState::kDebugged && lease_expiry != kNever) return Status();
     return wait_until_stopped(*process, std::move(state_lock), lease_expiry);
   });
-}
-
-bool ProcessController::is_held_by_other_session(const Process& process) {
-  const std::lock_guard lock(mutex_);
-  const auto stop = find_stop(process);
-  return (stop != stops_.end() ? stop->second.hold->has_other_holder() : StopHold::has_holder(process)) ||
-         (stop_record_ && stop_record_->is_in_other_record(process.get_key(), StopRecord::kMaxListingAge));
 }
 
 Status ProcessController::wait_until_stopped(const Process& process, FileDescriptor state_lock,
@@ -366,12 +358,7 @@ Status ProcessController::send_stop_signal(const ProcessPointer& process, int si
   if (signal_number != SIGSTOP) {
     stop->second.signal_number = signal_number;
     const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
-    if ((thread.caught_signals & get_signal_bit(signal_number)) != 0) {
-      signaled_processes_[process->get_key()] = process;
-      if (stop_record_)
-        std::ignore =
-            stop_record_->save_key(process->get_key() | StopRecord::kSignaledFlag, /*is_stopped=*/true);
-    }
+    if ((thread.caught_signals & get_signal_bit(signal_number)) != 0) add_signaled_process(process);
     stop->second.handler_deadline = Clock::now() + kHandlerTimeout;
   }
   start_observation();
@@ -440,6 +427,10 @@ void ProcessController::update_expiry(Stop& stop) {
 Status ProcessController::send_other_signal(const Process& process, int signal_number) {
   std::unique_lock lock(mutex_);
   Status status = send_and_log_signal(process, signal_number, "on request");
+  // The process may unblock the signal after its lease.
+  if (status && is_stop_signal(signal_number) && stops_.contains(process.get_key()) &&
+      is_blocked_in_all_threads(process, signal_number))
+    add_signaled_process(process.shared_from_this());
   if (!status || (signal_number != SIGCONT && signal_number != SIGKILL)) return status;
   remove_signaled_process(process.get_key());
   external_leases_.erase(process.get_key());
@@ -456,6 +447,12 @@ void ProcessController::remove_from_other_records(const Process& process) {
     std::ignore = record->save_key(process.get_key(), /*is_stopped=*/false);
   lock.unlock();
   if (record) record->remove_from_other_records(process.get_key());
+}
+
+void ProcessController::add_signaled_process(const ProcessPointer& process) {
+  signaled_processes_[process->get_key()] = process;
+  if (stop_record_)
+    std::ignore = stop_record_->save_key(process->get_key() | StopRecord::kSignaledFlag, /*is_stopped=*/true);
 }
 
 void ProcessController::remove_signaled_process(uint64_t key) {
@@ -520,12 +517,7 @@ void ProcessController::resume_process(Stops::iterator stop, std::string_view ca
   // The hold of a crashed node server has ended, but not its `stop`.
   const bool is_held = stop_record_ && stop->second.hold->has_seen_permanent_holder() &&
                        stop_record_->is_in_other_record(stop->first);
-  // SIGCONT would discard a signal whose handler has yet to run.
-  const Process& process = stop->second.hold->get_process();
-  const bool awaits_handler = stop->second.signal_number != 0 && signaled_processes_.contains(stop->first) &&
-                              has_pending_signal(process, stop->second.signal_number) &&
-                              read_stop_state(process) == StopState::kRunning;
-  if (!is_held && !awaits_handler && !was_resumed(stop->second) && stop->second.hold->end_hold())
+  if (!is_held && !was_resumed(stop->second) && stop->second.hold->end_hold())
     log_event("resumed PID {} {}", extract_pid(stop->first), cause);
   remove_stop(stop);
 }

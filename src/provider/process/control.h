@@ -87,7 +87,6 @@ class ProcessController {
   // `accepts_external_stop`, adds a lease to `external_leases_`.
   Result<bool> extend_stop(const ProcessPointer& process, LeaseOwner owner, TimePoint expiry, StopState state,
                            bool accepts_external_stop);
-  bool is_held_by_other_session(const Process& process);
   // Also from the entries that an earlier node server has left in `stop_record_`.
   void remove_from_other_records(const Process& process);
   // Also calls observe_stop.
@@ -98,6 +97,7 @@ class ProcessController {
   Status add_holder(Stop& stop, LeaseOwner owner, TimePoint expiry);
   // Adds a `stop` for each of `signaled_processes_` that has stopped itself.
   void adopt_late_stops();
+  void add_signaled_process(const ProcessPointer& process);
   void remove_signaled_process(uint64_t key);
   void discard_empty_record();
   // Stops the process for its leases once its debugger has detached. Returns whether that is still attached.

@@ -206,7 +206,8 @@ bool has_stopped_itself(const Process& process) {
   return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
     const auto [call, registers] = read_blocked_context(process, thread_id).value_or(BlockedContext());
     const uint64_t argument = registers[arch::kArgumentRegisters[call == SYS_tgkill ? 2 : 1]].value_or(0);
-    return std::ranges::count(kSignalCalls, call) > 0 && is_stop_signal(static_cast<int>(argument));
+    return call == SYS_rt_sigprocmask ||
+           (std::ranges::count(kSignalCalls, call) > 0 && is_stop_signal(static_cast<int>(argument)));
   });
 }
 

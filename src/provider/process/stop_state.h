@@ -10,7 +10,8 @@
 namespace tgfs::process {
 
 bool is_stop_signal(int number);
-// Whether the process is stopped, with a thread at the return of a call that has sent a stop signal.
+// Whether the process is stopped, with a thread at the return of a call that has sent or may have unblocked a
+// stop signal.
 bool has_stopped_itself(const Process& process);
 // Whether a group stop has begun. A thread joins it only after its system call.
 bool has_stopped_thread(const Process& process);
