@@ -9,5 +9,6 @@ write to the same file.
 
 **Fix:** The front end sends the whole call, as in short_count_of_large_group_write.md, and the node joins the parts of an
 append of up to 16 MiB. Cost: each append on the mount now reads `/proc/PID/syscall`, as other writes did.
+large_append_to_slow_storage_fails.md has the limit for short timeouts.
 
 **Test:** `tests/cases/file_writes/appends_above_one_mebibyte_interleave.sh`

@@ -37,6 +37,7 @@ struct Report {
   std::optional<Error> member_error;  // The first member's error, if any member is not `ok`.
   ChunkedContent content;
   Undecided undecided;  // By the open.
+  bool has_ok_member = true;
 
   bool is_complete() const { return !member_error && undecided.empty(); }
 };

@@ -89,7 +89,8 @@ std::string render_header(uint64_t operation, const Accounting& accounting, Form
 Report make_report(uint64_t operation, const Accounting& accounting, ChunkedContent content) {
   Report report{.operation = operation,
                 .content = std::move(content),
-                .undecided = accounting.get_membership().undecided};
+                .undecided = accounting.get_membership().undecided,
+                .has_ok_member = !accounting.get_members(Outcome::kOk).empty()};
   if (!accounting.get_errors().empty()) report.member_error = accounting.get_errors().front().error;
   return report;
 }

@@ -91,6 +91,7 @@ Status FileWriter::collect_part(const WriteRequest& request) {
   buffer_->data += request.data;
   if (request.remaining_size > 0) return {};
   Status status = write_in_place(request, buffer_->data, offset);
+  has_call_effect_ |= status.has_value();
   buffer_.reset();
   return status;
 }

@@ -16,6 +16,7 @@ struct SystemCall {
   int64_t number = -1;  // Unknown without the right to trace the caller.
   std::array<uint64_t, 6> arguments{};
 
+  bool operator==(const SystemCall&) const = default;
   // Whether this is a `write` or `pwrite` of `size` bytes. Does not block.
   bool is_write_of_size(uint64_t size) const;
 };

@@ -9,6 +9,7 @@ namespace {
 
 // Long enough for `ls -l`, which calls stat on the entries of each batch before it reads the next.
 constexpr double kListedAttributesTimeoutSeconds = 1.0;
+constexpr Duration kListedTimeTimeout = std::chrono::seconds(2);  // Outlasts the kernel's cache.
 
 struct ListRequest {
   fuse_req_t request;
@@ -17,6 +18,20 @@ struct ListRequest {
   size_t offset;
   bool has_attributes;  // READDIRPLUS.
 };
+
+void cache_listed_attributes(MountState& state, fuse_entry_param& entry) {
+  const InodePointer inode = state.inodes.get_inode(entry.ino);
+  // A listing lacks the times of a real directory. A stat of an export itself could wait for a hung file
+  // system.
+  const std::string& path = inode->path;
+  if (path.starts_with("/nodes/") && path.find("/@") == std::string::npos &&
+      !state.file_system.predict_attributes(path))
+    return;
+  if (inode->open_count == 0) inode->listed_time = std::time(nullptr);
+  inode->listed_time_expiry = Clock::now() + kListedTimeTimeout;
+  entry.attr = make_stat(*inode);
+  entry.attr_timeout = kListedAttributesTimeoutSeconds;
+}
 
 // Appends the entry if it fits into `buffer`, and returns its size in either case.
 size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t next_offset,
@@ -36,8 +51,7 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   // A file is left to its own lookup, which gives it a new inode and its size.
   if (is_directory(status) && entry.name != "." && entry.name != "..") {
     parameters = add_entry(state, list.directory, std::move(path), status);
-    // A listing lacks the times of a real directory.
-    if (!list.directory->status.version) parameters.attr_timeout = kListedAttributesTimeoutSeconds;
+    cache_listed_attributes(state, parameters);
   }
   return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
 }
@@ -76,6 +90,7 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) != 0) return;
     state.directories[opened.fh] = {add_partial_entry(std::move(listing)), inode, thread};
+    inode->expire_listed_time();
     ++inode->open_count;
   };
   state.file_system.list_directory(

@@ -186,8 +186,12 @@ void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_
                        if ((written.flags & O_APPEND) != 0 &&
                            written.write_position.find_distance_from_end(position) == uint64_t{0})
                          written.write_position.record_append(position, call_size);
+                       // The file position lags until the last part, and stays so if a signal kills the
+                       // caller first.
                        if (moves_position)
-                         written.write_position.record_write(position + call_size, start + call_size);
+                         written.write_position.record_write(position + size, start + call_size);
+                       written.split_write.write_end =
+                           moves_position ? std::optional(start + call_size) : std::nullopt;
                        fuse_reply_write(request, size);
                        return;
                      }
@@ -232,6 +236,8 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   if (is_append && (handle.file->has_group_size() || handle.inode->status.size))
     handle.write_position.record_append_end(position + size);
   if (const uint64_t written_size = take_written_size(request, info->fh, position, size)) {
+    if (const auto end = handle.split_write.write_end)
+      handle.write_position.record_write(position + written_size, *end);
     fuse_reply_write(request, written_size);
     return;
   }
@@ -327,9 +333,11 @@ void use_writable_file(fuse_req_t request, const InodePointer& inode,
     if (handle.inode == inode && is_opened_for_writing(handle.flags))
       return on_file(OpenFilePointer(handle.file));
   }
-  state.file_system.open_file(inode->path, O_WRONLY,
-                              make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file),
-                              {.pid = fuse_req_ctx(request)->pid});
+  state.file_system.open_file(
+      inode->path, O_WRONLY,
+      check_reopen(state, inode, O_WRONLY, {},
+                   make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file)),
+      {.pid = fuse_req_ctx(request)->pid});
 }
 
 Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& inode,

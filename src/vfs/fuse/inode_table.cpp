@@ -136,6 +136,7 @@ struct stat make_stat(const Inode& inode) {
     result.st_ino = is_directory(inode.status) ? get_serial_number(find_first_alias(inode, *version).path)
                                                : result.st_ino ^ version->inode_number;
   }
+  if (inode.listed_time) result.st_atim = result.st_mtim = result.st_ctim = {*inode.listed_time, 0};
   return result;
 }
 

@@ -35,7 +35,14 @@ struct Inode {
   uint32_t open_count = 0;
   bool has_nominal_size = false;  // A real file that reported size 0 has kGeneratedInodeSize in the kernel.
   Retention retention = Retention::kTransient;
+  // A listing gives a directory the current time, which the kernel caches. tar compares the times at its open
+  // and close, so that time stays until `listed_time_expiry`, and then until the directory is closed.
+  std::optional<time_t> listed_time;
+  TimePoint listed_time_expiry;
 
+  void expire_listed_time() {
+    if (open_count == 0 && Clock::now() > listed_time_expiry) listed_time.reset();
+  }
   std::string get_child_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
 };
 

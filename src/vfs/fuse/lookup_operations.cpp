@@ -144,6 +144,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
         if (status.attributes.type != inode->status.attributes.type)
           return reply_status(request, make_error(ESTALE, ""));
         inode->status = status;
+        inode->expire_listed_time();
         record_found_group(request, *inode);
         is_seek && inode->has_nominal_size ? reply_seek_attributes(request, *inode, status.size.value_or(0))
                                            : reply_attributes(request, *inode);

@@ -49,7 +49,7 @@ OpenFilePointer find_latest_reader(const MountState& state, const InodePointer& 
 
 Callback<OpenFilePointer> check_reopen(MountState& state, const InodePointer& inode, int flags,
                                        Duration lookup_duration, Callback<OpenFilePointer> on_done) {
-  if (!inode || inode->open_count == 0) return on_done;
+  if (!inode || inode->open_count == 0 || is_directory(inode->status)) return on_done;
   const OpenFilePointer reader = is_opened_for_writing(flags) ? nullptr : find_latest_reader(state, inode);
   const OpenFilePointer pinned_file = reader ? reader : state.files.at(find_latest_handle(state, inode)).file;
   if (!pinned_file->is_single_real_file()) return on_done;

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "vfs/fuse/caller_buffer.h"
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/page_cache.h"
@@ -20,6 +21,8 @@ struct SplitWrite {
   uint64_t position = 0;      // Of its next request.
   uint64_t written_size = 0;  // From `position` on.
   bool may_continue = false;  // It may have further bytes after those.
+  SystemCall call;
+  std::optional<uint64_t> write_end;  // In the members, if it moves the file position.
 };
 
 struct FileHandle {

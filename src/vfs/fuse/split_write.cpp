@@ -64,7 +64,10 @@ void write_whole_call(fuse_req_t request, uint64_t key, std::string_view data, u
   };
   const bool is_whole_call = call.is_write_of_size(data.size());
   // A later part can have the same bytes as the first.
-  const bool may_be_later_part = std::exchange(state.files.at(key).split_write.may_continue, !is_whole_call);
+  SplitWrite& split = state.files.at(key).split_write;
+  const bool may_be_later_part = split.may_continue && (split.call.number < 0 || split.call == call);
+  split.may_continue = !is_whole_call;
+  split.call = call;
   if (is_whole_call || may_be_later_part || call.number < 0)
     return file->write(start, data, std::move(on_done));
   // A thread that waits for a page of its own process's mount can't be killed.

@@ -12,8 +12,6 @@
 namespace tgfs {
 namespace {
 
-constexpr uint64_t kMaxJoinedAppendBytes = uint64_t{16} << 20;
-
 // Returns a time within the next months, in seconds, which every file system can store.
 uint64_t generate_creation_token() {
   uint32_t random_number = 0;
@@ -304,6 +302,13 @@ class MemberFile final : public GeneratedFile {
         });
   }
 
+  // A node holds the parts of an append and writes them within one timeout, for which 1 MiB/s must suffice.
+  uint64_t get_max_joined_bytes() const {
+    constexpr uint64_t kMaxMebibytes = 16;
+    const Duration timeout = group_.get_service().get_timeout(group_.get_handle());
+    return std::min<uint64_t>(timeout / std::chrono::seconds(1), kMaxMebibytes) << 20;
+  }
+
   // Sends `data` in operations of at most kMaxWriteBytes. A member that missed one fails the later ones, so
   // the last report covers them all.
   void write_parts(WriteMode mode, uint64_t offset, Bytes data, const WriteSource& source,
@@ -314,15 +319,14 @@ class MemberFile final : public GeneratedFile {
     WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
     request.sequence_number = ++last_sequence_number_;
     request.is_continuation = is_continuation;
-    // A node holds the parts of an append, and must write them within one timeout.
     const bool is_joined =
-        mode == WriteMode::kAppend && part.size() + data.view.size() + source.size <= kMaxJoinedAppendBytes;
+        mode == WriteMode::kAppend && part.size() + data.view.size() + source.size <= get_max_joined_bytes();
     request.remaining_size = data.view.size() + (is_joined ? source.size : 0);
     send_request(std::move(request), [this, mode, end = offset + part.size(), data, source, is_continuation,
                                       on_done = std::move(on_done)](const Result<Report>& report) {
       if (!report && is_continuation && is_in_place_) return on_done(record_unsent_part(report.error()));
       if (!report) return on_done(forward_error(report));
-      if (data.view.size() + source.size > 0 && (!report->member_error || traits_.is_group)) {
+      if (data.view.size() + source.size > 0 && report->has_ok_member) {
         if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
         if (!data.view.empty())
           return write_parts(mode, end, data, source, /*is_continuation=*/true, on_done);
