@@ -8,6 +8,8 @@
 the counter took 50 steps a second for over 5 s. The failure itself was not reproduced.
 worker_state_on_stack_of_idle_thread.md hid the counter of the fourth rank.
 
-**Fix.** The earlier value must also be the uptime at the earlier sample.
+**Fix.** The earlier value must also be the uptime at the earlier sample, or 0, as in a cache that is filled only during a
+poll. A time that was cleared is a clock too.
 
 **Test.** `StateHistoryTest.CounterThatPassesTheUptimeIsNoClock`.
+Also `StateHistoryTest.CachedTimeThatIsSetOrClearedIsAClock`.

@@ -2,7 +2,6 @@
 # Rank 1 waits for a pipe for ever. Rank 0 only tests for its message, and neither counts nor times its attempts, so the job is
 # `hung`. With trigger=0 it uses MPICH instead of Open MPI.
 # packages: libmpich-dev libopenmpi-dev mpich openmpi-bin
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 library=mpich
@@ -15,6 +14,8 @@ int main(void) {
   int rank, has_message = 0;
   MPI_Init(0, 0);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  // The first probes still move the last messages of MPI_Init.
+  for (int count = 0; count < 100; count++, usleep(1000)) MPI_Iprobe(1, 0, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE);
   close(creat(rank ? "ready.1" : "ready.0", 0644));
   if (rank == 1) read(open("input", O_RDWR), &rank, 1);
   while (!has_message) MPI_Iprobe(1, 0, MPI_COMM_WORLD, &has_message, MPI_STATUS_IGNORE);

@@ -49,6 +49,38 @@ uint64_t digest_page(RemoteMemory& memory, const MemoryBlock& page) {
   return digest_values(std::span(words));
 }
 
+// A class of Open MPI starts with the address of its name. For other addresses, the result is empty or
+// arbitrary.
+std::string read_class_name(RemoteMemory& memory, uint64_t class_address) {
+  const auto is_resident = [&](uint64_t address, size_t size) {
+    return address >= kPageBytes && address < INT64_MAX && memory.count_resident_bytes(address, size) == size;
+  };
+  if (!is_resident(class_address, sizeof(uint64_t))) return "";
+  const uint64_t address = memory.read_value<uint64_t>(class_address).value_or(0);
+  std::array<char, 24> name{};
+  if (is_resident(address, name.size()))
+    memory.read_bytes(address, std::as_writable_bytes(std::span(name).first(name.size() - 1)));
+  return name.data();
+}
+
+// Returns the words of `block` that each probe of Open MPI changes: the reference counts of its communicator
+// and datatype, and its sequence number. An object starts with the address of its class and its reference
+// count.
+std::set<uint64_t> find_probe_counters(RemoteMemory& memory, const MemoryBlock& block) {
+  const uint64_t start = block.start - 2 * sizeof(uint64_t);
+  const std::vector<uint64_t> words = read_resident_words(memory, start, block.end);
+  std::set<uint64_t> addresses;
+  for (size_t index = 0; index + 1 < words.size(); ++index) {
+    const auto reference_count = static_cast<uint32_t>(words[index + 1]);
+    if (reference_count == 0 || reference_count > UINT16_MAX) continue;
+    const std::string name = read_class_name(memory, words[index]);
+    if (name == "ompi_communicator_t" || name == "ompi_datatype_t")
+      addresses.insert(start + (index + 1) * sizeof(uint64_t));
+    if (name == "mca_pml_ob1_comm_t") addresses.insert(start + (index + 2) * sizeof(uint64_t));
+  }
+  return addresses;
+}
+
 }  // namespace
 
 std::vector<MemoryBlock> list_writable_memory(const Process& process, const ThreadMemory& thread_memory) {
@@ -200,6 +232,7 @@ void MemoryVerifier::continue_pass(RemoteMemory& memory, std::vector<MemoryBlock
   if (regions != regions_) {
     regions_ = std::move(regions);
     blocks_ = volatile_blocks_ = {};
+    poll_counter_addresses_.clear();
     next_index_ = 0;
     epoch_.reset();
     for (const MemoryBlock& region : regions_) append_parts(region);
@@ -218,6 +251,7 @@ void MemoryVerifier::continue_pass(RemoteMemory& memory, std::vector<MemoryBlock
       append_parts(block);
     } else {
       volatile_blocks_.push_back(block);
+      if (!digester_) poll_counter_addresses_.merge(find_probe_counters(memory, block));
     }
   }
   next_index_ = 0;
@@ -244,6 +278,8 @@ std::vector<StateWord> MemoryVerifier::read_volatile_words(RemoteMemory& memory)
     for (const uint64_t value : values)
       words.push_back({std::exchange(address, address + sizeof(value)), true, value});
   }
+  if (!poll_counter_addresses_.empty())
+    std::erase_if(words, [&](const StateWord& word) { return poll_counter_addresses_.contains(word.key); });
   return words;
 }
 

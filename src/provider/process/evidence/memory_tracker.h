@@ -101,6 +101,7 @@ class MemoryVerifier {
   std::vector<MemoryBlock> regions_;
   std::vector<MemoryBlock> blocks_;  // A digest of 0 is not computed yet.
   std::vector<MemoryBlock> volatile_blocks_;
+  std::set<uint64_t> poll_counter_addresses_;  // Of an MPI library, in `volatile_blocks_`.
   size_t next_index_ = 0;
   uint32_t pass_round_ = 0;
   uint32_t verified_round_ = 0;

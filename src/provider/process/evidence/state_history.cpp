@@ -33,12 +33,15 @@ bool is_near_second(uint64_t value, uint64_t second) {
   return value + kMaxClockLagSeconds - second <= 2 * kMaxClockLagSeconds;
 }
 
-// Whether `words[index]` is the present time in seconds or nanoseconds, or the fraction of such a second.
-// `earlier_value` is the previous value of that word, `elapsed_time` ago.
-bool is_current_time(std::span<const StateWord> words, size_t index, uint64_t earlier_value,
-                     Duration elapsed_time) {
-  const auto now = static_cast<uint64_t>(std::time(nullptr));
-  const auto uptime = static_cast<uint64_t>(Clock::now().time_since_epoch() / std::chrono::seconds(1));
+// Whether `words[index]` is `time` in seconds or nanoseconds, or the fraction of such a second. `other_value`
+// is that of the same word at `other_time`.
+bool is_current_time(std::span<const StateWord> words, size_t index, TimePoint time, uint64_t other_value,
+                     TimePoint other_time) {
+  const auto get_uptime = [](TimePoint point) {
+    return static_cast<uint64_t>(point.time_since_epoch() / std::chrono::seconds(1));
+  };
+  const uint64_t uptime = get_uptime(time);
+  const uint64_t now = static_cast<uint64_t>(std::time(nullptr)) - (get_uptime(Clock::now()) - uptime);
   const auto is_clock_offset = [&](const StateWord& word) {
     return is_near_second(word.value, now - uptime);
   };
@@ -48,8 +51,7 @@ bool is_current_time(std::span<const StateWord> words, size_t index, uint64_t ea
   const uint64_t value = words[index].value;
   // A counter can pass the uptime, but not at the rate of a clock.
   if (is_near_second(value, uptime))
-    return is_near_second(earlier_value,
-                          uptime - static_cast<uint64_t>(elapsed_time / std::chrono::seconds(1)));
+    return other_value == 0 || is_near_second(other_value, get_uptime(other_time));
   if (is_second(value) || is_clock_offset(words[index])) return true;
   if (value >= std::nano::den) return is_second(value / std::nano::den);
   // libevent keeps microseconds without their second, shortly before the offset between the two clocks.
@@ -87,8 +89,12 @@ Change compare_samples(const StateSample& earlier, const StateSample& later,
     if (match->value == word.value) continue;
     const bool is_flag =
         word.is_global && (word.value ^ match->value) == 1 && static_cast<uint32_t>(word.value) <= 1;
-    if (is_flag ||
-        is_current_time(later_words, &word - later_words.data(), match->value, later.time - earlier.time)) {
+    // libevent caches the time only during a poll, and then clears it.
+    const bool is_time = word.value == 0 ? is_current_time(earlier.words, match - earlier.words.begin(),
+                                                           earlier.time, 0, later.time)
+                                         : is_current_time(later_words, &word - later_words.data(),
+                                                           Clock::now(), match->value, earlier.time);
+    if (is_flag || is_time) {
       change = std::max(change, Change::kClocks);
       continue;
     }

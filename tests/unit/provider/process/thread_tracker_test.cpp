@@ -123,6 +123,19 @@ TEST(StateHistoryTest, CounterThatPassesTheUptimeIsNoClock) {
   EXPECT_EQ(get_change(250), Change::kCounter);
 }
 
+TEST(StateHistoryTest, CachedTimeThatIsSetOrClearedIsAClock) {
+  for (const bool is_cleared : {false, true}) {
+    const TimePoint now = Clock::now();
+    const auto uptime = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
+    const StateSample cached{.words = {{1, true, uptime}, {2, true, 654321}}, .time = now};
+    const StateSample empty{.words = {{1, true, 0}, {2, true, 0}}, .time = now};
+    StateHistory history;
+    history.add_sample(0, is_cleared ? cached : empty);
+    history.add_sample(1, is_cleared ? empty : cached);
+    EXPECT_EQ(history.get_change(false), Change::kClocks) << is_cleared;
+  }
+}
+
 TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
   ThreadSample sample = make_poll_sample(kFirstCallSite, 0);
   sample.lines.back() = sample.wait.system_call = "write";
