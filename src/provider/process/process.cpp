@@ -195,9 +195,13 @@ bool Process::is_in_other_pid_namespace() const {
   return !is_in_own_pid_namespace_;
 }
 
-void Process::set_wakeup_mark(pid_t thread_id, bool is_marked) const {
+void Process::lock_wakeup_mark(pid_t thread_id, bool is_marked) const {
   auto mark = make_mark_range(is_marked ? F_RDLCK : F_UNLCK, thread_id, server_pid_, server_pid_ + 1);
   fcntl(get_shared_mark_file(), F_OFD_SETLK, &mark);
+}
+
+void Process::set_wakeup_mark(pid_t thread_id, bool is_marked) const {
+  lock_wakeup_mark(thread_id, is_marked);
   const std::lock_guard lock(mark_mutex_);
   marked_thread_ids_.erase(thread_id);
   if (is_marked) marked_thread_ids_.insert(thread_id);

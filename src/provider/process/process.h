@@ -68,6 +68,8 @@ class Process : public std::enable_shared_from_this<Process> {
   bool is_in_other_pid_namespace() const;
   // A mark tells the node servers of other sessions that reads wake the thread. It ends with this object.
   void set_wakeup_mark(pid_t thread_id, bool is_marked) const;
+  // The same for a signal handler, but the mark outlasts this object unless set_wakeup_mark follows.
+  void lock_wakeup_mark(pid_t thread_id, bool is_marked) const;
   // Ignores the caller's own marks.
   bool has_wakeup_mark(pid_t thread_id) const;
 

@@ -24,6 +24,7 @@ constexpr Duration kMaxWakeupCpuTime = 4ms;
 // Added for each further wake-up, since another session may read without a pause.
 constexpr Duration kCpuTimePerWakeup = 50us;
 // A virtual machine charges a thread for the time in which its CPU was descheduled, but in one update.
+// Wake-ups cause updates too, so the largest one does not count.
 constexpr int kMaxWakeupUpdateCount = 3;
 // During a detach, the kernel reports the thread's parent as its tracer for a few instructions.
 constexpr int kMinDebuggerObservationCount = 3;
@@ -127,7 +128,8 @@ class StateObserver {
 
   bool is_running() {
     const uint64_t sleep_count = status_->sleep_count;
-    if (record_.running_sleep_count == sleep_count) return true;
+    // A tracer can wake a thread that was preempted between its stop and the sleep that the kernel counts.
+    if (record_.running_sleep_count == sleep_count && status_->tracer_id == 0) return true;
     // Another session that wakes a thread is first its tracer, and leaves a mark before it detaches. Through
     // another mount of /proc, only the stop signal is visible: from Linux 5.17 on, until the parent has
     // waited for the stop.
@@ -147,10 +149,12 @@ class StateObserver {
       initial_cpu_time_ = last_cpu_time_ = cpu_time;
       initial_sleep_count_ = sleep_count;
     }
+    max_cpu_time_update_ = std::max(max_cpu_time_update_, cpu_time - last_cpu_time_);
     if (std::exchange(last_cpu_time_, cpu_time) != cpu_time) ++cpu_time_update_count_;
     const auto wakeup_count = static_cast<int64_t>(sleep_count - initial_sleep_count_);
     if (cpu_time_update_count_ <= kMaxWakeupUpdateCount ||
-        cpu_time - *initial_cpu_time_ <= kMaxWakeupCpuTime + wakeup_count * kCpuTimePerWakeup) {
+        cpu_time - *initial_cpu_time_ - max_cpu_time_update_ <=
+            kMaxWakeupCpuTime + wakeup_count * kCpuTimePerWakeup) {
       return false;
     }
     if (wakeup_count == 0)
@@ -185,6 +189,7 @@ class StateObserver {
   const uint64_t initial_call_count_ = get_records().get_record(thread_id_).started_call_count;
   std::optional<Duration> initial_cpu_time_;
   Duration last_cpu_time_{};
+  Duration max_cpu_time_update_{};
   uint64_t initial_sleep_count_ = 0;
   int cpu_time_update_count_ = 0;
   int debugger_observation_count_ = 0;

@@ -118,9 +118,17 @@ class Tracee : private StopRequest {
     if (!is_event || info.si_signo == SIGTRAP) {
       if (const auto registers = arch::read_user_registers(thread_id))
         arch::restart_system_call(thread_id, *registers);
+    } else if (state != State::kStopped) {
+      process->lock_wakeup_mark(thread_id, /*is_marked=*/true);
+      has_forced_mark_ = true;
     }
     syscall(SYS_ptrace, PTRACE_DETACH, thread_id, nullptr,
             is_event || is_from_timer ? 0L : int64_t{info.si_signo});
+  }
+
+  // Records the mark of a group stop that force_detach has ended before poll_stop saw it.
+  void record_forced_mark() const {
+    if (has_forced_mark_) process->set_wakeup_mark(thread_id, /*is_marked=*/true);
   }
 
   std::atomic<bool> was_detached = false;  // By force_detach, so the thread runs even in kStopped.
@@ -219,6 +227,7 @@ class Tracee : private StopRequest {
   // interrupted system call or suppress the timer's signal.
   TimePoint deadline_ = kNever;
   int intercepted_signal_ = 0;
+  std::atomic<bool> has_forced_mark_ = false;
 };
 
 // The threads that one tracer stops together.
@@ -264,6 +273,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     if (const int error_code = run_in_helper_process([this] { trace_threads(); }, SIGKILL)) {
       for (Tracee& tracee : tracees_) tracee.fail(error_code);
     }
+    std::ranges::for_each(tracees_, &Tracee::record_forced_mark);
     has_tracer_exited = true;
     end_polling_rounds();
   }
