@@ -2,10 +2,10 @@
 
 **Found by** an independent tester (a model), on 6ca3076.
 
-**Symptom.** After a front-end crash, another session on the same port made the node servers resume their ranks and exit.
+**Symptom.** After a front-end crash, another session on the same port makes the node servers resume their ranks and exit.
 
-**Cause.** A rejected key ended a daemon also after its first join.
+**Cause.** A rejected key ends a daemon also after its first join.
 
-**Fix.** It does so only before the first join. Later, the orphan timeout applies.
+**Fix.** None. Waiting for the orphan timeout instead (e07e751) was undone: the orphan kept its hold, so `down` of the new session left the rank stopped (`orphan_with_other_key_blocks_down`).
 
-**Test.** `tests/cases/recovery/other_front_end_on_port_resumes_ranks.sh`.
+**Test.** `tests/cases/recovery/other_front_end_on_port_resumes_ranks.sh`, an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** The request's defaults replaced the saved remote settings.
 
-**Fix.** Only a given `--ssh-command` or `--remote-tgfs` replaces the saved one. An upgrade also replaces the path.
+**Fix.** A default replaces neither the saved ssh command nor a `--remote-tgfs`.
 
 **Test.** `tests/cases/recovery/recovery_drops_ssh_command.sh`.

@@ -70,7 +70,10 @@ process::StopRecord open_stop_record(const DaemonConfig& config, uint64_t incarn
       incarnation);
   // The predecessor may have been started in the other way, or have joined another address of the front end.
   const auto previous = process::StopRecord::find_record(replaced_incarnation);
+  // Every cleanup finds the file of a launched predecessor.
+  if (previous && session_tag == nullptr) (record = *previous).set_incarnation(incarnation);
   Status status = previous ? record.adopt_record(*previous) : Status();
+  if (status && session_tag == nullptr) status = acquire_daemon_lock(record.get_path());
   if (!status) log_event("{}", status.error().message);
   return record;
 }

@@ -26,6 +26,7 @@ class StopRecord {
   // Returns the record that a node server with `incarnation` has written, whatever its `server_id`.
   static std::optional<StopRecord> find_record(uint64_t incarnation);
 
+  void set_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
   const std::string& get_path() const { return path_; }
   // Returns nothing for a lack of descriptors or memory.
   std::optional<std::set<uint64_t>> try_load_keys() const;

@@ -6,7 +6,6 @@
 
 #include "base/common/lines.h"
 #include "provider/process/capture/trace_refusal.h"
-#include "provider/process/stop_record.h"
 #include "runtime/anchor/protocol.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
@@ -115,8 +114,9 @@ Status stop_daemons(const AgentRequest& request) {
           ? end_session_processes(get_host_tag(request))
           : end_session_on_host(get_host_tag(request), request.stop_policy == StopPolicy::kResume);
   // The record of a node server that was restarted by hand.
-  if (request.stop_policy == StopPolicy::kResume)
-    process::StopRecord(format_server_id(request.join_address, request.host)).discard(/*should_resume=*/true);
+  if (request.stop_policy != StopPolicy::kHandOver)
+    discard_stop_record(format_server_id(request.join_address, request.host),
+                        request.stop_policy == StopPolicy::kResume);
   print_report({.host = request.host, .error = ended ? "" : ended.error().message, .was_reached = true});
   return launch_with_ssh(request, print_report);
 }

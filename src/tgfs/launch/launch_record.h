@@ -18,8 +18,9 @@ struct LaunchRecord {
   // An earlier release may have stopped processes on these, although no node server of theirs is on the
   // roster.
   std::vector<std::string> inherited_hosts;
+  bool has_remote_tgfs_option = false;
 
-  TGFS_FIELDS(session_tag, slurm_start_time, aliases, agent_tag, inherited_hosts)
+  TGFS_FIELDS(session_tag, slurm_start_time, aliases, agent_tag, inherited_hosts, has_remote_tgfs_option)
 };
 
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record);

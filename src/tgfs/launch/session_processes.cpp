@@ -14,6 +14,7 @@
 #include "provider/process/process.h"
 #include "provider/process/stop_record.h"
 #include "runtime/session/job_signals.h"
+#include "tgfsd/node_name_lock.h"
 
 namespace tgfs {
 namespace {
@@ -208,8 +209,14 @@ Status end_own_session_processes(const std::string& tag) {
 
 Status end_session_on_host(const std::string& tag, bool should_resume) {
   Status status = end_session_processes(tag);
-  process::StopRecord(tag).discard(should_resume);
+  discard_stop_record(tag, should_resume);
   return status;
+}
+
+void discard_stop_record(const std::string& server_id, bool should_resume) {
+  const process::StopRecord record(server_id);
+  end_lock_holders(record.get_path(), {SIGKILL});
+  record.discard(should_resume);
 }
 
 void cancel_job_step(const std::string& tag, pid_t reaper_pid) {

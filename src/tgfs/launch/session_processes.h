@@ -44,6 +44,8 @@ Status end_own_session_processes(const std::string& tag);
 // As end_session_processes, and then with `should_resume` resumes the processes that a killed node server
 // left stopped.
 Status end_session_on_host(const std::string& tag, bool should_resume);
+// First kills a node server that was started by hand and has that record.
+void discard_stop_record(const std::string& server_id, bool should_resume);
 
 // Makes the srun that has `tag` and is a child of `reaper_pid` end its job step.
 void cancel_job_step(const std::string& tag, pid_t reaper_pid);

@@ -197,8 +197,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
                                    const StartRequest& request) {
   Status checked = check_same_options(session, plan, request);
   if (checked) checked = restore_missing_key(session, request);
-  const bool is_upgrade = has_incompatible_roster(session);
-  if (checked && is_upgrade) checked = save_inherited_hosts(session, plan.hosts);
+  if (checked && has_incompatible_roster(session)) checked = save_inherited_hosts(session, plan.hosts);
   if (!checked) return forward_error(checked);
   // The plan lacks the mount of a front end that was started with `tgfsd`.
   const std::string saved_mount_point = session.load_state(SavedState::kMountPoint).value_or("");
@@ -206,9 +205,10 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
   if (!request.plan.mount_point.empty()) plan.mount_point = request.plan.mount_point;
   if (request.plan.has_launcher()) {
     const RemoteSettings saved = std::exchange(plan.remote, request.plan.remote);
-    if (plan.remote.ssh_command == "ssh" && !has_option(request, "--ssh-command"))
+    if (std::getenv("TGFS_SSH_COMMAND") == nullptr && !has_option(request, "--ssh-command"))
       plan.remote.ssh_command = saved.ssh_command;
-    if (!is_upgrade && !has_option(request, "--remote-tgfs")) plan.remote.tgfs_path = saved.tgfs_path;
+    if (load_launch_record(session).has_remote_tgfs_option && !has_option(request, "--remote-tgfs"))
+      plan.remote.tgfs_path = saved.tgfs_path;
   }
   Result<ExitStatus> status = reattach_daemons(session, plan, request);
   if (status) return status;

@@ -46,6 +46,12 @@ std::vector<DaemonIdentity> load_saved_daemons(const SessionDirectory& session) 
   return daemons;
 }
 
+// Whether another session has the tag, and so the daemons and the stop record. `session` may be a copy of it.
+bool has_lost_tag(const SessionDirectory& session) {
+  const std::string tag = load_launch_record(session).session_tag;
+  return !tag.empty() && tag != get_launch_tag(session);
+}
+
 class SessionShutdown {
  public:
   SessionShutdown(const SessionDirectory& session, bool should_resume, bool is_new_session)
@@ -198,15 +204,13 @@ class SessionShutdown {
     if (plan_.kind == SessionKind::kSimulated) return;
     const std::string address = session_.load_state(SavedState::kAddress).value_or("");
     const std::string host = get_host_name();
-    // The session that has taken over the tag also has the record of a launched node server.
-    const bool has_lost_tag =
-        !launch_record_.session_tag.empty() && launch_record_.session_tag != launch_tag_;
+    const bool is_record_lost = has_lost_tag(session_);
     for (const DaemonIdentity& daemon : unconfirmed_daemons_) {
       if (daemon.host != host) continue;
       const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
       if (daemon.role == Role::kNode) {
         end_lock_holders(lock_id, {SIGKILL});
-        process::StopRecord::find_record(has_lost_tag ? 0 : daemon.incarnation)
+        process::StopRecord::find_record(is_record_lost ? 0 : daemon.incarnation)
             .value_or(process::StopRecord(format_server_id(address, daemon.name)))
             .discard(should_resume_);
       } else {
@@ -379,14 +383,12 @@ Result<StopOutcome> undo_launch(const SessionDirectory& session) {
 Status hand_over_stop_record(const SessionDirectory& session) {
   const process::StopRecord previous(get_launch_tag(session));
   const process::StopRecord next(get_session_tag(session));
-  // A node server that was started by hand has its own record.
-  if (load_plan(session).value_or(LaunchPlan{}).kind == SessionKind::kLocal) {
+  // A node server that was started by hand has no tag, and may have its own record.
+  if (load_plan(session).value_or(LaunchPlan{}).kind == SessionKind::kLocal && !has_lost_tag(session)) {
     for (const DaemonIdentity& daemon : load_saved_daemons(session)) {
+      end_lock_holders(format_incarnation_lock_id(daemon.incarnation), {SIGKILL});
       const auto record = process::StopRecord::find_record(daemon.incarnation);
-      if (!record ||
-          record->get_path() == process::StopRecord(load_launch_record(session).session_tag).get_path())
-        continue;
-      if (Status adopted = next.adopt_record(*record); !adopted) return adopted;
+      if (Status adopted = record ? next.adopt_record(*record) : Status(); !adopted) return adopted;
     }
   }
   if (previous.get_path() == next.get_path()) return {};

@@ -81,7 +81,7 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
   plan->kind = choose_session_kind(options, *plan);
-  LaunchRecord record;
+  LaunchRecord record{.has_remote_tgfs_option = options.command->count("--remote-tgfs") > 0};
   const Status resolved = resolve_listed_hosts(options, *plan)
                               .and_then([&] { return resolve_slurm_job(options.timeout, *plan, record); })
                               .and_then([&] { return resolve_mount_point(options.mount_point, *plan); });
