@@ -13,6 +13,7 @@ constexpr uint64_t kWindowBytes = 8 << 20;
 constexpr uint32_t kBatchBytes = 1 << 20;
 constexpr uint32_t kPartBytes = 128 << 10;
 constexpr uint64_t kMinReadWindowBytes = uint64_t{2} * kPartBytes;
+constexpr Duration kRoundTripPerMinWindow = std::chrono::milliseconds(100);
 constexpr uint32_t kPartOverheadBytes = 32;
 // The contents of later slots would only evict these from the cache. They bypass it, and so can share the
 // buffer of their reply instead of having an allocation each.
@@ -31,7 +32,8 @@ ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resource
       collector_(collector),
       parameters_(parameters),
       on_progress_(std::move(on_progress)),
-      max_transit_bytes_(kMinReadWindowBytes) {}
+      max_transit_bytes_(kMinReadWindowBytes *
+                         (1 + coordinator.get_max_round_trip_time() / kRoundTripPerMinWindow)) {}
 
 void ContentFetcher::admit_new_contents(bool may_omit) {
   retry_parts(std::exchange(unassigned_parts_, {}));
@@ -151,7 +153,10 @@ void ContentFetcher::leave_window(Batch& batch) {
 // other clients would wait behind them.
 void ContentFetcher::adapt_window(const Batch& batch) {
   const Duration duration = coordinator_.get_time() - batch.send_time;
-  min_batch_duration_ = std::min(duration, min_batch_duration_.value_or(duration));
+  // The smallest window causes no queue, so a slower batch then shows a more distant holder.
+  if (max_transit_bytes_ == kMinReadWindowBytes) min_batch_duration_.reset();
+  min_batch_duration_ = std::max(std::min(duration, min_batch_duration_.value_or(duration)),
+                                 coordinator_.get_max_round_trip_time());
   if (duration <= *min_batch_duration_ + coordinator_.get_timing().hedge_delay) {
     max_transit_bytes_ = std::min(max_transit_bytes_ + batch.byte_count, kWindowBytes);
   } else {

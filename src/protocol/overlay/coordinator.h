@@ -103,6 +103,7 @@ class Coordinator final : public StateMachine {
   void send_exit(bool should_resume);
 
   TimePoint get_time() { return environment_.get_time(); }
+  Duration get_max_round_trip_time() { return router_.get_peers().get_max_round_trip_time(); }
   const Timing& get_timing() const { return timing_; }
   uint32_t get_fan_out() const { return fan_out_; }
   const Roster& get_roster() const { return roster_; }

@@ -88,6 +88,7 @@ class PeerTable {
   bool is_isolated() const { return idle_time_ >= timing_.suspect_timeout; }
   // Counts the peers that have answered on their current link.
   size_t get_connected_count() const { return connected_count_; }
+  Duration get_max_round_trip_time() const { return max_round_trip_time_; }
   // A new link takes three round trips, which may be as long as those of any link so far.
   Duration estimate_handshake_time() const { return 3 * max_round_trip_time_; }
   // Returns a responsive relay, preferably a child, that can act for the root of `route`, or null. The choice

@@ -239,6 +239,22 @@ TEST_F(RaceTest, StuckMemberIsAwaitedOnceAndCountsAgainAfterRecovery) {
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }
 
+TEST(FetchTest, NearNodeLeavesTheWindowOfDistantNodesOpen) {
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler,
+                  {.model = {.node_count = 5, .rank_count = 40, .class_count = 40, .stack_bytes = 1 << 20},
+                   .relay_count = 0});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  for (HostIndex host = 2; host <= 5; ++host) cluster.get_network().add_latency(host, 300ms);
+  const Operation& open = recorder.open_group({.file = "stack"});
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1min));
+  const Operation& read = recorder.read_group(*open.group);
+  ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1min));
+  for (const auto& [member, outcome] : read.outcomes) EXPECT_EQ(outcome, "ok") << member;
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
 TEST(RenderTest, StuckMemberLeavesTimeToRenderALargeResult) {
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
   Cluster cluster(scheduler,

@@ -104,6 +104,7 @@ void Network::deliver_unread(const DaemonProcess& process) {
 void Network::send_packet(const Socket& receiver, Packet::Kind kind, std::string_view message) {
   const TimePoint now = scheduler_.get_time();
   TimePoint arrival_time = now + scheduler_.draw_duration(20us, max_latency_);
+  if (!added_latencies_.empty()) arrival_time += added_latencies_[receiver->host];
   if (!receiver->incoming.empty())
     arrival_time = std::max(arrival_time, receiver->incoming.back().arrival_time);
   receiver->incoming.push_back({kind, std::string(message), now, arrival_time});

@@ -92,6 +92,8 @@ class Network {
   // Also resets each connection that has had a message fault, as TCP would report data that it lost.
   void set_message_faults(const MessageFaults& faults);
 
+  // Delays each packet to `host`.
+  void add_latency(HostIndex host, Duration latency) { added_latencies_[host] += latency; }
   void set_host_loads(std::vector<HostLoad> loads) { host_loads_ = std::move(loads); }
 
   // As Environment::is_host_silent. Acknowledgments need the route in both directions.
@@ -113,6 +115,7 @@ class Network {
 
   Scheduler& scheduler_;
   Duration max_latency_;
+  std::map<HostIndex, Duration> added_latencies_;
   MessageFaults message_faults_;
   std::vector<HostLoad> host_loads_;          // If empty, work takes no time.
   std::map<uint32_t, TimePoint> idle_times_;  // By machine.
