@@ -1,5 +1,5 @@
 #!/bin/bash
-# A Slurm job is requeued, and slurmctld then restarts. The node server outlives the rank. `tgfs watch` exits
+# A Slurm job is requeued while slurmctld is unreachable. The node server outlives the rank. `tgfs watch` exits
 # with status 0 only if no requeue ended the job. With trigger=0 slurmctld keeps answering.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
@@ -27,11 +27,13 @@ record_squeue_calls
 "${as_user[@]}" env SLURM_CONF="$PWD/client.conf" timeout 40 tgfs watch "$job_id.0" --after 5s &
 watch_pid=$!
 wait_until test -e queried
-scontrol requeue "$job_id"
 if ((trigger)); then
-  wait_until eval '! pgrep --exact solver > /dev/null'
-  kill "$(cat /tmp/slurm/slurmctld.pid)"
-  poll_until 12 test ! -e "/proc/$watch_pid" || slurmctld
+  sed -i 's/^SlurmctldPort=.*//; $a SlurmctldPort=9' client.conf
+  rm queried
 fi
+scontrol requeue "$job_id"
+wait_until is_job_pending "$job_id"
+wait_until test -e queried
+poll_until 5 test ! -e "/proc/$watch_pid" || cp "$SLURM_CONF" client.conf
 wait "$watch_pid" || exit_status=$?
 expect_status 1
