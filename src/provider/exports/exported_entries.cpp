@@ -6,6 +6,7 @@
 #include <climits>
 #include <cstring>
 
+#include "base/common/file_version.h"
 #include "base/common/memory_budget.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/pinned_file.h"
@@ -21,6 +22,7 @@ struct TreeSettings {
   bool is_writable = false;
   std::string root_path;  // As in FileLookup.
   std::string directory_path;
+  std::vector<InodePointer> ancestors;  // Along the path, which may have links.
 
   bool is_followed() const { return make_file == make_followed_file; }
 };
@@ -60,7 +62,15 @@ class ExportedDirectory final : public Entry {
 
   std::optional<FileVersion> get_version() const override {
     const InodePointer& inode = location_->inode;
-    return inode ? std::optional(inode->make_version(inode->get_status())) : std::nullopt;
+    if (!inode) return std::nullopt;
+    const struct stat& status = inode->get_status();
+    const auto alias = std::ranges::find_if(settings_.ancestors, [&](const InodePointer& ancestor) {
+      return ancestor && ancestor->get_status().st_dev == status.st_dev &&
+             ancestor->get_status().st_ino == status.st_ino;
+    });
+    FileVersion version = inode->make_version(status);
+    set_cycle_length(version, settings_.ancestors.end() - alias);
+    return version;
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
@@ -146,6 +156,7 @@ class ExportedDirectory final : public Entry {
 
   Result<EntryPointer> make_directory(std::string_view name, LocationPointer location) const {
     TreeSettings settings = settings_;
+    settings.ancestors.push_back(location_->inode);
     if (settings.is_followed() && settings.directory_path.append("/").append(name).size() > PATH_MAX)
       return make_error(ENAMETOOLONG, "the path of a followed file takes at most {} bytes", PATH_MAX);
     return std::make_shared<ExportedDirectory>(std::move(settings), std::move(location));

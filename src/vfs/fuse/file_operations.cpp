@@ -219,8 +219,8 @@ void check_partial_size(fuse_req_t request, uint64_t key, uint64_t max_size,
   });
 }
 
-void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
-                fuse_file_info* info) {
+void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset,
+                 const fuse_file_info* info) {
   MountState& state = get_state(request);
   state.listed_lookup = {};
   FileHandle& handle = state.files.at(info->fh);
@@ -280,6 +280,22 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
                    needs_whole_call ? call : SystemCall(), kind != TransferKind::kPositioned);
       },
       max_lag);
+}
+
+void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
+                fuse_file_info* info) {
+  MountState& state = get_state(request);
+  const FileHandle& handle = state.files.at(info->fh);
+  if (handle.split_write.written_size == 0 || !state.jobs.reserve_thread())
+    return apply_write(request, data, size, offset, info);
+  // A page fault or an execve can end a call early. The thread's next call is not its rest.
+  inspect_transfer(request, handle.inode->path, offset, /*needs_position=*/false,
+                   [&state, request, copy = std::string(data, size), offset,
+                    file_info = *info](const CallerTransfer& transfer) {
+                     SplitWrite& split = state.files.at(file_info.fh).split_write;
+                     if (transfer.call.number >= 0 && transfer.call != split.call) split = {};
+                     apply_write(request, copy.data(), copy.size(), offset, &file_info);
+                   });
 }
 
 Callback<void> make_status_callback(fuse_req_t request) {

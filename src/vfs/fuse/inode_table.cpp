@@ -9,6 +9,8 @@
 #include <set>
 #include <vector>
 
+#include "base/common/file_version.h"
+
 namespace tgfs::fuse {
 namespace {
 
@@ -20,11 +22,8 @@ uint64_t count_inode_bytes(std::string_view path) {
 // Returns the highest of `directory` and its ancestors that is the real directory with `version`.
 const Inode& find_first_alias(const Inode& directory, const FileVersion& version) {
   const Inode* first = &directory;
-  for (const Inode* ancestor = first; ancestor != nullptr; ancestor = ancestor->parent.get()) {
-    const std::optional<FileVersion>& other = ancestor->status.version;
-    if (other && other->device_id == version.device_id && other->inode_number == version.inode_number)
-      first = ancestor;
-  }
+  for (uint64_t count = get_cycle_length(version); count > 0 && first->parent; --count)
+    first = first->parent.get();
   return *first;
 }
 

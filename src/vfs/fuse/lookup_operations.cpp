@@ -138,6 +138,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     // tail relies on SEEK_END giving 0.
     return info == nullptr ? reply_attributes(request, *inode) : reply_seek_attributes(request, *inode, 0);
   }
+  const bool is_open_directory = has_open_directory(request, inode);
   const auto reply = make_callback<FileStatus>(
       request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail,
       [request, inode, is_seek = info != nullptr](const FileStatus& status) {
@@ -151,8 +152,14 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
       },
       // No program repeats an fstat, and each listing has one, so a signal ends it with the last known
       // status.
-      has_open_directory(request, inode) ? std::optional(make_stat(*inode)) : std::nullopt);
-  if (!is_open) return state.file_system.stat_path(inode->path, reply);
+      is_open_directory ? std::optional(make_stat(*inode)) : std::nullopt);
+  if (!is_open) {
+    // An open directory outlasts its removal. find and du take two failures of this call for a cycle.
+    return state.file_system.stat_path(inode->path, [reply, last_status = inode->status,
+                                                     is_open_directory](const Result<FileStatus>& status) {
+      reply(is_open_directory && !status && status.error().code == ENOENT ? last_status : status);
+    });
+  }
   // The path may lead to another file by now.
   handle->second.file->read_version([reply, last_status = inode->status](const Result<FileVersion>& version) {
     if (!version && version.error().code != EINVAL) return reply(forward_error(version));

@@ -38,6 +38,7 @@ class MemberFile final : public GeneratedFile {
 
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
     if (size == 0) return on_done(ChunkedContent());
+    if (!unsent_part_status_) return on_done(forward_error(unsent_part_status_));
     if (report_cursor_) return on_done(read_report(offset, size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
     if (is_truncation_pending_) return on_done(ChunkedContent());
@@ -63,7 +64,9 @@ class MemberFile final : public GeneratedFile {
       return on_done(make_error(EINVAL, "offset={} applies only to reads, and this write is at offset {}",
                                 traits_.min_write_offset, offset));
     }
-    const WriteSource rest = may_be_real() ? source : WriteSource();
+    WriteSource rest = may_be_real() ? source : WriteSource();
+    rest.is_joined =
+        rest.size > 0 && has_real_file_flag(O_APPEND) && data.size() + rest.size <= get_max_joined_bytes();
     auto memory = reserve_bytes(std::max(data.size(), std::min(rest.size, kMaxSourceBytes)));
     if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
@@ -319,19 +322,19 @@ class MemberFile final : public GeneratedFile {
     WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
     request.sequence_number = ++last_sequence_number_;
     request.is_continuation = is_continuation;
-    const bool is_joined =
-        mode == WriteMode::kAppend && part.size() + data.view.size() + source.size <= get_max_joined_bytes();
-    request.remaining_size = data.view.size() + (is_joined ? source.size : 0);
+    request.remaining_size = data.view.size() + (source.is_joined ? source.size : 0);
     send_request(std::move(request), [this, mode, end = offset + part.size(), data, source, is_continuation,
                                       on_done = std::move(on_done)](const Result<Report>& report) {
-      if (!report && is_continuation && is_in_place_) return on_done(record_unsent_part(report.error()));
+      if (!report && is_continuation && is_in_place_)
+        return report_unsent_part(mode, end, report.error(), on_done);
       if (!report) return on_done(forward_error(report));
       if (data.view.size() + source.size > 0 && report->has_ok_member) {
         if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
         if (!data.view.empty())
           return write_parts(mode, end, data, source, /*is_continuation=*/true, on_done);
         return source.read_bytes([=, this, self = shared_from_this()](std::string bytes) {
-          const WriteSource rest{bytes.empty() ? 0 : source.size - bytes.size(), source.read_bytes};
+          const WriteSource rest{bytes.empty() ? 0 : source.size - bytes.size(), source.read_bytes,
+                                 source.is_joined};
           write_parts(mode, end, make_bytes(std::move(bytes)), rest, /*is_continuation=*/true, on_done);
         });
       }
@@ -340,12 +343,19 @@ class MemberFile final : public GeneratedFile {
     });
   }
 
-  // The error of a refusal would say that nothing has changed.
-  Status record_unsent_part(const Error& error) {
-    report_cursor_.reset();
-    unsent_part_status_ =
-        make_error(EIO, "members may have the start of a write, whose rest was refused: {}", error.message);
-    return unsent_part_status_;
+  // The error of a refusal would say that nothing has changed. An empty part after the missing one makes each
+  // member report whether it has the start of the write.
+  void report_unsent_part(WriteMode mode, uint64_t offset, const Error& error,
+                          const Callback<void>& on_done) {
+    WriteRequest request = make_request(mode, offset);
+    request.sequence_number = ++last_sequence_number_;
+    request.is_continuation = true;
+    send_request(std::move(request), [this, error, on_done](const Result<Report>& report) {
+      if (report && report->member_error) return on_done(record_report(*report));
+      unsent_part_status_ =
+          make_error(EIO, "members may have the start of a write, whose rest was refused: {}", error.message);
+      on_done(unsent_part_status_);
+    });
   }
 
   // Leaves the descriptor's report, which belongs to its latest write.
@@ -427,7 +437,7 @@ class MemberFile final : public GeneratedFile {
   bool needs_write_at_close_;   // O_TRUNC or O_CREAT, which nothing has applied yet.
   bool is_in_place_ = false;    // Otherwise O_TRUNC makes the first write replace each file atomically.
   Status open_status_;          // A failure of apply_open_flags that no write has followed.
-  Status unsent_part_status_;   // Blocks further writes.
+  Status unsent_part_status_;   // Blocks further calls.
   bool is_complete_ = true;
   std::optional<Error> read_failure_;
   uint32_t creation_permissions_ = kDefaultPermissions;

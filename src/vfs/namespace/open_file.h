@@ -35,6 +35,7 @@ struct WriteSource {
   uint64_t size = 0;
   // Passes the next bytes, at most kMaxSourceBytes. If it passes none, the write ends there.
   std::function<void(const std::function<void(std::string)>&)> read_bytes;
+  bool is_joined = false;  // The file sets it if the nodes write all parts together.
 };
 
 // Dropping the last reference releases the file's group. A pending operation holds a reference.

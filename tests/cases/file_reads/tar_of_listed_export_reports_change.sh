@@ -1,6 +1,5 @@
 #!/bin/bash
-# `tar -c nodes/NODE/files/*` of an unchanged export succeeds, and records the real times. For 1 s after a listing of `files`, the
-# export and its subdirectories show the current time; tar's second fstat gets the real one, and it exits with status 1.
+# `tar -c nodes/NODE/files/*` of an unchanged export succeeds.
 # user: root
 . "$CASE_COMMON"
 trigger=1  # 0: nothing lists `files`.

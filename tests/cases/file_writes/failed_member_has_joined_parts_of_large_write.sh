@@ -1,6 +1,5 @@
 #!/bin/bash
-# A member that has applied the start of a large write is `unknown`; a `failed` one has none of it. Here a disk fills after 2 MiB of
-# a write of 3 MiB, and the report says `failed`. A node that is paused for one part gets the same label.
+# A disk fills after 2 MiB of a write of 3 MiB. Its member has the start of the write, so it is `unknown`, not `failed`.
 # user: root
 . "$CASE_COMMON"
 trigger=1  # 0: the disk fills within a part, not between two.
