@@ -12,6 +12,6 @@ starts with the request's bytes, and reads the rest from the caller's memory, 1 
 and one report, and the later requests are only confirmed. A fatal signal of the caller ends it.
 
 The parts stay separate if the front end may not trace the caller, for `sendfile`, `splice` and asynchronous I/O, and for
-a buffer that maps a file of the mount itself.
+a buffer in a mapped file.
 
 **Test:** `tests/cases/file_writes/short_count_of_large_group_write.sh`, `large_write_calls_have_exact_content.sh`

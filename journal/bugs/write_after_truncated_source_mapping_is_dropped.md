@@ -8,7 +8,7 @@ applied.
 **Cause.** The kernel ended the call at a page fault, and the thread's next requests had the positions of its written
 rest.
 
-**Fix.** A request is only confirmed if `/proc/PID/syscall` still shows the same call. The count of the first call remains
-below what the members have.
+**Fix.** The front end writes ahead only from private anonymous memory, which no other process can remove. A request is
+only confirmed if `/proc/PID/syscall` shows no other call.
 
 **Test.** `tests/cases/file_writes/write_after_truncated_source_mapping_is_dropped.sh`.

@@ -37,8 +37,9 @@ std::deque<ByteRange> read_segments(pid_t thread, const SystemCall& call) {
   return segments;
 }
 
-bool is_in_mapped_file(pid_t thread, const std::deque<ByteRange>& segments,
-                       const std::set<ino_t>& inode_numbers) {
+// A truncation of a mapped file ends the call with a count below what was written ahead. A thread that waits
+// for a page of its own process's mount can't be killed.
+bool is_in_mapped_file(pid_t thread, const std::deque<ByteRange>& segments) {
   std::istringstream lines(read_file(fmt::format("/proc/{}/maps", thread)).value_or(""));
   for (std::string line; std::getline(lines, line);) {
     uint64_t begin = 0;
@@ -51,7 +52,7 @@ bool is_in_mapped_file(pid_t thread, const std::deque<ByteRange>& segments,
     const auto overlaps_mapping = [&](const ByteRange& segment) {
       return segment.offset < end && begin < segment.offset + segment.length;
     };
-    if (inode_numbers.contains(number) && std::ranges::any_of(segments, overlaps_mapping)) return true;
+    if (number != 0 && std::ranges::any_of(segments, overlaps_mapping)) return true;
   }
   return false;
 }
@@ -73,8 +74,7 @@ bool SystemCall::is_write_of_size(uint64_t size) const {
 }
 
 std::optional<CallerBuffer> CallerBuffer::find_rest(pid_t thread, const SystemCall& call, uint64_t position,
-                                                    std::string_view first_part,
-                                                    const std::set<ino_t>& excluded_inode_numbers) {
+                                                    std::string_view first_part) {
   CallerBuffer buffer;
   buffer.thread_ = thread;
   buffer.segments_ = read_segments(thread, call);
@@ -82,7 +82,7 @@ std::optional<CallerBuffer> CallerBuffer::find_rest(pid_t thread, const SystemCa
   if (buffer.size_ == first_part.size()) return CallerBuffer();
   rlimit limit{};
   if (buffer.size_ < first_part.size() || prlimit(thread, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
-      is_in_mapped_file(thread, buffer.segments_, excluded_inode_numbers))
+      is_in_mapped_file(thread, buffer.segments_))
     return std::nullopt;
   // The kernel shortens the call to these limits.
   const uint64_t max_call_size = INT_MAX & -getpagesize();

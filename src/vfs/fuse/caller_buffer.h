@@ -6,7 +6,6 @@
 #include <array>
 #include <deque>
 #include <optional>
-#include <set>
 
 #include "base/common/file_types.h"
 
@@ -24,11 +23,9 @@ struct SystemCall {
 class CallerBuffer {
  public:
   // Returns what follows `first_part` in `call`, which writes at `position`. Returns nothing if the call is
-  // no write that starts with `first_part`, or if its data is in a mapping of one of
-  // `excluded_inode_numbers`.
+  // no write that starts with `first_part`, or if its data is in a mapping of a file.
   static std::optional<CallerBuffer> find_rest(pid_t thread, const SystemCall& call, uint64_t position,
-                                               std::string_view first_part,
-                                               const std::set<ino_t>& excluded_inode_numbers);
+                                               std::string_view first_part);
 
   uint64_t get_size() const { return size_; }
   // Returns the next bytes. Returns none after an unreadable address, or once the caller has a fatal signal.

@@ -221,6 +221,10 @@ void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t posi
   run_inspection<CallerTransfer>(get_state(request), inspect, std::move(on_done));
 }
 
+bool can_inspect_caller(fuse_req_t request) {
+  return access(fmt::format("/proc/{}/syscall", fuse_req_ctx(request)->pid).c_str(), R_OK) == 0;
+}
+
 void inspect_positions(fuse_req_t request, const std::string& path,
                        std::function<void(std::vector<uint64_t>)> on_done) {
   using Positions = std::vector<uint64_t>;

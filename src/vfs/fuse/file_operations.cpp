@@ -285,7 +285,8 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
                 fuse_file_info* info) {
   MountState& state = get_state(request);
-  const FileHandle& handle = state.files.at(info->fh);
+  FileHandle& handle = state.files.at(info->fh);
+  if (handle.split_write.written_size > 0 && !can_inspect_caller(request)) handle.split_write = {};
   if (handle.split_write.written_size == 0 || !state.jobs.reserve_thread())
     return apply_write(request, data, size, offset, info);
   // A page fault or an execve can end a call early. The thread's next call is not its rest.

@@ -3,7 +3,7 @@
 namespace tgfs::fuse {
 namespace {
 
-// The memory can be a mapping of a slow file.
+// The memory can be in swap.
 constexpr Duration kMemoryTimeout = std::chrono::seconds(30);
 
 // As TimedJobs::run_job, with the result of `work`. Passes an empty value after a timeout or without a
@@ -70,14 +70,11 @@ void write_whole_call(fuse_req_t request, uint64_t key, std::string_view data, u
   split.call = call;
   if (is_whole_call || may_be_later_part || call.number < 0)
     return file->write(start, data, std::move(on_done));
-  // A thread that waits for a page of its own process's mount can't be killed.
-  std::set<ino_t> own_numbers;
-  for (const auto& [other_key, handle] : state.files) own_numbers.insert(make_stat(*handle.inode).st_ino);
   const Bytes copy = make_bytes(std::string(data));
   read_caller_memory<std::optional<CallerBuffer>>(
       state,
-      [thread = fuse_req_ctx(request)->pid, call, position, copy, own_numbers = std::move(own_numbers)] {
-        return CallerBuffer::find_rest(thread, call, position, copy.view, own_numbers);
+      [thread = fuse_req_ctx(request)->pid, call, position, copy] {
+        return CallerBuffer::find_rest(thread, call, position, copy.view);
       },
       [&state, key, file, start, copy, on_done = std::move(on_done)](std::optional<CallerBuffer> rest) {
         file->write_from_source(start, copy.view,

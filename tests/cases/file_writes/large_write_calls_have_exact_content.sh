@@ -12,7 +12,7 @@ import ctypes, mmap, os, resource, sys
 size = int(sys.argv[1])
 data = os.urandom(size)
 libc = ctypes.CDLL(None)
-memory = mmap.mmap(-1, size)
+memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
 address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
 libc.mprotect(ctypes.c_void_p(address + size // 2), 1, 0)
 mapping = mmap.mmap(os.open("mnt/nodes/sim0/files/data/source", os.O_RDONLY), size, mmap.MAP_PRIVATE, mmap.PROT_READ)
