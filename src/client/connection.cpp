@@ -14,8 +14,9 @@ constexpr int kMinStoppedPollCount = 20;  // A pause of under a second is no fai
 constexpr Duration kRemovalTimeout = std::chrono::seconds(5) + kReplyMargin;
 
 tl::unexpected<Error> make_stopped_error(pid_t pid) {
-  return make_error(ETIMEDOUT, "the front end (PID {}) is stopped, and did not answer before the deadline",
-                    pid);
+  return make_error(
+      ETIMEDOUT, "the front end (PID {}) is stopped or has just been, and did not answer before the deadline",
+      pid);
 }
 
 }  // namespace
@@ -124,6 +125,7 @@ bool Connection::is_cancellation(const Error& error) const {
 }
 
 Status Connection::discard_canceled_reply(Duration timeout) {
+  cancellation_time_ = kNever;
   if (!has_canceled_request_ || !socket_) return {};
   deadline_ = Clock::now() + timeout;
   if (!wait_for_reply()) return make_stopped_error(front_end_pid_);
@@ -137,6 +139,7 @@ Status Connection::discard_canceled_reply(Duration timeout) {
     close_socket();
     return forward_error(body);
   }
+  cancellation_time_ = deadline_;
   if (!is_last_request_open_) return {};
   const auto reply = decode_value<client_protocol::ReplyBody<client_protocol::FileId>>(*body);
   if (const auto* id = reply ? std::get_if<client_protocol::FileId>(&*reply) : nullptr)
@@ -151,6 +154,7 @@ bool Connection::wait_for_reply() {
     const int ready_count = ::poll(&request, 1, static_cast<int>(kStatePollInterval.count()));
     if (ready_count < 0 && errno == EINTR) continue;
     if (ready_count != 0) break;
+    if (Clock::now() >= cancellation_time_) return false;
     stopped_poll_count_ = is_process_stopped(front_end_pid_) ? stopped_poll_count_ + 1 : 0;
     if (stopped_poll_count_ >= kMinStoppedPollCount && Clock::now() >= timeout_time) return false;
   }

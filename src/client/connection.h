@@ -80,7 +80,7 @@ class Connection {
                                   size_t part_count, const PayloadAllocator& allocate_payload);
   void queue_close(const client_protocol::CloseRequest& request, Duration timeout);
   Status discard_canceled_reply(Duration timeout);
-  // Returns false if the front end is stopped at the call's timeout.
+  // Returns false if the front end is stopped at the call's timeout, or at `cancellation_time_`.
   bool wait_for_reply();
   Result<std::string> exchange_frames(std::string_view frame, Duration timeout, size_t part_count,
                                       const PayloadAllocator& allocate_payload);
@@ -104,6 +104,7 @@ class Connection {
   const pid_t owner_pid_ = ::getpid();
   // Of the running call.
   TimePoint deadline_;
+  TimePoint cancellation_time_ = kNever;  // Set if the call first had to await the reply to a canceled one.
   std::optional<Duration> probe_interval_;
 };
 
