@@ -1,10 +1,10 @@
 #!/bin/bash
-# A call was canceled on a paused front end, which continues 4.8 s into the next read. That read has a stuck member and
+# A call was canceled on a paused front end, which continues 4.8 s into the next read. That read has a slow member and
 # timeout=5s, so it returns within 7 s. With trigger=0 no call was canceled.
 . "$CASE_COMMON"
 trigger=1
 echo '{"node_count": 1, "jobs": [{"name": "job", "rank_count": 2, "placement": "block", "stacks": [{"ranks": "0-1", "frames": ["main"]}],
-  "delays": [{"ranks": "1", "delay_ms": 600000}]}]}' > workload.json
+  "delays": [{"ranks": "1", "delay_ms": 4300}]}]}' > workload.json
 start_session --workload workload.json
 run_command python3 - $trigger "$(get_daemon_pid front_end)" << 'END'
 import contextlib, os, signal, sys, tgfs, threading, time
@@ -21,4 +21,4 @@ with contextlib.suppress(OSError): group.read()
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-expect_at_most 'duration of the read in ms' 9000 "$output"
+expect_at_most 'duration of the read in ms' 8900 "$output"
