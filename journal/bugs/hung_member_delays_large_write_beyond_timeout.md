@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), on e07e751.
 
-**Symptom.** A large write to a hung member failed long after its timeout.
+**Symptom.** A large write to a hung member, or to paused nodes, failed long after its timeout.
 
 **Cause.** The front end sent each part of the call, although no member could complete it.
 

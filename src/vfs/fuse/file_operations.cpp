@@ -268,10 +268,13 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
           if (inspected.file->has_group_size())
             return send_write(request, key, copy, position, kAmbiguousOffset, call);
         }
-        // A write at any other assumed size is ambiguous, but 0 is also the position after the open.
-        if (kind == TransferKind::kSequential && start == 0 && inspected.partial_size == uint64_t{0})
-          return check_partial_size(request, key, 0,
-                                    [=] { send_write(request, key, copy, position, start, transfer.call); });
+        // A sequential write at an assumed size is ambiguous, unless that is 0, the position after the open.
+        const bool is_positioned = kind == TransferKind::kPositioned;
+        if (inspected.partial_size == position && (is_positioned || start == 0)) {
+          return check_partial_size(request, key, position, [=] {
+            send_write(request, key, copy, position, position, transfer.call, !is_positioned);
+          });
+        }
         // A short count is right for a single file, as on a local disk.
         const bool needs_whole_call = kind == TransferKind::kAppend ||
                                       (inspected.file->has_group_size() &&
