@@ -13,15 +13,20 @@ constexpr std::string_view kLeaseDuration = "10s";
 constexpr auto kRenewalInterval = std::chrono::seconds(2);
 constexpr std::string_view kRenewalTimeout = "2s";
 
-Status send_command(client::Session& session, const std::string& control_path, std::string_view command) {
+Status send_command(client::Session& session, const std::string& control_path, std::string_view command,
+                    std::vector<std::string>* unconfirmed_sets = nullptr) {
   auto file = session.open_file(control_path, O_RDWR);
   if (!file) return forward_error(file);
   const auto report = tools::write_and_parse_report(*file, command);
   if (!report) return forward_error(report);
   // What the group's open missed is no member, and the snapshot names it.
-  if (std::ranges::all_of(std::array{"failed", "unknown"},
-                          [&](const char* outcome) { return report->get_members(outcome).empty(); }))
-    return {};
+  bool is_confirmed = true;
+  for (const char* outcome : {"failed", "unknown"}) {
+    if (report->get_members(outcome).empty()) continue;
+    is_confirmed = false;
+    if (unconfirmed_sets != nullptr) unconfirmed_sets->emplace_back(report->get_members(outcome));
+  }
+  if (is_confirmed) return {};
   tools::print_problems(report->problems);
   return make_error(EIO, "'{}' was not confirmed for these ranks", command);
 }
@@ -29,7 +34,8 @@ Status send_command(client::Session& session, const std::string& control_path, s
 }  // namespace
 
 Result<bool> run_with_job_stopped(client::Session& session, const std::string& session_directory,
-                                  const Options& options, const std::function<void()>& take_snapshot) {
+                                  const Options& options, const std::function<void()>& take_snapshot,
+                                  std::vector<std::string>& unconfirmed_sets) {
   const Result<std::string> group =
       options.group ? options.group->path : session.create_group(options.format_selection(options.ranks));
   if (!group) {
@@ -65,7 +71,8 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
   take_snapshot();
   // Unlike `release`, this fails if another client has resumed a rank and stopped it again.
   const Status held = stopped.and_then([&] {
-    return send_command(session, get_control_path(kRenewalTimeout), fmt::format("renew {}", kLeaseDuration));
+    return send_command(session, get_control_path(kRenewalTimeout), fmt::format("renew {}", kLeaseDuration),
+                        &unconfirmed_sets);
   });
   if (stopped && !held) print_diagnostic(held.error().message);
   return (*cleanup)->finish() && held;

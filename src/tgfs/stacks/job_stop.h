@@ -8,8 +8,10 @@
 namespace tgfs::stacks {
 
 // Holds a stop lease on the selected ranks during `take_snapshot`, and releases it even if this process is
-// killed. Returns whether all of them stayed stopped and were released, and prints the others.
+// killed. Returns whether all of them stayed stopped and were released, and prints the others. Appends the
+// ranks that may have run meanwhile to `unconfirmed_sets`.
 Result<bool> run_with_job_stopped(client::Session& session, const std::string& session_directory,
-                                  const Options& options, const std::function<void()>& take_snapshot);
+                                  const Options& options, const std::function<void()>& take_snapshot,
+                                  std::vector<std::string>& unconfirmed_sets);
 
 }  // namespace tgfs::stacks

@@ -70,7 +70,6 @@ Result<Report> sample_stopped_job(client::Session& session, const Options& optio
   Result<Report> report = sample_job(session, options, file);
   if (!report) return report;
   report->unstopped_ranks = report->sampled_ranks - find_stopped_ranks(session, options, *report);
-  if (!report->unstopped_ranks.empty()) report->accounting.document["status"] = "partial";
   return report;
 }
 
@@ -88,13 +87,18 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
                                : sample_job(session, options, *file);
     });
   };
+  std::vector<std::string> unconfirmed_sets;
   if (options.stops_job) {
-    is_control_complete = run_with_job_stopped(session, session_directory, options, take_samples);
+    is_control_complete =
+        run_with_job_stopped(session, session_directory, options, take_samples, unconfirmed_sets);
   } else {
     take_samples();
   }
   if (!is_control_complete) return forward_error(is_control_complete);
   if (!report) return forward_error(report);
+  for (const std::string& ranks : unconfirmed_sets)
+    report->unstopped_ranks |= report->sampled_ranks & report->rank_names.parse_set(ranks);
+  if (!report->unstopped_ranks.empty()) report->accounting.document["status"] = "partial";
 
   report->session_id = read_session_id(session_directory);
   complete_report(session, options, file.value(), *report);
