@@ -6,8 +6,8 @@
 
 **Cause.** The timers of wrappers were not observed.
 
-**Fix.** A wrapper with a POSIX timer below another wrapper counts as a background command of uncertain origin. Cost:
-Linux does not show the expiry, so a loop or a wait for I/O below a script's `timeout 24h` is now `undetermined` too. With
-`exec timeout` it stays `hung`.
+**Fix.** A wrapper with a POSIX timer below another wrapper counts as a background command of uncertain origin. Cost: a
+loop or a wait for I/O in the last hour of a script's `timeout` is now `undetermined`. With `exec timeout` it stays
+`hung`.
 
 **Test.** `tests/cases/false_hung/wait_below_timeout_command_is_hung.sh`.

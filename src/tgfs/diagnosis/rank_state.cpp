@@ -174,7 +174,8 @@ bool may_work_independently(const Thread& thread, bool is_in_call, bool is_dispa
   if ((thread.has_pending_timer || awaits_alarm) && !is_in_call) return true;
   // A thread with only frames of the standard library, such as a `threading.Timer`, acts for the program.
   const bool is_delegated_timer = thread.has_pending_timer && thread.location.empty();
-  if (thread.is_library_thread && !thread.child_index && !thread.is_awaited_at_exit &&
+  const bool is_package_work = thread.is_awaited_at_exit && !thread.location.empty();
+  if (thread.is_library_thread && !thread.child_index && !is_package_work &&
       !((is_dispatcher || is_delegated_timer) &&
         std::ranges::any_of(thread.frames, evidence::is_python_frame)))
     return false;
@@ -262,7 +263,11 @@ void JobContext::add_rank(const Evidence& evidence) {
     if (std::ranges::count(finding.chain, &thread) > 0) continue;
     background_threads_.insert(make_thread_key(thread));
     // Such a thread may send the awaited message when its own wait ends.
-    may_await_orphan_ |= !thread.child_index && !thread.is_library_thread && !awaits_only_job(thread);
+    const WaitKind kind = thread.wait.kind;
+    const bool awaits_file =
+        kind == WaitKind::kPipe || kind == WaitKind::kFile || kind == WaitKind::kFileLock;
+    may_await_orphan_ |=
+        awaits_file && !thread.child_index && !thread.is_library_thread && !awaits_only_job(thread);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "provider/process/evidence/evidence_files.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <filesystem>
 
@@ -7,6 +9,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr size_t kMaxChildCount = 64;
+constexpr double kMaxStepTimeoutSeconds = 3600;  // A longer timeout is a guard against a hang.
 
 // Calls `format_content` now, and again whenever names have arrived. The caller holds `mutex`, which protects
 // the observers: a continuation on the event loop can overlap with a later read on a worker thread.
@@ -57,8 +60,48 @@ bool is_orphan_of_process_group(const ProcessTree& tree, const ProcessInfo& rank
   });
 }
 
-// Returns the children of `wrapper` that share a pipe or file with the rank, directly or through each other,
-// and have not inherited it. Its other children are not the rank's.
+double get_age_seconds(const ProcessInfo& info) {
+  return get_uptime_seconds() - convert_to_seconds(info.stat.start_ticks);
+}
+
+// Whether the process has been runnable for most of its life, unlike a monitor and its brief commands.
+bool is_computing(const ProcessInfo* info) {
+  const double age_seconds = get_age_seconds(*info);
+  if (age_seconds < 1 || info->stat.is_zombie() || is_own_program(*info)) return false;
+  if (2 * convert_to_seconds(info->stat.cpu_ticks) > age_seconds) return true;
+  // Its nanoseconds on a processor, and in the queue for one.
+  const std::string text =
+      info->stat.state == 'R' ? read_file(fmt::format("/proc/{}/schedstat", info->pid)).value_or("") : "";
+  const auto fields = split_fields(text, ' ');
+  return fields.size() > 1 &&
+         2e-9 * static_cast<double>(parse_leading_number(fields[0]) + parse_leading_number(fields[1])) >
+             age_seconds;
+}
+
+// Returns the duration in the arguments of `timeout`, or 0 for another command.
+double parse_time_limit_seconds(const std::vector<std::string>& arguments) {
+  static const re2::LazyRE2 pattern{
+      R"(^(?:\S*/)?timeout (?:(?:-[ks]|--signal|--kill-after) \S+ |-\S+ )*([\d.]+)([smhd]?) )"};
+  double count = 0;
+  std::string unit;
+  RE2::PartialMatch(fmt::to_string(fmt::join(arguments, " ")), *pattern, &count, &unit);
+  return count * (unit == "d" ? 86400 : unit == "h" ? 3600 : unit == "m" ? 60 : 1);
+}
+
+// Whether `wrapper` has a pipe to the rank that it has not inherited.
+bool has_own_pipe_to_rank(const ProcessInfo& wrapper, const ProcessInfo& rank_info) {
+  const DescriptorTable descriptors = list_descriptors(wrapper.pid);
+  return std::ranges::any_of(list_descriptors(rank_info.pid), [&](const auto& entry) {
+    const auto [begin, end] = descriptors.equal_range(entry.first);
+    // An inherited descriptor keeps its number.
+    return entry.first.starts_with("pipe:") && begin != end && std::all_of(begin, end, [&](const auto& own) {
+             return own.second.number > STDERR_FILENO && own.second.number != entry.second.number;
+           });
+  });
+}
+
+// Returns the children of `wrapper` that compute, or that share a pipe or file with the rank, directly or
+// through each other, and have not inherited it. Its other children are not the rank's.
 ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const ProcessInfo& wrapper,
                                                const ProcessInfo& rank_info) {
   ProcessTree::Processes commands;
@@ -66,14 +109,17 @@ ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const Pr
   std::map<const ProcessInfo*, DescriptorTable> candidates;
   for (const ProcessInfo* child : tree.get_children(wrapper.pid))
     candidates[child] = list_descriptors(child->pid);
-  const DescriptorTable inherited = list_descriptors(wrapper.pid);
+  DescriptorTable inherited = list_descriptors(wrapper.pid);
+  const std::string input = read_descriptor_target({rank_info.pid, STDIN_FILENO});
+  if (input != read_descriptor_target({wrapper.pid, STDIN_FILENO})) inherited.erase(input);
   DescriptorTable connected = list_descriptors(rank_info.pid);
   const auto is_connection = [&](const auto& entry) {
     return connected.contains(entry.first) && !inherited.contains(entry.first) &&
            !entry.first.starts_with("/dev/") && !entry.first.starts_with("anon_inode:");
   };
   for (auto candidate = candidates.begin(); candidate != candidates.end();) {
-    if (std::ranges::none_of(candidate->second, is_connection)) {
+    if (std::ranges::none_of(candidate->second, is_connection) && !is_computing(candidate->first) &&
+        std::ranges::none_of(tree.list_descendants(candidate->first->pid), is_computing)) {
       ++candidate;
       continue;
     }
@@ -90,10 +136,13 @@ bool may_wrapper_end_wait(const ProcessSnapshot& snapshot, const ProcessInfo& wr
                           const ProcessInfo& rank_info, bool is_script_step) {
   // A known wrapper only waits for its command, unless it has a timer, as `timeout` does.
   if (wrapper.kind != ProgramKind::kOther || rank_info.is_started_by_bootloader)
-    return is_script_step && !read_file(fmt::format("/proc/{}/timers", wrapper.pid)).value_or("").empty();
+    return is_script_step &&
+           parse_time_limit_seconds(wrapper.arguments) < get_age_seconds(wrapper) + kMaxStepTimeoutSeconds &&
+           !read_file(fmt::format("/proc/{}/timers", wrapper.pid)).value_or("").empty();
   // Any other program may compute the rank's input, unless it is a launcher.
   const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
   return !wrapper.launcher && !is_own_program(wrapper) && !is_rank(&wrapper) &&
+         (is_computing(&wrapper) || has_own_pipe_to_rank(wrapper, rank_info)) &&
          std::ranges::count_if(snapshot.tree.list_descendants(wrapper.pid), is_rank) == 1;
 }
 
