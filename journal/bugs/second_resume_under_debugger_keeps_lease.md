@@ -1,0 +1,12 @@
+# Second resume under debugger keeps lease
+
+**Found by** an independent tester (a model), on e07e751.
+
+**Symptom.** Under gdb, one session issues `resume` and `stop_for`, and another one `resume`. At the detach, the rank stops again
+until the lease ends. 5760c04 does not have this.
+
+**Cause.** From reading the code: `observe_debugger` notices only a newly pending SIGCONT, and the first one is still pending.
+
+**Fix.** None was tried.
+
+**Test.** `tests/cases/leases/second_resume_under_debugger_keeps_lease.sh`.
