@@ -12,7 +12,7 @@ compile_c solver << 'END'
 int main(void) {
   close(creat("ready", 0644));
   for (volatile double value = 1;; usleep(5000))
-    for (int index = 0; index < 1000000; index++) value = value * 0.9999999 + index;
+    for (int index = 0; index < 1000000; index++) value = value + index;
 }
 END
 "${as_user[@]}" bash -c 'umask 077; printf "%064d\n" 1 > key'
