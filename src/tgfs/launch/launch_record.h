@@ -15,8 +15,7 @@ struct LaunchRecord {
   std::string slurm_start_time;      // As SlurmJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
   std::string agent_tag;             // As AgentRequest::session_tag.
-  // An earlier release may have stopped processes on these, although no node server of theirs is on the
-  // roster.
+  // The node servers of a lost roster, or of an earlier release, may have stopped processes on these.
   std::vector<std::string> inherited_hosts;
   bool has_remote_tgfs_option = false;
 

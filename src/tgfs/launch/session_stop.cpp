@@ -165,10 +165,10 @@ class SessionShutdown {
 
   // A removed node cannot confirm the shutdown, and may have stopped processes before it became silent.
   void add_removed_daemons() {
-    for (DaemonIdentity& daemon : load_removed_daemons(session_)) {
+    for (const DaemonIdentity& daemon : removed_daemons_) {
       if (joined_daemons_.contains(daemon.name)) continue;
       if (daemon.role == Role::kNode) removed_nodes_.insert(daemon.name);
-      if (!daemon.address.empty()) unconfirmed_daemons_.push_back(std::move(daemon));
+      if (!daemon.address.empty()) unconfirmed_daemons_.push_back(daemon);
     }
     unconfirmed_nodes_.insert(removed_nodes_.begin(), removed_nodes_.end());
   }
@@ -339,6 +339,7 @@ class SessionShutdown {
   const std::string tag_ = get_session_tag(session_);
   const std::string launch_tag_ = get_launch_tag(session_);
   const LaunchRecord launch_record_ = load_launch_record(session_);
+  const std::vector<DaemonIdentity> removed_daemons_ = load_removed_daemons(session_);
   const Result<SessionKey> key_ = load_key(session_.find_key_file());
   LaunchPlan plan_;
   bool has_plan_ = false;
