@@ -162,6 +162,8 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
   std::string slurm_alias;
   const auto get_slurm_job = [&] {
     if (!slurm_alias.empty()) return find_slurm_job(options, slurm_alias);
+    if (!has_seen_job && allocation.empty() && options.job.empty())
+      return find_slurm_job(options, load_session_job(session_directory));
     return find_slurm_job(options, is_allocation_stale && has_seen_job ? "" : allocation);
   };
   const Duration interval = get_sample_interval(options.hang_timeout);
@@ -224,8 +226,11 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
           if (is_slurm_alias(session, id)) slurm_alias = id;
         }
         slurm_start_time = query_start_time(get_slurm_job());
-        if (slurm_start_time.empty() && slurm_alias == name)
-          slurm_alias.clear();  // Another launcher's number.
+        if (slurm_start_time.empty() && slurm_alias == name) {
+          // If Slurm answers that it does not run the job, the number is another launcher's.
+          const auto state = query_job_state(name);
+          if (state ? state != "RUNNING" : state.error().code == ENOENT) slurm_alias.clear();
+        }
       }
       if (requested_job.empty() && !awaits_later_jobs) requested_job = name;
       if (!monitor || monitor->get_job() != name) monitor.emplace(session, options, options.hang_timeout);
