@@ -57,7 +57,7 @@ TEST(ThreadTrackerTest, FirstRoundBetweenPollsIsNoProgress) {
 }
 
 TEST(ThreadTrackerTest, ComputationBeforeTheFirstPollIsProgress) {
-  const auto describe_thread = [](uint64_t computing_count) {
+  const auto describe_thread = [](uint64_t computing_count, bool is_counting = true) {
     std::vector<ThreadSample> samples;
     for (uint64_t value = 0; value < computing_count; ++value) {
       samples.push_back({.lines = {"main"}, .frame_indexes = {0}, .is_complete = true});
@@ -68,9 +68,11 @@ TEST(ThreadTrackerTest, ComputationBeforeTheFirstPollIsProgress) {
     tracker.add_round(0, samples, {}, std::nullopt);
     for (uint32_t round = 1; round < 10; ++round)
       tracker.add_round(round, std::vector{make_poll_sample(kFirstCallSite, 0)},
-                        {.loop = {.is_counting = true, .iteration_count = 100}}, std::nullopt);
+                        {.loop = {.is_counting = is_counting, .iteration_count = is_counting ? 100U : 0U}},
+                        std::nullopt);
     return tracker.describe_thread(true);
   };
+  EXPECT_EQ(describe_thread(8, /*is_counting=*/false).activity, evidence::Activity::kAdvances);
   EXPECT_EQ(describe_thread(8).activity, evidence::Activity::kAdvances);
   EXPECT_EQ(describe_thread(32).memory_change, MemoryChange::kOther);
 }
