@@ -264,8 +264,8 @@ void JobContext::add_rank(const Evidence& evidence) {
     background_threads_.insert(make_thread_key(thread));
     // Such a thread may send the awaited message when its own wait ends.
     const WaitKind kind = thread.wait.kind;
-    const bool awaits_file =
-        kind == WaitKind::kPipe || kind == WaitKind::kFile || kind == WaitKind::kFileLock;
+    const bool awaits_file = kind == WaitKind::kPipe || kind == WaitKind::kSocket ||
+                             kind == WaitKind::kFile || kind == WaitKind::kFileLock;
     may_await_orphan_ |=
         awaits_file && !thread.child_index && !thread.is_library_thread && !awaits_only_job(thread);
   }

@@ -39,7 +39,11 @@ std::deque<ByteRange> read_segments(pid_t thread, const SystemCall& call) {
 
 // A truncation of a mapped file ends the call with a count below what was written ahead. A thread that waits
 // for a page of its own process's mount can't be killed.
-bool is_in_mapped_file(pid_t thread, const std::deque<ByteRange>& segments) {
+bool is_in_mapped_file(pid_t thread, std::deque<ByteRange> segments) {
+  // The kernel holds the first page. That of a static array can be in the mapping of the executable.
+  ByteRange& first = segments.front();
+  const uint64_t held_size = std::min<uint64_t>(first.length, getpagesize() - first.offset % getpagesize());
+  first = {first.offset + held_size, first.length - held_size};
   std::istringstream lines(read_file(fmt::format("/proc/{}/maps", thread)).value_or(""));
   for (std::string line; std::getline(lines, line);) {
     uint64_t begin = 0;

@@ -100,6 +100,17 @@ bool has_own_pipe_to_rank(const ProcessInfo& wrapper, const ProcessInfo& rank_in
   });
 }
 
+// Whether `wrapper` has a socket that the rank lacks, and the rank has one that may be its peer.
+bool may_have_socket_to_rank(const ProcessInfo& wrapper, const ProcessInfo& rank_info) {
+  const auto has_socket_outside = [](pid_t pid, const DescriptorTable& excluded) {
+    return std::ranges::any_of(list_descriptors(pid), [&](const auto& entry) {
+      return entry.first.starts_with("socket:") && !excluded.contains(entry.first);
+    });
+  };
+  return has_socket_outside(wrapper.pid, list_descriptors(rank_info.pid)) &&
+         has_socket_outside(rank_info.pid, {});
+}
+
 // Returns the children of `wrapper` that compute, or that share a pipe or file with the rank, directly or
 // through each other, and have not inherited it. Its other children are not the rank's.
 ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const ProcessInfo& wrapper,
@@ -142,7 +153,8 @@ bool may_wrapper_end_wait(const ProcessSnapshot& snapshot, const ProcessInfo& wr
   // Any other program may compute the rank's input, unless it is a launcher.
   const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
   return !wrapper.launcher && !is_own_program(wrapper) && !is_rank(&wrapper) &&
-         (is_computing(&wrapper) || has_own_pipe_to_rank(wrapper, rank_info)) &&
+         (is_computing(&wrapper) || has_own_pipe_to_rank(wrapper, rank_info) ||
+          may_have_socket_to_rank(wrapper, rank_info)) &&
          std::ranges::count_if(snapshot.tree.list_descendants(wrapper.pid), is_rank) == 1;
 }
 
