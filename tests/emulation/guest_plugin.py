@@ -37,6 +37,11 @@ def pytest_report_teststatus(report):
     )
 
 
+def pytest_exception_interact(node: pytest.Item, report: pytest.TestReport) -> None:
+    """Log a failure at once, because the machine can run for hours or be ended before pytest's summary."""
+    node.config.get_terminal_writer().line(f"\n{report.longreprtext}\n{report.capstdout}")
+
+
 def list_user_processes():
     return {
         process
