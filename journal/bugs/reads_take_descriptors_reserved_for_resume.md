@@ -8,4 +8,4 @@
 
 **Fix.** `resume`, `release`, `renew` and the scan of an open each close the cached ones, and wait up to 2 s for the others.
 
-**Test.** `tests/cases/leases/reads_take_descriptors_reserved_for_resume.sh`.
+**Test.** `tests/cases/leases/reads_take_descriptors_reserved_for_resume.sh` and `concurrent_reads_take_descriptors_of_resume.sh`.

@@ -95,6 +95,33 @@ wait_until_idle() {
 start_session() { run_tgfs up "$@"; ((exit_status == 0)) || fail_case "setup: tgfs up failed: $output"; }
 # Usage: start_mounted_session [OPTION_OF_UP...]. Mounts `mnt`. Needs root.
 start_mounted_session() { mkdir -p mnt; start_session --mount mnt "$@"; }
+# Usage: start_session_that_cannot_trace [OPTION_OF_UP...]. Mounts `mnt`. As under Yama, the front end may not trace the
+# mount's callers. Needs root.
+start_session_that_cannot_trace() {
+  local as_user=(setpriv --bounding-set=-sys_ptrace --inh-caps=-all)
+  start_mounted_session "$@"
+}
+# A seccomp filter refuses perf_event_open for the daemons.
+start_session_without_perf_events() {
+  compile_c refuse_perf_events << 'END'
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(int argument_count, char** arguments) {
+  struct sock_filter instructions[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_perf_event_open, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  struct sock_fprog filter = {4, instructions};
+  if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) return 1;
+  return execvp(arguments[1], arguments + 1);
+}
+END
+  local as_user=("${as_user[@]}" ./refuse_perf_events)
+  start_session
+}
 # Usage: read_stacks [OPTION_OF_STACKS...]. `output` has a line `FRAME;FRAME RANK_COUNT` for each class.
 read_stacks() { run_tgfs stacks "$job_name" --format folded "$@"; }
 expect_class_count() { expect_equal "class count of <$output>" "$1" "$(grep -Ec ' [0-9]+$' <<< "$output")"; }
@@ -217,6 +244,15 @@ END
   ip link set tun1 netns "$host_pid"
   ip -batch - <<< $'address add 10.0.0.1/24 dev tun0\nlink set tun0 up'
   "${on_host[@]}" ip -batch - <<< $'address add 10.0.0.2/24 dev tun1\nlink set tun1 up\nlink set lo up'
+}
+
+# Makes tgfs read a ptrace_scope of 1, which the kernel does not enforce. Needs root.
+use_mock_yama() {
+  cp /proc/sys/kernel/random/boot_id boot_id
+  mount -t tmpfs tmpfs /proc/sys/kernel
+  mkdir /proc/sys/kernel/{random,yama}
+  cp boot_id /proc/sys/kernel/random
+  echo 1 > /proc/sys/kernel/yama/ptrace_scope
 }
 
 use_unprivileged_user() { as_user=(setpriv --reuid=nobody --regid=nogroup --clear-groups); }

@@ -131,6 +131,8 @@ def test_session_outlasts_timeouts_at_a_paused_front_end(cluster, client):
     for control in controls:
         with pytest.raises(TimeoutError, match=r"is stopped.*unknown"):
             control.write("step")
+        with pytest.raises(OSError, match="open the file again"):
+            control.write("step")
         control.close()
     cluster.resume_daemons()
     check_stacks(stacks.read(), cluster.model)

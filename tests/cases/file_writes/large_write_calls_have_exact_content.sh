@@ -12,9 +12,9 @@ import ctypes, mmap, os, resource, sys
 size = int(sys.argv[1])
 data = os.urandom(size)
 libc = ctypes.CDLL(None)
-memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
-libc.mprotect(ctypes.c_void_p(address + size // 2), 1, 0)
+memories = [mmap.mmap(-1, size, flags) for flags in (mmap.MAP_PRIVATE, mmap.MAP_SHARED)]
+addresses = [ctypes.addressof(ctypes.c_char.from_buffer(memory)) for memory in memories]
+for address in addresses: libc.mprotect(ctypes.c_void_p(address + size // 2), 1, 0)
 mapping = mmap.mmap(os.open("mnt/nodes/sim0/files/data/source", os.O_RDONLY), size, mmap.MAP_PRIVATE, mmap.PROT_READ)
 
 def write_file(path, flags):
@@ -27,7 +27,7 @@ def write_file(path, flags):
         os.write(descriptor, b"x" * size),
         os.writev(descriptor, [data[index : index + index % 7] for index in range(size // 4096)]),
         os.pwrite(descriptor, data, 17),
-        libc.write(descriptor, ctypes.c_void_p(address), size),
+        *(libc.write(descriptor, ctypes.c_void_p(address), size) for address in addresses),
         os.write(descriptor, b"separator"),
         os.write(descriptor, mapping),
     ]

@@ -5,11 +5,7 @@
 # packages: procps
 . "$CASE_COMMON"
 use_unprivileged_user
-cp /proc/sys/kernel/random/boot_id boot_id
-mount -t tmpfs tmpfs /proc/sys/kernel
-mkdir /proc/sys/kernel/{random,yama}
-cp boot_id /proc/sys/kernel/random
-echo 1 > /proc/sys/kernel/yama/ptrace_scope
+use_mock_yama
 setpriv --reuid=4242 --regid=4242 --clear-groups python3 -c 'import signal, socket
 listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 listener.bind(b"\0tgfs-anchor-65534".ljust(108, b"\0"))

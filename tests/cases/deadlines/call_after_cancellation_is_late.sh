@@ -1,0 +1,25 @@
+#!/bin/bash
+# A call was canceled on a paused front end, which continues 1.5 s into the next read. That read has a slow member and
+# timeout=2s, and returns by its deadline. The case allows 500 ms more for scheduling. With trigger=0 the front end continues
+# at once.
+# expected_failure: race
+. "$CASE_COMMON"
+trigger=1
+echo '{"node_count": 1, "jobs": [{"name": "job", "rank_count": 2, "placement": "block", "stacks": [{"ranks": "0-1", "frames": ["main"]}],
+  "delays": [{"ranks": "1", "delay_ms": 1400}]}]}' > workload.json
+start_session --workload workload.json
+run_command python3 - $trigger "$(get_daemon_pid front_end)" << 'END'
+import contextlib, os, signal, sys, tgfs, threading, time
+trigger, front_end_pid = map(int, sys.argv[1:])
+session = tgfs.Session()
+group = session.open("jobs/job/@all/stack", timeout="2s")
+os.kill(front_end_pid, signal.SIGSTOP)
+while ") T" not in open(f"/proc/{front_end_pid}/stat").read(): pass
+with contextlib.suppress(TimeoutError): session.read("jobs/job/@all/status", timeout="1s")
+threading.Timer(1.5 * trigger, os.kill, (front_end_pid, signal.SIGCONT)).start()
+start_time = time.monotonic()
+with contextlib.suppress(TimeoutError): group.read()
+print(round((time.monotonic() - start_time) * 1000))
+END
+expect_status 0
+expect_at_most 'duration in ms of a read with timeout=2s' 2500 "$output"
